@@ -43,34 +43,3 @@ per thread, which explains the collector pauses above, and 70% of the history wr
 A transfer that costs 2.6 µs in the apply benchmark costs a worker 6.5 to 8.5 µs per replica in the cluster. The worker
 also routes, forwards and reads, and it shares its core's cache with about 100 other busy threads. Its profile is flat: after
 the changes above, the largest item is the account prefetch at 5%.
-
-## The takeover storm
-
-Single runs at 72,000/s, with about 309,000 sagas on the lost site.
-
-| Build | Accounts | Other work | Finished, s | Misses | At the site's return |
-|---|---|---|---|---|---|
-| First full run | 40 M | Yes | 6.25 | 51,894 | Requests queued behind the replay |
-| Small catch-up window, endpoint timers grouped by millisecond, no speculative compilation | 1 M | No | 3.36 | 0 | Ready 9 s too early; p99 up to 1.8 s |
-| Ready only after the replay; speculative compilation on again | 40 M | Yes | 5.41 | 3,859 | p99 about 780 ms |
-| Prefetch for decisions, 4 s burst tolerance, no speculative compilation | 40 M | Yes | 4.53 | 495 | The pause itself counted as overload |
-| A pause starts a new burst; speculative compilation on again | 40 M | No | 4.88 | 0 | p99 up to 733 ms |
-
-"No speculative compilation" is `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`. Both runs with it were faster, but neither
-isolates it, and its cost at the highest rate is unknown, so it is off.
-
-Resumption, one run each with 40 M accounts on a quiet host:
-
-| `MAX_RESUMED_CALLS_PER_POST` | Finished, s | Slowest plain transfer, s | Slowest acknowledgement, s | Misses |
-|---|---|---|---|---|
-| 256, the default: 1 s per shard | 4.88 | 2.33 | 2.41 | 0 |
-| 4,096, nearly unpaced: 70 ms per shard | 3.48 | 2.57 | 3.13 | 0 |
-
-The unpaced run met the 4 s target, but a new transfer waited more than 3 s for its acknowledgement. One pair cannot separate the
-difference from noise, so the default stays until values between the two have been compared in alternating runs.
-
-## Overload
-
-The first run at 600,000/s had 40 M accounts and shared the host with a test suite. Even 220,000/s overloaded it. Goodput fell from
-211,000 to 169,000/s, owners changed 34 times without a fault, and the generator fell 36 s behind. A run with 4 M accounts on a
-quiet host kept 350,000/s with no change of owner. The full-size case on a quiet host has not been run.
