@@ -63,7 +63,7 @@ final class ApprovalHandler extends SimpleChannelInboundHandler<FullHttpRequest>
             return wrapBody(HttpResponseStatus.UNAUTHORIZED, TEXT_TYPE, message.getBytes(UTF_8));
         }
         try {
-            return wrapBody(HttpResponseStatus.OK, "application/x-ndjson", answerBatch(parseBatch(body), nowMillis));
+            return wrapBody(HttpResponseStatus.OK, "application/x-ndjson", handleBatch(parseBatch(body), nowMillis));
         } catch (JsonProcessingException exception) {
             return wrapBody(
                     HttpResponseStatus.BAD_REQUEST,
@@ -82,7 +82,7 @@ final class ApprovalHandler extends SimpleChannelInboundHandler<FullHttpRequest>
         return batch;
     }
 
-    private byte[] answerBatch(List<ApprovalRequest> batch, long nowMillis) throws IOException {
+    private byte[] handleBatch(List<ApprovalRequest> batch, long nowMillis) throws IOException {
         var output = new ByteArrayOutputStream();
         try (JsonGenerator generator = JSON.createGenerator(output)) {
             for (ApprovalRequest request : batch) {

@@ -117,7 +117,7 @@ public final class VerifyCommand implements Callable<Integer> {
             if (clusterFile == null) {
                 recordLocalCluster(history, options, directory);
             } else {
-                try (HttpApi api = new HttpApi(ClusterFile.read(clusterFile))) {
+                try (HttpApi api = new HttpApi(ClusterFile.readFrom(clusterFile))) {
                     new Workload(api, history, options).recordHistory(() -> {
                         System.out.println("Clients started");
                         Thread.sleep(Duration.ofSeconds(durationSeconds));
@@ -134,7 +134,7 @@ public final class VerifyCommand implements Callable<Integer> {
                 LocalCluster.createTemporary(new ClusterOptions(nodesPerSite, shardCount, network))) {
             cluster.addNodeJavaOptions(NODE_JAVA_OPTIONS);
             cluster.enableClockOffsets();
-            cluster.start();
+            cluster.startNodes();
             try (HttpApi api = new HttpApi(cluster.readClusterFile())) {
                 FaultSchedule schedule = new FaultSchedule(cluster, api, history, seed);
                 new Workload(api, history, options)

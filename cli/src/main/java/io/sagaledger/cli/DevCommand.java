@@ -90,7 +90,7 @@ final class DevCommand {
     }
 
     private static void startAndReport(LocalCluster cluster) throws IOException, InterruptedException {
-        cluster.enableDetaching().start();
+        cluster.enableDetaching().startNodes();
         List<ClusterFile.Node> nodes = cluster.getNodes();
         System.out.printf(
                 "%d nodes serve, the first at %s. URLs and the operator token: %s%n",
@@ -128,6 +128,6 @@ final class DevCommand {
     @Command(name = "down", description = "Stop the cluster and keep its data.")
     void stopCluster(@Option(names = "--directory", paramLabel = "DIRECTORY", required = true) Path directory)
             throws IOException, InterruptedException {
-        LocalCluster.open(directory).stop();
+        LocalCluster.open(directory).stopProcesses();
     }
 }

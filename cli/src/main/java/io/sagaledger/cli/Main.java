@@ -56,11 +56,11 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(execute(arguments));
+        System.exit(executeCommand(arguments));
     }
 
     /** Runs a command and returns its exit code. */
-    public static int execute(String... arguments) {
+    public static int executeCommand(String... arguments) {
         CommandLine root = new CommandLine(new Main());
         selectCommands(arguments.length == 0 ? "" : arguments[0]).forEach(root::addSubcommand);
         return root.registerConverter(NetworkProfile.class, NetworkProfile::parse)

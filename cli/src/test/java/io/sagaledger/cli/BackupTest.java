@@ -223,7 +223,7 @@ class BackupTest {
         Files.delete(directory.resolve(name));
         assertThatThrownBy(() -> new ClusterRestorer(directory, Instant.now())).hasMessageContaining(name);
         Path target = directory.resolve("target");
-        assertThat(Main.execute("restore", "--backup=" + directory, "--directory=" + target))
+        assertThat(Main.executeCommand("restore", "--backup=" + directory, "--directory=" + target))
                 .isOne();
         assertThat(target).doesNotExist();
     }
@@ -237,7 +237,7 @@ class BackupTest {
 
     private void startCluster(LocalCluster created) throws Exception {
         cluster = created;
-        cluster.start();
+        cluster.startNodes();
         client = new SagaledgerClient(cluster.readClusterFile().createClientConfig());
     }
 
@@ -292,7 +292,8 @@ class BackupTest {
             try {
                 waitUntil(() -> acknowledged.size() >= TRANSFERS_BEFORE_BACKUP);
                 acknowledgedBeforeBackup = List.copyOf(acknowledged);
-                assertThat(Main.execute("backup", "--cluster=" + cluster.getDirectory(), "--output=" + backupDirectory))
+                assertThat(Main.executeCommand(
+                                "backup", "--cluster=" + cluster.getDirectory(), "--output=" + backupDirectory))
                         .isZero();
             } finally {
                 loadStopped = true;

@@ -47,7 +47,7 @@ class BenchProcessTest {
                         Arrays.stream((SMALL_RUN + options).split(" ")), Stream.of("--output=" + reportFile))
                 .toArray(String[]::new);
 
-        assertThat(Main.execute(arguments)).isZero();
+        assertThat(Main.executeCommand(arguments)).isZero();
 
         JsonNode report = new ObjectMapper().readTree(reportFile.toFile());
         assertThat(report.path("completed_per_s").asDouble()).isPositive();

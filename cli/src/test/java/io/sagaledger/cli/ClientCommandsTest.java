@@ -170,9 +170,9 @@ class ClientCommandsTest {
         String create = "account create 2030 --currency ISK --retry-timeout-s 0 --url "
                 + cluster.getNodes().getLast().url();
 
-        cluster.pause(List.of("s5"));
+        cluster.pauseNodes(List.of("s5"));
         assertThat(runJson(OUTCOME_UNKNOWN, create).get("code").asText()).isEqualTo("outcome_unknown");
-        cluster.kill(List.of("s5"));
+        cluster.killNodes(List.of("s5"));
         assertThat(runJson(REFUSED, create).get("code").asText()).isEqualTo("unreachable");
 
         await().atMost(STATUS_TIMEOUT)
@@ -198,7 +198,7 @@ class ClientCommandsTest {
         PrintStream originalOutput = System.out;
         System.setOut(new PrintStream(output, true, UTF_8));
         try {
-            assertThat(Main.execute(arguments.toArray(String[]::new)))
+            assertThat(Main.executeCommand(arguments.toArray(String[]::new)))
                     .as("exit code of %s", command)
                     .isEqualTo(expectedExitCode);
         } finally {

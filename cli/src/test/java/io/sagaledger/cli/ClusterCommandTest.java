@@ -55,7 +55,7 @@ class ClusterCommandTest {
 
     @AfterEach
     void checkLedger() throws Exception {
-        cluster.start();
+        cluster.startNodes();
         checkTransfer();
     }
 
@@ -68,7 +68,7 @@ class ClusterCommandTest {
         waitUntil(() -> listShardDirectories("s1n1").equals(List.of("shard-0", "shard-2")));
         checkTransfer();
 
-        cluster.kill(List.of("s1n2"));
+        cluster.killNodes(List.of("s1n2"));
         assertThat(runCommand("remove-node", "s1n2")).isZero();
         assertThat(listShardDirectories("s1n1")).hasSize(5);
         waitUntil(() -> runCommand("status") == 0);
@@ -80,7 +80,7 @@ class ClusterCommandTest {
         assertThat(sendRequest("s2n1", "GET", "/v1/cluster/local", "").body()).contains("\"owned_shards\":[]");
 
         cluster.injectFault("stop", List.of("s2"));
-        cluster.restart(List.of("s2"));
+        cluster.restartNodes(List.of("s2"));
         waitUntil(() -> runCommand("status") == 0);
         waitUntil(() -> !sendRequest("s2n1", "GET", "/v1/status", "").body().contains("\"serving\":false"));
         assertThat(sendRequest("s2n1", "GET", "/readyz", "").statusCode()).isEqualTo(503);
@@ -102,9 +102,9 @@ class ClusterCommandTest {
         for (String survivor : List.of("s1n1", "s2n1")) {
             waitUntil(() -> sendRequest(survivor, "GET", "/v1/audit", "").statusCode() == 200);
         }
-        cluster.kill(lostNodes);
-        cluster.wipe(lostNodes);
-        cluster.restart(lostNodes);
+        cluster.killNodes(lostNodes);
+        cluster.wipeNodes(lostNodes);
+        cluster.restartNodes(lostNodes);
         for (String node : lostNodes) {
             waitUntil(() -> Files.readString(cluster.getLogFile(node)).contains("is blocked"));
         }
@@ -147,7 +147,7 @@ class ClusterCommandTest {
         List<String> command = new ArrayList<>(List.of("cluster"));
         command.addAll(List.of(arguments));
         command.addAll(List.of("--cluster=" + cluster.getDirectory(), "--retry-timeout-s=120"));
-        return Main.execute(command.toArray(String[]::new));
+        return Main.executeCommand(command.toArray(String[]::new));
     }
 
     private static HttpResponse<String> sendRequest(String node, String method, String path, String body)

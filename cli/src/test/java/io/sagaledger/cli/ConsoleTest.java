@@ -106,13 +106,13 @@ class ConsoleTest {
         browser.waitForText("#health", "Healthy");
         browser.waitForText(".site.s2 .shards", "epoch \\d");
 
-        cluster.kill(List.of("s2"));
+        cluster.killNodes(List.of("s2"));
 
         browser.waitForText(".site.s2", "unreachable.*Owned shards0");
         browser.waitForText("#takeover", "complete.*s\\d → s\\d");
         browser.waitForText("#health", "1 of 5 nodes unreachable");
 
-        cluster.kill(List.of("s5"));
+        cluster.killNodes(List.of("s5"));
         browser.waitForText("#health", "stale");
     }
 

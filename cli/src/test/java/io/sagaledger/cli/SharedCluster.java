@@ -17,7 +17,7 @@ final class SharedCluster {
         if (cluster == null) {
             cluster = LocalCluster.startTemporary(new ClusterOptions(1, 5, NetworkProfile.NONE));
         } else {
-            cluster.start();
+            cluster.startNodes();
         }
         return cluster;
     }

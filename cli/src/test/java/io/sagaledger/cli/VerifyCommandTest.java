@@ -10,7 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 class VerifyCommandTest {
     @Test
     void keepsPromisesWhenTwoMachinesAreLostWithTheirDisks(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
-        int exitCode = Main.execute(
+        int exitCode = Main.executeCommand(
                 "verify",
                 "--seed=1",
                 "--duration-s=12",
@@ -21,7 +21,7 @@ class VerifyCommandTest {
                 "--output-directory=" + directory);
 
         assertThat(exitCode).isZero();
-        assertThat(Main.execute("verify", "--history=" + directory.resolve("history.ndjson")))
+        assertThat(Main.executeCommand("verify", "--history=" + directory.resolve("history.ndjson")))
                 .isZero();
     }
 }

@@ -48,7 +48,7 @@ final class Dispatcher implements AutoCloseable {
                 .toList();
         permits = new Semaphore(config.maxOutstanding());
         var unused = timer.scheduleWithFixedDelay(
-                () -> nodes.forEach(NodeConnection::probe),
+                () -> nodes.forEach(NodeConnection::probeReadiness),
                 PROBE_INTERVAL_MILLIS,
                 PROBE_INTERVAL_MILLIS,
                 TimeUnit.MILLISECONDS);
@@ -56,7 +56,7 @@ final class Dispatcher implements AutoCloseable {
 
     <T> CompletableFuture<T> submitLine(String line, Operation.Kind kind, Class<T> resultType) {
         Operation<T> operation = startOperation(line, kind, resultType);
-        enqueue(operation);
+        enqueueOperation(operation);
         return operation.getResult();
     }
 
@@ -65,7 +65,7 @@ final class Dispatcher implements AutoCloseable {
             String method, String path, String json, Operation.Kind kind, Class<T> resultType) {
         Operation<T> operation = startOperation(json, kind, resultType);
         var request = new NodeConnection.Request(method, path, "application/json", json.getBytes(UTF_8));
-        schedule(0, () -> sendRequest(request, operation));
+        scheduleTask(0, () -> sendRequest(request, operation));
         return operation.getResult();
     }
 
@@ -83,13 +83,13 @@ final class Dispatcher implements AutoCloseable {
         return operation;
     }
 
-    private synchronized void enqueue(Operation<?> operation) {
+    private synchronized void enqueueOperation(Operation<?> operation) {
         nextBatch.add(operation);
         if (nextBatch.size() == MAX_BATCH_LINES) {
             List<Operation<?>> batch = takeBatch();
-            schedule(0, () -> sendBatch(batch));
+            scheduleTask(0, () -> sendBatch(batch));
         } else if (nextBatch.size() == 1) {
-            schedule(BATCH_DELAY_MILLIS, () -> sendBatch(takeBatch()));
+            scheduleTask(BATCH_DELAY_MILLIS, () -> sendBatch(takeBatch()));
         }
     }
 
@@ -109,7 +109,7 @@ final class Dispatcher implements AutoCloseable {
             String ndjson = batch.stream().map(Operation::getLine).collect(Collectors.joining("\n", "", "\n"));
             var request = new NodeConnection.Request(
                     "POST", "/v1/batch?steps=true", "application/x-ndjson", ndjson.getBytes(UTF_8));
-            selectNode().exchange(request, parser -> readResults(parser, batch, unanswered));
+            selectNode().sendRequest(request, parser -> readResults(parser, batch, unanswered));
         } catch (SagaledgerException failure) {
             unanswered.stream().forEach(index -> retryLine(batch.get(index), failure));
         }
@@ -150,14 +150,15 @@ final class Dispatcher implements AutoCloseable {
     }
 
     private void retryLine(Operation<?> operation, SagaledgerException failure) {
-        operation.retryOrFail(failure, delayMillis -> schedule(delayMillis, () -> enqueue(operation)));
+        operation.retryOrFail(failure, delayMillis -> scheduleTask(delayMillis, () -> enqueueOperation(operation)));
     }
 
     private void sendRequest(NodeConnection.Request request, Operation<?> operation) {
         try {
-            selectNode().exchange(request, operation::readResult);
+            selectNode().sendRequest(request, operation::readResult);
         } catch (SagaledgerException failure) {
-            operation.retryOrFail(failure, delayMillis -> schedule(delayMillis, () -> sendRequest(request, operation)));
+            operation.retryOrFail(
+                    failure, delayMillis -> scheduleTask(delayMillis, () -> sendRequest(request, operation)));
         }
     }
 
@@ -168,7 +169,7 @@ final class Dispatcher implements AutoCloseable {
                 .orElseGet(() -> nodes.get(ThreadLocalRandom.current().nextInt(nodes.size())));
     }
 
-    private synchronized void schedule(long delayMillis, Runnable task) {
+    private synchronized void scheduleTask(long delayMillis, Runnable task) {
         if (!timer.isShutdown()) {
             var unused = timer.schedule(() -> Thread.startVirtualThread(task), delayMillis, TimeUnit.MILLISECONDS);
         }

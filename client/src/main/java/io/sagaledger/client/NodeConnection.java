@@ -24,7 +24,7 @@ final class NodeConnection {
 
     @FunctionalInterface
     interface BodyReader {
-        void read(JsonParser parser) throws IOException;
+        void readBody(JsonParser parser) throws IOException;
     }
 
     private final HttpClient http;
@@ -46,7 +46,7 @@ final class NodeConnection {
     }
 
     /** Sends a request and blocks until {@code reader} has consumed the response. */
-    void exchange(Request content, BodyReader reader) {
+    void sendRequest(Request content, BodyReader reader) {
         HttpRequest.Builder request =
                 HttpRequest.newBuilder(baseUrl.resolve(content.path())).header("Authorization", authorization);
         request.method(content.method(), HttpRequest.BodyPublishers.ofByteArray(content.body()));
@@ -61,7 +61,7 @@ final class NodeConnection {
                     throw SagaledgerException.fromProblem(response.statusCode(), ApiJson.MAPPER.readTree(body));
                 }
                 try (JsonParser parser = ApiJson.MAPPER.createParser(body)) {
-                    reader.read(parser);
+                    reader.readBody(parser);
                 }
             }
         } catch (ConnectException | HttpConnectTimeoutException | SSLHandshakeException exception) {
@@ -76,7 +76,7 @@ final class NodeConnection {
         }
     }
 
-    void probe() {
+    void probeReadiness() {
         if (ready && openExchanges.isEmpty()) {
             return;
         }

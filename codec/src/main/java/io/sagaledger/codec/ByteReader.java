@@ -45,7 +45,7 @@ public final class ByteReader {
     }
 
     /** Advances by {@code length} bytes and returns the previous position. */
-    public int skip(int length) {
+    public int skipBytes(int length) {
         if (length < 0 || length > limit - position) {
             throw new MalformedDataException(
                     "length=%d at position=%d exceeds limit=%d".formatted(length, position, limit));
@@ -57,7 +57,7 @@ public final class ByteReader {
 
     /** Returns the next byte as a value from 0 to 255. */
     public int readByte() {
-        return bytes[skip(1)] & 0xFF;
+        return bytes[skipBytes(1)] & 0xFF;
     }
 
     public boolean readBoolean() {
@@ -74,11 +74,11 @@ public final class ByteReader {
     }
 
     public int readInt() {
-        return LittleEndian.getInt(bytes, skip(Integer.BYTES));
+        return LittleEndian.getInt(bytes, skipBytes(Integer.BYTES));
     }
 
     public long readLong() {
-        return LittleEndian.getLong(bytes, skip(Long.BYTES));
+        return LittleEndian.getLong(bytes, skipBytes(Long.BYTES));
     }
 
     public long readVarLong() {
@@ -120,19 +120,19 @@ public final class ByteReader {
 
     public byte[] readBytes() {
         int length = readVarInt();
-        int start = skip(length);
+        int start = skipBytes(length);
         return Arrays.copyOfRange(bytes, start, start + length);
     }
 
     /** Returns a reader over the next length-prefixed bytes, without copying them. */
     public ByteReader readSlice() {
         int length = readVarInt();
-        return new ByteReader(bytes, skip(length), length);
+        return new ByteReader(bytes, skipBytes(length), length);
     }
 
     public String readString() {
         int length = readVarInt();
-        return new String(bytes, skip(length), length, StandardCharsets.UTF_8);
+        return new String(bytes, skipBytes(length), length, StandardCharsets.UTF_8);
     }
 
     public @Nullable String readNullableString() {

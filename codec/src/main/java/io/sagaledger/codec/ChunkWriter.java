@@ -16,7 +16,7 @@ public final class ChunkWriter {
     /** Returns the writer for the next item, which takes at least one byte. */
     public ByteWriter beginItem() {
         if (chunk.size() >= TARGET_CHUNK_BYTES) {
-            flush();
+            flushChunk();
         }
         return chunk;
     }
@@ -29,7 +29,7 @@ public final class ChunkWriter {
         }
     }
 
-    public void flush() {
+    public void flushChunk() {
         if (!chunk.isEmpty()) {
             chunkSink.accept(chunk);
             chunk.clear();

@@ -14,7 +14,7 @@ public interface SnapshotPart {
         return chunks -> chunks.beginItem().writeRaw(item.getArray(), 0, item.size());
     }
 
-    static SnapshotPart concatenate(SnapshotPart... parts) {
+    static SnapshotPart concatenateParts(SnapshotPart... parts) {
         return chunks -> {
             for (SnapshotPart part : parts) {
                 part.writeTo(chunks);

@@ -48,7 +48,7 @@ class ByteCodecTest {
         ChunkWriter writer = new ChunkWriter(chunk -> chunks.add(chunk.toByteArray()));
         writer.writeLargeItem(content);
         writer.beginItem().writeString("last");
-        writer.flush();
+        writer.flushChunk();
         assertThat(chunks).allMatch(chunk -> chunk.length <= 1 << 20);
         chunks.add(new byte[1]);
 

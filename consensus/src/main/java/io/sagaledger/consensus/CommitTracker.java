@@ -61,7 +61,7 @@ final class CommitTracker {
         return durableIndexes[localSite] > broadcastIndex;
     }
 
-    void flush() {
+    void flushAcknowledgements() {
         discardEarlierTerm();
         if (matchedIndex > syncRequestedIndex) {
             long index = matchedIndex;

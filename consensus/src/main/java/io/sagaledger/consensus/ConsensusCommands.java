@@ -6,7 +6,7 @@ public interface ConsensusCommands {
      * Appends a non-empty {@code payload} if this node still leads {@code group} in {@code term}. Once one proposal of
      * a term is dropped, all later ones are too and the term ends soon.
      */
-    void propose(int group, long term, byte[] payload);
+    void proposeEntry(int group, long term, byte[] payload);
 
     /** Requests {@link ConsensusListener#onReadBarrier}. Tokens increase per group. */
     void requestReadBarrier(int group, long token);

@@ -10,8 +10,8 @@ import java.util.function.Consumer;
 /**
  * All Raft replicas of one node. Single-threaded and deterministic.
  *
- * <p>Call {@link #replayWalRecord} for each surviving record, then {@link #start}. From then on pass any batch of
- * inputs and call {@link #flush}, at the latest by the time that the previous call returned.
+ * <p>Call {@link #replayWalRecord} for each surviving record, then {@link #startGroups}. From then on pass any batch of
+ * inputs and call {@link #flushOutput}, at the latest by the time that the previous call returned.
  */
 public final class ConsensusNode implements ConsensusCommands {
     public static final long TICK_INTERVAL_NANOS = 10 * Timeouts.MILLISECOND_NANOS;
@@ -41,13 +41,13 @@ public final class ConsensusNode implements ConsensusCommands {
         replay.replayRecord(position, record);
     }
 
-    /** Returns the members of each group that the replayed WAL holds. Valid before {@link #start}. */
+    /** Returns the members of each group that the replayed WAL holds. Valid before {@link #startGroups}. */
     public Map<Integer, int[]> getReplayedMembers() {
         return replay.getMembers();
     }
 
     /** Starts {@code groups}. Replayed groups that are not listed are removed. */
-    public void start(DiskVerdict verdict, List<GroupSpec> groups) {
+    public void startGroups(DiskVerdict verdict, List<GroupSpec> groups) {
         node.time.readClock();
         groups.forEach(spec -> Members.checkNodeIds(spec.members(), node.config.nodeId()));
         List<HardState> states = groups.stream()
@@ -103,7 +103,7 @@ public final class ConsensusNode implements ConsensusCommands {
     }
 
     /** Runs due timers and emits all output. Returns the monotonic time by which it must be called again. */
-    public long flush() {
+    public long flushOutput() {
         node.time.readClock();
         if (node.time.hasElapsed(tickNanos, TICK_INTERVAL_NANOS)) {
             runTimers();
@@ -111,7 +111,7 @@ public final class ConsensusNode implements ConsensusCommands {
         if (node.time.hasElapsed(readRoundNanos, READ_ROUND_INTERVAL_NANOS)) {
             startReadRound();
         }
-        replicas.values().forEach(Replica::flush);
+        replicas.values().forEach(Replica::flushOutput);
         if (walReleaseNeeded) {
             releaseWalPrefix();
         }
@@ -223,13 +223,13 @@ public final class ConsensusNode implements ConsensusCommands {
     }
 
     @Override
-    public void propose(int group, long term, byte[] payload) {
+    public void proposeEntry(int group, long term, byte[] payload) {
         if (payload.length == 0) {
             throw new IllegalArgumentException(
                     "payload for group=%d is empty, which is reserved for a term's first entry".formatted(group));
         }
         node.time.readClock();
-        runIfHosted(group, replica -> replica.propose(term, payload));
+        runIfHosted(group, replica -> replica.proposeEntry(term, payload));
     }
 
     @Override

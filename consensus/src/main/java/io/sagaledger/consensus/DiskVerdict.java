@@ -2,7 +2,7 @@ package io.sagaledger.consensus;
 
 /**
  * What storage found at startup. Storage must repeat a verdict other than {@link #INTACT} at every start until one WAL
- * sync has completed after {@link ConsensusNode#start}; from then on the WAL itself records the pending recovery.
+ * sync has completed after {@link ConsensusNode#startGroups}; from then on the WAL itself records the pending recovery.
  */
 public enum DiskVerdict {
     /** The WAL reaches its witness, or the directory was just created by init or restore. */

@@ -156,7 +156,7 @@ final class Election {
             return;
         }
         if (request.preVote()) {
-            answerPreVote(site, request.last());
+            replyToPreVote(site, request.last());
         } else if ((state.getVotedSite() == NodeIds.NONE || state.getVotedSite() == site)
                 && request.last().isAtLeast(state.log.getLastId())
                 && support.isVoteAllowed()) {
@@ -165,7 +165,7 @@ final class Election {
         }
     }
 
-    private void answerPreVote(int site, EntryId candidateLast) {
+    private void replyToPreVote(int site, EntryId candidateLast) {
         if (time.hasElapsed(getLeaderlessSinceNanos(), Timeouts.SUSPICION_NANOS)
                 && (candidateLast.isAtLeast(state.log.getLastId()) || extendCandidateLog(site, candidateLast))) {
             state.sendMessage(site, new Message.VoteGrant(true));

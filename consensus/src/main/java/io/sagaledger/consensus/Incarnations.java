@@ -38,7 +38,7 @@ final class Incarnations {
         return values[site];
     }
 
-    boolean includes(Incarnations other) {
+    boolean includesAll(Incarnations other) {
         for (int site = 0; site < SITE_COUNT; site++) {
             if (other.values[site] > values[site]) {
                 return false;

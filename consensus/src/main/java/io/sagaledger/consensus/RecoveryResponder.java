@@ -4,7 +4,7 @@ package io.sagaledger.consensus;
 final class RecoveryResponder {
     private RecoveryResponder() {}
 
-    static void answerRecoveryRequest(RaftState state, int site, Message.RecoveryRequest request) {
+    static void handleRecoveryRequest(RaftState state, int site, Message.RecoveryRequest request) {
         if (state.node.wal.isStalled()) {
             return;
         }
@@ -13,7 +13,7 @@ final class RecoveryResponder {
                 site, new Message.RecoveryReply(request.nonce(), state.getVerdict(), state.log.getLastId())));
     }
 
-    static void answerFetchRequest(RaftState state, int site, Message.FetchRequest request) {
+    static void handleFetchRequest(RaftState state, int site, Message.FetchRequest request) {
         RaftLog log = state.log;
         LogSlice slice = log.contains(request.previous())
                 ? log.getSlice(request.previous().index(), RaftLog.MAX_SLICE_BYTES)

@@ -55,8 +55,8 @@ final class Replica {
 
     private void routeRecoveryMessage(int site, Message message) {
         switch (message) {
-            case Message.RecoveryRequest request -> RecoveryResponder.answerRecoveryRequest(state, site, request);
-            case Message.FetchRequest request -> RecoveryResponder.answerFetchRequest(state, site, request);
+            case Message.RecoveryRequest request -> RecoveryResponder.handleRecoveryRequest(state, site, request);
+            case Message.FetchRequest request -> RecoveryResponder.handleFetchRequest(state, site, request);
             case Message.RecoveryReply reply when recovery != null -> recovery.onRecoveryReply(site, reply);
             case Message.FetchReply reply when recovery != null -> recovery.onFetchReply(reply);
             default -> {}
@@ -117,7 +117,7 @@ final class Replica {
 
     /** Adopts the sender's incarnations and term. Returns false if the sender's own incarnation is superseded. */
     private boolean acceptSender(int site, long term, Incarnations incarnations) {
-        if (!state.getIncarnations().includes(incarnations)) {
+        if (!state.getIncarnations().includesAll(incarnations)) {
             mergeIncarnations(incarnations);
         }
         if (incarnations.get(site) < state.getIncarnations().get(site)) {
@@ -210,7 +210,7 @@ final class Replica {
         }
     }
 
-    void flush() {
+    void flushOutput() {
         if (!flushNeeded && !commits.hasUnsentAck()) {
             return;
         }
@@ -221,7 +221,7 @@ final class Replica {
         if (election.hasWon()) {
             becomeLeader();
         }
-        commits.flush();
+        commits.flushAcknowledgements();
         if (leadership != null) {
             leadership.sendAppends();
             if (leadership.tryCompleteTransfer()) {
@@ -235,7 +235,7 @@ final class Replica {
         }
     }
 
-    void propose(long term, byte[] payload) {
+    void proposeEntry(long term, byte[] payload) {
         if (leadership != null && term == state.getTerm()) {
             flushNeeded = true;
             leadership.appendPayload(payload);

@@ -36,7 +36,7 @@ final class ScriptedReplica implements ConsensusListener, ConsensusClock {
                 ConsensusConfig.createDefault(LOCAL_SITE, ++sequence),
                 new ConsensusPorts(this, this::recordFrame, disk, this));
         disk.records.forEach(consensus::replayWalRecord);
-        consensus.start(verdict, List.of(new GroupSpec(0, new int[] {0, 1, 2, 3, 4}, LogPosition.INITIAL)));
+        consensus.startGroups(verdict, List.of(new GroupSpec(0, new int[] {0, 1, 2, 3, 4}, LogPosition.INITIAL)));
         syncWal();
     }
 
@@ -49,7 +49,7 @@ final class ScriptedReplica implements ConsensusListener, ConsensusClock {
     void advanceTime(long durationMillis) {
         for (long step = 0; step < durationMillis; step++) {
             nowNanos += Timeouts.MILLISECOND_NANOS;
-            consensus.flush();
+            consensus.flushOutput();
         }
     }
 
@@ -60,7 +60,7 @@ final class ScriptedReplica implements ConsensusListener, ConsensusClock {
     void syncWal(long position) {
         disk.completeSync(position);
         consensus.onWalSynced(position);
-        consensus.flush();
+        consensus.flushOutput();
     }
 
     void receiveMessage(int site, long term, Message message) {
@@ -79,7 +79,7 @@ final class ScriptedReplica implements ConsensusListener, ConsensusClock {
                 List.of(summary),
                 List.of(new Envelope(0, term, peerIncarnations, message)));
         consensus.onFrame(site, frame.encode(new ByteWriter()));
-        consensus.flush();
+        consensus.flushOutput();
     }
 
     static LogSlice createLog(long... entryTerms) {

@@ -52,7 +52,7 @@ final class TestNode implements ConsensusListener, ConsensusClock {
                 groups.add(openGroup(group));
             }
         }
-        consensus.start(disk.verdict, groups);
+        consensus.startGroups(disk.verdict, groups);
     }
 
     GroupSpec openGroup(int group) {
@@ -101,7 +101,7 @@ final class TestNode implements ConsensusListener, ConsensusClock {
             if (!applyPaused) {
                 delivered.forEach((group, position) -> consensus.onApplied(group, position.index()));
             }
-            deadlineNanos = consensus.flush();
+            deadlineNanos = consensus.flushOutput();
         }
         if (syncingPosition == 0 && disk.requestedPosition > disk.syncedPosition) {
             syncingPosition = disk.requestedPosition;
@@ -123,7 +123,8 @@ final class TestNode implements ConsensusListener, ConsensusClock {
         var payload = new ByteWriter();
         payload.writeLong(cluster.random.nextLong());
         long term = statuses.get(group).term();
-        enqueueInput(() -> consensus.propose(group, term, Arrays.copyOf(payload.toByteArray(), cluster.payloadBytes)));
+        enqueueInput(
+                () -> consensus.proposeEntry(group, term, Arrays.copyOf(payload.toByteArray(), cluster.payloadBytes)));
     }
 
     void requestRead(int group) {

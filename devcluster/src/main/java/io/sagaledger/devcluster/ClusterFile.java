@@ -31,7 +31,7 @@ public final class ClusterFile {
     }
 
     /** Reads {@code path}, which is the file or its directory. */
-    public static ClusterFile read(Path path) throws IOException {
+    public static ClusterFile readFrom(Path path) throws IOException {
         Path file = (Files.isDirectory(path) ? path.resolve("cluster.json") : path).toAbsolutePath();
         return new ClusterFile(file, MAPPER.readValue(file.toFile(), ObjectNode.class));
     }
@@ -102,7 +102,7 @@ public final class ClusterFile {
                 file.resolveSibling("cluster.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
             // Closing the channel releases the lock.
             lockFile.lock();
-            ObjectNode current = read(file).root;
+            ObjectNode current = readFrom(file).root;
             update.accept(current);
             // A temporary file is readable by its owner only, which the operator token needs.
             Path temporaryFile = Files.createTempFile(file.resolveSibling("."), "cluster", ".tmp");

@@ -35,14 +35,14 @@ public record ClusterOptions(int nodesPerSite, int shardCount, NetworkProfile ne
         return Files.exists(directory.resolve(FILE_NAME));
     }
 
-    static ClusterOptions read(Path directory) throws IOException {
+    static ClusterOptions readFrom(Path directory) throws IOException {
         if (!existsIn(directory)) {
             throw new IOException("directory=%s has no local cluster; create one with 'dev up'".formatted(directory));
         }
         return ClusterFile.MAPPER.readValue(directory.resolve(FILE_NAME).toFile(), ClusterOptions.class);
     }
 
-    void write(Path directory) throws IOException {
+    void writeTo(Path directory) throws IOException {
         ClusterFile.MAPPER.writeValue(directory.resolve(FILE_NAME).toFile(), this);
     }
 

@@ -36,12 +36,12 @@ final class DelayedPipe extends ChannelInboundHandlerAdapter {
     public void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf data = (ByteBuf) message;
         bufferedBytes += data.capacity();
-        enqueue(context.channel(), data);
+        enqueueData(context.channel(), data);
     }
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        enqueue(context.channel(), null);
+        enqueueData(context.channel(), null);
     }
 
     @Override
@@ -49,7 +49,7 @@ final class DelayedPipe extends ChannelInboundHandlerAdapter {
         var _ = context.close();
     }
 
-    private void enqueue(Channel source, @Nullable ByteBuf data) {
+    private void enqueueData(Channel source, @Nullable ByteBuf data) {
         segments.add(new Segment(System.nanoTime() + delayNanos, data));
         if (segments.size() == 1) {
             deliverDueSegments(source);

@@ -38,7 +38,8 @@ final class JavaProcesses {
     }
 
     /** Starts a JVM with this process's class path, appending its output to the log file of {@code name}. */
-    Process start(String name, List<String> javaOptions, String mainClass, List<String> arguments) throws IOException {
+    Process startProcess(String name, List<String> javaOptions, String mainClass, List<String> arguments)
+            throws IOException {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 createMarker(name),
@@ -62,7 +63,7 @@ final class JavaProcesses {
 
     /** Returns the process if it still runs as {@code name} of this cluster, so that a reused pid is never signalled. */
     @Nullable
-    ProcessHandle find(String name, long pid) {
+    ProcessHandle findProcess(String name, long pid) {
         return pid <= 0
                 ? null
                 : ProcessHandle.of(pid)
@@ -88,7 +89,7 @@ final class JavaProcesses {
     }
 
     /** Kills the processes and waits until they have released their files and ports. */
-    static void kill(List<ProcessHandle> processes) throws InterruptedException {
+    static void killProcesses(List<ProcessHandle> processes) throws InterruptedException {
         processes.forEach(ProcessHandle::destroyForcibly);
         awaitExit(processes);
     }

@@ -72,7 +72,7 @@ public final class LinkProxy implements AutoCloseable {
     /** Serves the local cluster in the directory {@code arguments[0]} until the process is stopped. */
     public static void main(String[] arguments) throws IOException {
         Path directory = Path.of(arguments[0]);
-        ClusterOptions options = ClusterOptions.read(directory);
+        ClusterOptions options = ClusterOptions.readFrom(directory);
         PeerPorts ports = new PeerPorts(directory);
         try (LinkProxy proxy = new LinkProxy(options.getProxyPort(), options.network(), ports::getNodesByPort)) {
             proxy.listener.closeFuture().syncUninterruptibly();

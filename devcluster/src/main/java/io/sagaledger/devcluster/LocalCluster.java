@@ -42,7 +42,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Initializes a cluster in {@code directory} without starting it. */
     public static LocalCluster create(Path directory, ClusterOptions options) throws IOException, InterruptedException {
         LocalCluster cluster = new LocalCluster(Files.createDirectories(directory), options.assignPorts());
-        cluster.initialize("init", "--shards=" + options.shardCount());
+        cluster.initializeNodes("init", "--shards=" + options.shardCount());
         return cluster;
     }
 
@@ -50,20 +50,20 @@ public final class LocalCluster implements AutoCloseable {
     public static LocalCluster createFromBackup(Path directory, ClusterOptions options, Path backupDirectory)
             throws IOException, InterruptedException {
         LocalCluster cluster = new LocalCluster(Files.createDirectories(directory), options.assignPorts());
-        cluster.initialize("restore", "--backup=" + backupDirectory.toAbsolutePath());
+        cluster.initializeNodes("restore", "--backup=" + backupDirectory.toAbsolutePath());
         // The backup's participants have the approval URLs and signing secrets of a cluster that may still run.
         Files.writeString(cluster.getConfigFile(), "approval_hosts: loopback\n", StandardOpenOption.APPEND);
         return cluster;
     }
 
     public static LocalCluster open(Path directory) throws IOException {
-        return new LocalCluster(directory, ClusterOptions.read(directory));
+        return new LocalCluster(directory, ClusterOptions.readFrom(directory));
     }
 
     /** Starts a cluster in a temporary directory. {@link #close()} or the exit of this JVM removes it. */
     public static LocalCluster startTemporary(ClusterOptions options) throws IOException, InterruptedException {
         LocalCluster cluster = createTemporary(options);
-        cluster.start();
+        cluster.startNodes();
         return cluster;
     }
 
@@ -102,7 +102,7 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    private void initialize(String command, String contentOption) throws IOException, InterruptedException {
+    private void initializeNodes(String command, String contentOption) throws IOException, InterruptedException {
         List<String> arguments = new ArrayList<>(List.of(
                 command,
                 contentOption,
@@ -114,14 +114,14 @@ public final class LocalCluster implements AutoCloseable {
             arguments.add("--tls");
         }
         runCommand(arguments);
-        options.write(directory);
+        options.writeTo(directory);
     }
 
     /** Runs a {@code sagaledger} command to its end, and throws its output if it fails. */
     public void runCommand(List<String> arguments) throws IOException, InterruptedException {
         String name = arguments.getFirst();
         if (processes
-                        .start(name, List.of("-XX:TieredStopAtLevel=1"), JavaProcesses.CLI_MAIN_CLASS, arguments)
+                        .startProcess(name, List.of("-XX:TieredStopAtLevel=1"), JavaProcesses.CLI_MAIN_CLASS, arguments)
                         .waitFor()
                 != 0) {
             throw new IOException("%s failed: %s"
@@ -143,7 +143,7 @@ public final class LocalCluster implements AutoCloseable {
         return options;
     }
 
-    /** Changes the network profile for the next {@link #start()}. The other options are fixed at creation. */
+    /** Changes the network profile for the next {@link #startNodes()}. The other options are fixed at creation. */
     public void changeOptions(ClusterOptions requested) throws IOException, InterruptedException {
         var changed = new ClusterOptions(
                 options.nodesPerSite(), options.shardCount(), requested.network(), options.basePort(), options.tls());
@@ -154,7 +154,7 @@ public final class LocalCluster implements AutoCloseable {
         if (!changed.equals(options)) {
             stopProxy();
             options = changed;
-            options.write(directory);
+            options.writeTo(directory);
         }
     }
 
@@ -167,7 +167,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public ClusterFile readClusterFile() throws IOException {
-        return ClusterFile.read(directory);
+        return ClusterFile.readFrom(directory);
     }
 
     public List<ClusterFile.Node> getNodes() throws IOException {
@@ -175,11 +175,11 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public boolean isRunning(ClusterFile.Node node) {
-        return processes.find(node.id(), node.pid()) != null;
+        return processes.findProcess(node.id(), node.pid()) != null;
     }
 
     /** Starts whatever is not running, resumes paused nodes, heals the network, and waits until every node serves. */
-    public void start() throws IOException, InterruptedException {
+    public void startNodes() throws IOException, InterruptedException {
         ClusterFile file = readClusterFile();
         // Without the port checks, the readiness checks could succeed against another cluster.
         for (ClusterFile.Node node : file.getNodes()) {
@@ -187,10 +187,10 @@ public final class LocalCluster implements AutoCloseable {
                 PortRanges.checkFree(node.url().getPort());
             }
         }
-        if (processes.find(PROXY_NAME, file.getLinkProxyPid()) == null) {
+        if (processes.findProcess(PROXY_NAME, file.getLinkProxyPid()) == null) {
             PortRanges.checkFree(options.getProxyPort());
             file.saveLinkProxyPid(processes
-                    .start(
+                    .startProcess(
                             PROXY_NAME,
                             List.of("-Xmx512m", "-Xmn128m", "-XX:MaxDirectMemorySize=8g", "-XX:+UseSerialGC"),
                             LinkProxy.class.getName(),
@@ -200,7 +200,7 @@ public final class LocalCluster implements AutoCloseable {
         setCutLinks(Set.of());
         List<String> nodeIds =
                 file.getNodes().stream().map(ClusterFile.Node::id).toList();
-        resume(nodeIds);
+        resumeNodes(nodeIds);
         startNodes(nodeIds);
         waitUntilReady(nodeIds);
     }
@@ -218,13 +218,13 @@ public final class LocalCluster implements AutoCloseable {
     /** Applies an action of {@code dev fault}. */
     public void injectFault(String action, List<String> targets) throws IOException, InterruptedException {
         switch (action) {
-            case "kill" -> kill(targets);
+            case "kill" -> killNodes(targets);
             case "stop" -> JavaProcesses.stopGracefully(findProcesses(targets));
-            case "restart" -> restart(targets);
-            case "pause" -> pause(targets);
-            case "resume" -> resume(targets);
-            case "wipe" -> wipe(targets);
-            case "partition" -> partition(targets);
+            case "restart" -> restartNodes(targets);
+            case "pause" -> pauseNodes(targets);
+            case "resume" -> resumeNodes(targets);
+            case "wipe" -> wipeNodes(targets);
+            case "partition" -> partitionNodes(targets);
             case "heal" -> setCutLinks(Set.of());
             default ->
                 throw new IllegalArgumentException(
@@ -233,26 +233,26 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    public void kill(List<String> targets) throws IOException, InterruptedException {
-        JavaProcesses.kill(findProcesses(targets));
+    public void killNodes(List<String> targets) throws IOException, InterruptedException {
+        JavaProcesses.killProcesses(findProcesses(targets));
     }
 
     /** Kills the targets that run and starts all of them, without waiting for their recovery. */
-    public void restart(List<String> targets) throws IOException, InterruptedException {
-        kill(targets);
+    public void restartNodes(List<String> targets) throws IOException, InterruptedException {
+        killNodes(targets);
         startNodes(targets);
     }
 
-    public void pause(List<String> targets) throws IOException, InterruptedException {
+    public void pauseNodes(List<String> targets) throws IOException, InterruptedException {
         JavaProcesses.sendSignal("STOP", findProcesses(targets));
     }
 
-    public void resume(List<String> targets) throws IOException, InterruptedException {
+    public void resumeNodes(List<String> targets) throws IOException, InterruptedException {
         JavaProcesses.sendSignal("CONT", findProcesses(targets));
     }
 
     /** Empties the data directories of stopped targets. */
-    public void wipe(List<String> targets) throws IOException {
+    public void wipeNodes(List<String> targets) throws IOException {
         if (!findProcesses(targets).isEmpty()) {
             throw new IllegalArgumentException("targets=%s must be killed before they are wiped".formatted(targets));
         }
@@ -278,7 +278,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Cuts the targets off from all other nodes, replacing any earlier partition. */
-    public void partition(List<String> targets) throws IOException, InterruptedException {
+    public void partitionNodes(List<String> targets) throws IOException, InterruptedException {
         List<ClusterFile.Node> isolated = resolveTargets(targets);
         List<ClusterFile.Node> nodes = getNodes();
         Set<Link> links = new HashSet<>();
@@ -303,17 +303,17 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Stops every process and keeps the data. */
-    public synchronized void stop() throws IOException, InterruptedException {
-        JavaProcesses.kill(readClusterFile().getAllNodes().stream()
-                .flatMap(node -> Stream.ofNullable(processes.find(node.id(), node.pid())))
+    public synchronized void stopProcesses() throws IOException, InterruptedException {
+        JavaProcesses.killProcesses(readClusterFile().getAllNodes().stream()
+                .flatMap(node -> Stream.ofNullable(processes.findProcess(node.id(), node.pid())))
                 .toList());
         stopProxy();
     }
 
     private void stopProxy() throws IOException, InterruptedException {
-        JavaProcesses.kill(
-                Stream.ofNullable(processes.find(PROXY_NAME, readClusterFile().getLinkProxyPid()))
-                        .toList());
+        JavaProcesses.killProcesses(Stream.ofNullable(
+                        processes.findProcess(PROXY_NAME, readClusterFile().getLinkProxyPid()))
+                .toList());
     }
 
     /** Stops every process and deletes the cluster's files. */
@@ -324,7 +324,7 @@ public final class LocalCluster implements AutoCloseable {
         }
         closed = true;
         try {
-            stop();
+            stopProcesses();
             deleteWitnessFiles(readClusterFile().getAllNodes());
             FileTrees.deleteTree(directory);
         } catch (IOException exception) {
@@ -337,7 +337,7 @@ public final class LocalCluster implements AutoCloseable {
     /** Returns the processes of the targets that run. */
     public List<ProcessHandle> findProcesses(List<String> targets) throws IOException {
         return resolveTargets(targets).stream()
-                .flatMap(node -> Stream.ofNullable(processes.find(node.id(), node.pid())))
+                .flatMap(node -> Stream.ofNullable(processes.findProcess(node.id(), node.pid())))
                 .toList();
     }
 

@@ -12,7 +12,7 @@ public record LocalMembership(LocalCluster cluster) {
         for (String nodeId : nodeIds) {
             registerNode("add-node", nodeId);
         }
-        cluster.restart(nodeIds);
+        cluster.restartNodes(nodeIds);
         cluster.waitUntilReady(nodeIds);
     }
 
@@ -22,11 +22,11 @@ public record LocalMembership(LocalCluster cluster) {
             throw new IllegalArgumentException("node=%s is not in the cluster".formatted(nodeId));
         }
         List<String> targets = List.of(nodeId);
-        cluster.kill(targets);
-        cluster.wipe(targets);
+        cluster.killNodes(targets);
+        cluster.wipeNodes(targets);
         cluster.deleteWitnesses(targets);
         registerNode("replace-node", nodeId);
-        cluster.restart(targets);
+        cluster.restartNodes(targets);
         cluster.waitUntilReady(targets);
     }
 

@@ -23,7 +23,7 @@ final class PeerPorts {
         try {
             FileTime currentTime = Files.getLastModifiedTime(file);
             if (!currentTime.equals(modifiedTime)) {
-                nodesByPort = ClusterFile.read(file).getNodes().stream()
+                nodesByPort = ClusterFile.readFrom(file).getNodes().stream()
                         .collect(Collectors.toMap(node -> node.url().getPort() + 1, ClusterFile.Node::id));
                 modifiedTime = currentTime;
             }

@@ -23,7 +23,8 @@ record StartupPoller(JavaProcesses processes, HttpClient.Builder httpBuilder) {
         try (HttpClient http = httpBuilder.build()) {
             while (!isSuccessful(http, request.timeout(REQUEST_TIMEOUT).build())) {
                 Thread.sleep(POLL_INTERVAL_MILLIS);
-                if (processes.find(processName, pid) == null || Instant.now().isAfter(deadline)) {
+                if (processes.findProcess(processName, pid) == null
+                        || Instant.now().isAfter(deadline)) {
                     List<String> log = Files.readAllLines(processes.getLogFile(processName));
                     throw new IOException("%s exited or did not become ready. The end of %s:\n%s"
                             .formatted(

@@ -20,14 +20,14 @@ class LocalClusterTest {
     void keepsThePidsOfOverlappingCommands() throws IOException {
         Files.writeString(directory.resolve("cluster.json"), """
                 {"nodes": [{"id": "s1n1"}, {"id": "s2n1"}]}""");
-        ClusterFile first = ClusterFile.read(directory);
-        ClusterFile second = ClusterFile.read(directory);
+        ClusterFile first = ClusterFile.readFrom(directory);
+        ClusterFile second = ClusterFile.readFrom(directory);
 
         first.saveNodePid("s1n1", 11);
         second.saveNodePid("s2n1", 22);
         first.saveLinkProxyPid(33);
 
-        assertThat(ClusterFile.read(directory).getNodes())
+        assertThat(ClusterFile.readFrom(directory).getNodes())
                 .map(ClusterFile.Node::pid)
                 .containsExactly(11L, 22L);
     }
@@ -36,12 +36,13 @@ class LocalClusterTest {
     void startsNoProcessIfAnApiPortIsInUse() throws IOException {
         try (var listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             int port = listener.getLocalPort();
-            new ClusterOptions(1, 5, NetworkProfile.WAN, port, false).write(directory);
+            new ClusterOptions(1, 5, NetworkProfile.WAN, port, false).writeTo(directory);
             Files.writeString(directory.resolve("cluster.json"), """
                     {"nodes": [{"id": "s1n1", "url": "http://127.0.0.1:%d"}]}""".formatted(port));
 
-            assertThatThrownBy(LocalCluster.open(directory)::start).hasMessageContaining("port=%d is in use", port);
-            assertThat(ClusterFile.read(directory).getLinkProxyPid()).isZero();
+            assertThatThrownBy(LocalCluster.open(directory)::startNodes)
+                    .hasMessageContaining("port=%d is in use", port);
+            assertThat(ClusterFile.readFrom(directory).getLinkProxyPid()).isZero();
         }
     }
 }

@@ -11,12 +11,12 @@ import java.util.function.Consumer;
 public interface Backend {
     /**
      * Routes {@code request} to its shard, with failover and a timeout. Calls {@code callback} exactly once, on any
-     * thread. The request may stay queued until {@link #flush}.
+     * thread. The request may stay queued until {@link #flushRequests}.
      */
-    void submit(Principal principal, Request request, Consumer<Response> callback);
+    void submitRequest(Principal principal, Request request, Consumer<Response> callback);
 
-    /** Ends a burst of {@link #submit} calls of the calling thread. */
-    void flush();
+    /** Ends a burst of {@link #submitRequest} calls of the calling thread. */
+    void flushRequests();
 
     /** Returns the newest settings that this node has applied. Called for every request. */
     Settings getSettings();

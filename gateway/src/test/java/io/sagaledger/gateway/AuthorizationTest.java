@@ -39,12 +39,14 @@ class AuthorizationTest extends GatewayTestBase {
                 if (!method.getValue().has("security") && !path.getKey().startsWith("/v1/cluster")) {
                     String route = method.getKey().toUpperCase(Locale.ROOT) + " "
                             + path.getKey().replaceAll("\\{\\w+}", "1");
-                    assertThat(send(null, route, "").headers().firstValue("WWW-Authenticate"))
+                    assertThat(sendRequest(null, route, "").headers().firstValue("WWW-Authenticate"))
                             .as(route)
                             .contains("Bearer");
-                    assertThat(send("unknown", route, "").status()).as(route).isEqualTo(401);
+                    assertThat(sendRequest("unknown", route, "").status())
+                            .as(route)
+                            .isEqualTo(401);
                     if (method.getValue().get("summary").asText().endsWith("(operator)")) {
-                        assertThat(send(PAYER_TOKEN, route, "").status())
+                        assertThat(sendRequest(PAYER_TOKEN, route, "").status())
                                 .as(route)
                                 .isEqualTo(403);
                     }
@@ -70,7 +72,7 @@ class AuthorizationTest extends GatewayTestBase {
 
     @Test
     void verifiesAnUnknownTokenWithAReadThatStartsAfterTheRequest() throws Exception {
-        send(null, "GET /healthz", "");
+        sendRequest(null, "GET /healthz", "");
         backend.deferredRequests = Request.GetSettings.class::isInstance;
         var earlier = client.sendAsync(
                 buildRequest("unknown", "GET /v1/accounts/1", "").build(), HttpResponse.BodyHandlers.ofString());
@@ -80,7 +82,7 @@ class AuthorizationTest extends GatewayTestBase {
         var later = client.sendAsync(
                 buildRequest("new", "PATCH /v1/accounts/1", "{'status':'open'}").build(),
                 HttpResponse.BodyHandlers.ofString());
-        send(null, "GET /healthz", "");
+        sendRequest(null, "GET /healthz", "");
         staleResponse.run();
         backend.deferredResponses.take().run();
 
@@ -93,7 +95,7 @@ class AuthorizationTest extends GatewayTestBase {
     void answersNoQuorumIfAnUnknownTokenCannotBeVerified() throws Exception {
         backend.override = _ -> new Response.Problem(ErrorCode.OUTCOME_UNKNOWN, "timeout");
 
-        assertThat(send("new", "POST /v1/transfers", TRANSFER_BODY).getText("code"))
+        assertThat(sendRequest("new", "POST /v1/transfers", TRANSFER_BODY).getText("code"))
                 .isEqualTo("no_quorum");
     }
 
@@ -134,8 +136,8 @@ class AuthorizationTest extends GatewayTestBase {
         backend.override = request ->
                 request instanceof Request.SubmitVerdict ? new Response.Problem(ErrorCode.FORBIDDEN, "") : null;
 
-        assertThat(send(PAYEE_TOKEN, route, body).status()).isEqualTo(403);
-        assertThat(send(UNRELATED_TOKEN, route, body).status()).isEqualTo(404);
+        assertThat(sendRequest(PAYEE_TOKEN, route, body).status()).isEqualTo(403);
+        assertThat(sendRequest(UNRELATED_TOKEN, route, body).status()).isEqualTo(404);
     }
 
     @Test
@@ -167,12 +169,13 @@ class AuthorizationTest extends GatewayTestBase {
             when !read.confirmed() -> new Response.Problem(ErrorCode.ACCOUNT_NOT_FOUND, "");
             default -> null;
         };
-        assertThat(send(PAYEE_TOKEN, "POST " + TRANSFER_PATH + "/accept", "").status())
+        assertThat(sendRequest(PAYEE_TOKEN, "POST " + TRANSFER_PATH + "/accept", "")
+                        .status())
                 .isEqualTo(200);
 
         backend.override =
                 request -> request instanceof Request.GetTransfer read && !read.confirmed() ? HELD_TRANSFER : null;
-        assertThat(send(PAYEE_TOKEN, "POST " + TRANSFER_PATH + "/refunds", "{'amount':1}")
+        assertThat(sendRequest(PAYEE_TOKEN, "POST " + TRANSFER_PATH + "/refunds", "{'amount':1}")
                         .status())
                 .isEqualTo(200);
     }
@@ -180,8 +183,8 @@ class AuthorizationTest extends GatewayTestBase {
     /** Returns the statuses for the payer's, the payee's and an unrelated participant. */
     private List<Integer> getStatusByRole(String route, String body) throws Exception {
         return List.of(
-                send(PAYER_TOKEN, route, body).status(),
-                send(PAYEE_TOKEN, route, body).status(),
-                send(UNRELATED_TOKEN, route, body).status());
+                sendRequest(PAYER_TOKEN, route, body).status(),
+                sendRequest(PAYEE_TOKEN, route, body).status(),
+                sendRequest(UNRELATED_TOKEN, route, body).status());
     }
 }

@@ -131,7 +131,7 @@ class BatchTest extends GatewayTestBase {
         batch.cancelRequest();
         response.run();
 
-        while (send(FakeBackend.PAYER_TOKEN, "GET /v1/status", "").status() == 429) {
+        while (sendRequest(FakeBackend.PAYER_TOKEN, "GET /v1/status", "").status() == 429) {
             Thread.sleep(10);
         }
         assertThat(backend.deferredResponses).isEmpty();

@@ -105,14 +105,15 @@ class ConnectionTest extends GatewayTestBase {
     @ParameterizedTest
     @ValueSource(strings = {"HTTP_1_1", "HTTP_2"})
     void refusesAnOversizedBodyAndServesTheNextRequest(HttpClient.Version version) throws Exception {
-        send(buildRequest(null, "GET /healthz", "").version(version));
+        sendRequest(buildRequest(null, "GET /healthz", "").version(version));
 
-        assertThat(send(buildRequest(FakeBackend.OPERATOR_TOKEN, "PATCH /v1/accounts/1", "{}" + " ".repeat(200_000))
+        assertThat(sendRequest(buildRequest(
+                                        FakeBackend.OPERATOR_TOKEN, "PATCH /v1/accounts/1", "{}" + " ".repeat(200_000))
                                 .version(version))
                         .getText("code"))
                 .isEqualTo("body_too_large");
         assertThat(backend.requests).isEmpty();
-        assertThat(send(buildRequest(FakeBackend.OPERATOR_TOKEN, "PATCH /v1/accounts/1", "{}")
+        assertThat(sendRequest(buildRequest(FakeBackend.OPERATOR_TOKEN, "PATCH /v1/accounts/1", "{}")
                                 .version(version))
                         .status())
                 .isEqualTo(200);
@@ -137,7 +138,7 @@ class ConnectionTest extends GatewayTestBase {
     @Test
     void closesConnectionsAboveTheLimit() throws Exception {
         restartGateway(new GatewayLimits(1_000, 1_000, 1, 600_000, 10, 10), null);
-        send(null, "GET /healthz", "");
+        sendRequest(null, "GET /healthz", "");
 
         assertThat(exchangeRaw("")).isEmpty();
     }

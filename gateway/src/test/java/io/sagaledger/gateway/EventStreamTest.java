@@ -99,7 +99,8 @@ class EventStreamTest extends GatewayTestBase {
     void refusesATokenWhoseRevocationHasNotReachedTheNode() throws Exception {
         backend.confirmedSettings = FakeBackend.createSettings(2, Map.of());
 
-        assertThat(send(FakeBackend.PAYER_TOKEN, "GET /v1/events", "").status()).isEqualTo(401);
+        assertThat(sendRequest(FakeBackend.PAYER_TOKEN, "GET /v1/events", "").status())
+                .isEqualTo(401);
     }
 
     @Test

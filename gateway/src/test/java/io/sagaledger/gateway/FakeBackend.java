@@ -103,7 +103,7 @@ class FakeBackend implements Backend {
     }
 
     @Override
-    public void submit(Principal principal, Request request, Consumer<Response> callback) {
+    public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
         requests.add(request);
         Response response = Objects.requireNonNullElseGet(override.apply(request), () -> createResponse(request));
         if (deferredRequests.test(request)) {
@@ -155,7 +155,7 @@ class FakeBackend implements Backend {
     }
 
     @Override
-    public void flush() {}
+    public void flushRequests() {}
 
     @Override
     public Settings getSettings() {

@@ -126,12 +126,12 @@ final class GatewayBenchmark {
         }
 
         @Override
-        public void submit(Principal principal, Request request, Consumer<Response> callback) {
+        public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
             burst.add(() -> callback.accept(createResponse(request)));
         }
 
         @Override
-        public void flush() {
+        public void flushRequests() {
             List<Runnable> responses = burst;
             burst = new ArrayList<>();
             var _ = worker.schedule(() -> responses.forEach(Runnable::run), 1, TimeUnit.MILLISECONDS);

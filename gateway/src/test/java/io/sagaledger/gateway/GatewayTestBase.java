@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(120)
 abstract class GatewayTestBase {
     static final ObjectMapper MAPPER = new ObjectMapper();
-    static final String TRANSFER_PATH = "/v1/transfers/" + FakeBackend.TRANSFER_ID.format();
+    static final String TRANSFER_PATH = "/v1/transfers/" + FakeBackend.TRANSFER_ID.toApiString();
     static final String TRANSFER_BODY = "{'payer':1,'payee':2,'amount':500}";
 
     final FakeBackend backend = new FakeBackend();
@@ -79,14 +79,14 @@ abstract class GatewayTestBase {
     }
 
     final Reply sendAsOperator(String route, String body) throws Exception {
-        return send(FakeBackend.OPERATOR_TOKEN, route, body);
+        return sendRequest(FakeBackend.OPERATOR_TOKEN, route, body);
     }
 
-    final Reply send(String token, String route, String body) throws Exception {
-        return send(buildRequest(token, route, body).header("Idempotency-Key", "key"));
+    final Reply sendRequest(String token, String route, String body) throws Exception {
+        return sendRequest(buildRequest(token, route, body).header("Idempotency-Key", "key"));
     }
 
-    final Reply send(HttpRequest.Builder request) throws Exception {
+    final Reply sendRequest(HttpRequest.Builder request) throws Exception {
         HttpResponse<String> response = sendUnchecked(request);
         JsonNode body = MAPPER.readTree(response.body());
         String contentType = response.headers().firstValue("Content-Type").orElseThrow();

@@ -30,7 +30,7 @@ class RoutesTest extends GatewayTestBase {
     /** A single request, the fields that the equivalent batch line adds to the body, and the request that both become. */
     private record Example(String route, String body, String batchFields, Request expectedRequest) {}
 
-    private static final String ID_FIELD = ",'id':'" + TRANSFER_ID.format() + "'";
+    private static final String ID_FIELD = ",'id':'" + TRANSFER_ID.toApiString() + "'";
     private static final List<Example> EXAMPLES = List.of(
             new Example(
                     "POST /v1/accounts",
@@ -194,21 +194,22 @@ class RoutesTest extends GatewayTestBase {
         assertThat(backend.requests)
                 .last()
                 .isEqualTo(new Request.CreateToken("bank", Tokens.hashToken(created.getText("token"))));
-        assertThat(send(created.getText("token"), "GET /v1/accounts/1", "").status())
+        assertThat(sendRequest(created.getText("token"), "GET /v1/accounts/1", "")
+                        .status())
                 .isEqualTo(200);
     }
 
     @Test
     void reportsStatusAndProbesWithoutAQuorum() throws Exception {
-        assertThat(send(null, "GET /readyz", "").status()).isEqualTo(200);
+        assertThat(sendRequest(null, "GET /readyz", "").status()).isEqualTo(200);
         backend.hasQuorum = false;
 
         JsonNode status = sendAsOperator("GET /v1/status", "").body();
         assertThat(status.get("has_quorum").asBoolean()).isFalse();
         assertThat(status.get("shards").findValuesAsText("owner")).containsExactly("s3", "null");
         assertThat(status.get("sites").findValuesAsText("owned_shards")).containsExactly("0", "0", "1", "0", "0");
-        assertThat(send(null, "GET /readyz", "").status()).isEqualTo(503);
-        assertThat(send(null, "GET /healthz", "").status()).isEqualTo(200);
+        assertThat(sendRequest(null, "GET /readyz", "").status()).isEqualTo(503);
+        assertThat(sendRequest(null, "GET /healthz", "").status()).isEqualTo(200);
         assertThat(sendUnchecked(buildRequest(null, "HEAD /healthz", "")).statusCode())
                 .isEqualTo(200);
     }

@@ -69,12 +69,14 @@ class ValidationTest extends GatewayTestBase {
     void requiresOneKeyOfAtMost255Characters() throws Exception {
         var request = buildRequest(FakeBackend.OPERATOR_TOKEN, "POST /v1/transfers", TRANSFER_BODY);
 
-        assertThat(send(request).getText("field")).isEqualTo("Idempotency-Key");
-        assertThat(send(request.setHeader("Idempotency-Key", "k".repeat(256))).getText("field"))
+        assertThat(sendRequest(request).getText("field")).isEqualTo("Idempotency-Key");
+        assertThat(sendRequest(request.setHeader("Idempotency-Key", "k".repeat(256)))
+                        .getText("field"))
                 .isEqualTo("Idempotency-Key");
-        assertThat(send(request.setHeader("Idempotency-Key", "k".repeat(255))).status())
+        assertThat(sendRequest(request.setHeader("Idempotency-Key", "k".repeat(255)))
+                        .status())
                 .isEqualTo(200);
-        assertThat(send(request.header("Idempotency-Key", "second")).getText("field"))
+        assertThat(sendRequest(request.header("Idempotency-Key", "second")).getText("field"))
                 .isEqualTo("Idempotency-Key");
     }
 
@@ -96,7 +98,7 @@ class ValidationTest extends GatewayTestBase {
 
     @Test
     void answersNotFoundForAnIdThatNoShardCanHave() throws Exception {
-        String controlShardId = new TransferId(FakeBackend.SHARD_COUNT, 1, 1).format();
+        String controlShardId = new TransferId(FakeBackend.SHARD_COUNT, 1, 1).toApiString();
 
         assertThat(sendAsOperator("GET /v1/transfers/" + controlShardId, "").status())
                 .isEqualTo(404);

@@ -153,32 +153,32 @@ public final class Account {
         row.add(DAILY_USAGE, -Math.min(amount, getDailyUsage(addedAtMillis)));
     }
 
-    public void deposit(long amount) {
+    public void depositFunds(long amount) {
         addBalance(amount);
         profile.currency().issued += amount;
     }
 
-    public void withdraw(long amount) {
+    public void withdrawFunds(long amount) {
         addBalance(-amount);
         profile.currency().issued -= amount;
     }
 
-    public void hold(long amount) {
+    public void holdFunds(long amount) {
         addBalance(-amount);
         addHeld(amount);
     }
 
-    public void release(long amount) {
+    public void releaseHold(long amount) {
         addHeld(-amount);
         addBalance(amount);
     }
 
-    public void credit(long amount) {
+    public void creditFunds(long amount) {
         addBalance(amount);
     }
 
     /** Closes a hold of {@code creditedAmount + fee}, and moves {@code fee} to the shard's fee account. */
-    public void settle(long creditedAmount, long fee) {
+    public void settleHold(long creditedAmount, long fee) {
         addHeld(-(creditedAmount + fee));
         profile.currency().feeAccountBalance += fee;
     }

@@ -31,7 +31,7 @@ public final class Ledger {
     }
 
     public @Nullable Account findAccount(long id) {
-        Row row = accounts.find(id);
+        Row row = accounts.findRow(id);
         return row == null ? null : new Account(row, profiles);
     }
 
@@ -81,7 +81,7 @@ public final class Ledger {
     }
 
     public SnapshotPart takeSnapshot() {
-        return SnapshotPart.concatenate(
+        return SnapshotPart.concatenateParts(
                 SnapshotPart.encodeItem(this::writeCurrencies),
                 profiles.takeSnapshot(),
                 creationTerms.takeSnapshot(),

@@ -73,10 +73,10 @@ class LedgerTest {
     @ValueSource(longs = {29, 30, 31})
     void deepAuditBalancesOnlyIfHoldRecordsMatchAccounts(long recordedHold) {
         Account account = ledger.createAccount(1, "EUR", 0, Limits.NONE, 0);
-        account.deposit(100);
-        account.hold(30);
+        account.depositFunds(100);
+        account.holdFunds(30);
         DeepAudit audit = ledger.captureDeepAudit();
-        ledger.getAccount(1).deposit(1);
+        ledger.getAccount(1).depositFunds(1);
         audit.addHold(ledger.getCurrencyIndex("EUR"), recordedHold);
         assertThat(audit.computeTotals()).containsEntry("EUR", new Response.Audit.Totals(100, 70, recordedHold));
     }
@@ -84,6 +84,6 @@ class LedgerTest {
     @Test
     void throwsInsteadOfOverdrawing() {
         Account account = ledger.createAccount(1, "EUR", 0, Limits.NONE, 0);
-        assertThatThrownBy(() -> account.hold(1)).isInstanceOf(IllegalStateException.class);
+        assertThatThrownBy(() -> account.holdFunds(1)).isInstanceOf(IllegalStateException.class);
     }
 }

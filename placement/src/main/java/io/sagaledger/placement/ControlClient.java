@@ -62,7 +62,8 @@ final class ControlClient {
 
     private CompletableFuture<Response> executeRequest(Request request) {
         int shard = currentMap.get().topology().getShard(request);
-        return this.<Response>callWorker(shard, (host, callback) -> host.submit(Principal.OPERATOR, request, callback))
+        return this.<Response>callWorker(
+                        shard, (host, callback) -> host.submitRequest(Principal.OPERATOR, request, callback))
                 .thenApply(ControlClient::checkResponse);
     }
 

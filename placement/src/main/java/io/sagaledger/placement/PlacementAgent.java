@@ -113,7 +113,7 @@ public final class PlacementAgent {
     }
 
     /** Gossips with one peer and advances the moves to this node. Call it every {@link #TICK_INTERVAL}. */
-    public void tick() {
+    public void onTick() {
         List<Integer> peers = map.nodes().stream().filter(peer -> peer != node).toList();
         gossipIndex = (gossipIndex + 1) % peers.size();
         sendGossip(peers.get(gossipIndex), false);

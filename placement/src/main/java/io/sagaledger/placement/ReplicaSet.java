@@ -52,7 +52,7 @@ final class ReplicaSet {
             boolean resumed = map.version() == 0 || replayedShards.contains(shard);
             (resumed ? resumedGroups : addedGroups).add(openReplica(shard, _ -> {}));
         }
-        consensus.start(verdict, resumedGroups);
+        consensus.startGroups(verdict, resumedGroups);
         addedGroups.forEach(consensus::addGroup);
         configureGroups(consensus, map);
     }

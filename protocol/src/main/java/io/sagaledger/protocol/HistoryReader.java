@@ -17,7 +17,7 @@ public interface HistoryReader {
      * @throws io.sagaledger.codec.MalformedDataException if no record starts there
      */
     @Nullable
-    ByteReader read(long offset);
+    ByteReader readRecord(long offset);
 
     /** Returns every retained record with {@code keyHash}, newest first. */
     List<IndexedRecord> findByKeyHash(long keyHash);

@@ -5,7 +5,7 @@ import io.sagaledger.codec.ByteWriter;
 /** A shard's append-only record stream. Equal sequences of calls give equal offsets on every replica. */
 public interface HistoryWriter {
     /** Copies the record and returns its offset, which is positive and increasing. */
-    long append(ByteWriter record);
+    long appendRecord(ByteWriter record);
 
     /** Appends a record that {@link HistoryReader#findByKeyHash} and {@link HistoryReader#scanIndexed} return. */
     long appendIndexed(long keyHash, ByteWriter record);

@@ -12,7 +12,7 @@ public final class KeyCodec {
 
     private KeyCodec() {}
 
-    public static void write(String key, ByteWriter writer) {
+    public static void writeKey(String key, ByteWriter writer) {
         if (!tryWriteUuid(key, writer)) {
             byte[] bytes = key.getBytes(StandardCharsets.UTF_8);
             writer.writeVarLong(bytes.length + 1L);
@@ -20,13 +20,13 @@ public final class KeyCodec {
         }
     }
 
-    public static String read(ByteReader reader) {
+    public static String readKey(ByteReader reader) {
         int tag = reader.readVarInt();
         if (tag == UUID_TAG) {
             return new UUID(reader.readLong(), reader.readLong()).toString();
         }
         int length = tag - 1;
-        return new String(reader.getArray(), reader.skip(length), length, StandardCharsets.UTF_8);
+        return new String(reader.getArray(), reader.skipBytes(length), length, StandardCharsets.UTF_8);
     }
 
     private static boolean tryWriteUuid(String key, ByteWriter writer) {

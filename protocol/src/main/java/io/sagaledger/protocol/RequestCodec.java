@@ -35,7 +35,7 @@ public final class RequestCodec {
 
     private RequestCodec() {}
 
-    public static void write(Request request, ByteWriter writer) {
+    public static void writeRequest(Request request, ByteWriter writer) {
         switch (request) {
             case Request.Write write -> encodeWrite(write, writer);
             case Request.Read read -> encodeRead(read, writer);
@@ -51,13 +51,13 @@ public final class RequestCodec {
         }
     }
 
-    public static Request read(ByteReader reader) {
+    public static Request readRequest(ByteReader reader) {
         int tag = reader.readByte();
         return switch (tag) {
             case CREATE_TRANSFER ->
                 new Request.CreateTransfer(
                         reader.readVarLong(),
-                        KeyCodec.read(reader),
+                        KeyCodec.readKey(reader),
                         reader.readVarLong(),
                         reader.readVarLong(),
                         reader.readVarLong(),
@@ -67,14 +67,14 @@ public final class RequestCodec {
             case CREATE_REFUND ->
                 new Request.CreateRefund(
                         reader.readVarLong(),
-                        KeyCodec.read(reader),
+                        KeyCodec.readKey(reader),
                         reader.readVarLong(),
                         reader.readVarLong(),
                         TransferId.readFrom(reader),
                         reader.readVarLong(),
                         reader.readVarLong());
-            case DEPOSIT -> new Request.Deposit(reader.readVarLong(), KeyCodec.read(reader), reader.readVarLong());
-            case WITHDRAW -> new Request.Withdraw(reader.readVarLong(), KeyCodec.read(reader), reader.readVarLong());
+            case DEPOSIT -> new Request.Deposit(reader.readVarLong(), KeyCodec.readKey(reader), reader.readVarLong());
+            case WITHDRAW -> new Request.Withdraw(reader.readVarLong(), KeyCodec.readKey(reader), reader.readVarLong());
             case CREATE_ACCOUNT ->
                 new Request.CreateAccount(
                         reader.readVarLong(),
@@ -104,7 +104,7 @@ public final class RequestCodec {
                         reader.readVarLong(), reader.readVarInt(), reader.readVarLong(), reader.readBoolean());
             case GET_TRANSFER -> new Request.GetTransfer(TransferId.readFrom(reader), reader.readBoolean());
             case FIND_TRANSFER ->
-                new Request.FindTransfer(reader.readVarLong(), KeyCodec.read(reader), reader.readBoolean());
+                new Request.FindTransfer(reader.readVarLong(), KeyCodec.readKey(reader), reader.readBoolean());
             case LIST_EVENTS ->
                 new Request.ListEvents(
                         reader.readVarInt(), reader.readSignedVarLong(), reader.readVarInt(), reader.readBoolean());
@@ -159,7 +159,7 @@ public final class RequestCodec {
             case Request.CreateTransfer value -> {
                 writer.writeByte(CREATE_TRANSFER);
                 writer.writeVarLong(value.account());
-                KeyCodec.write(value.key(), writer);
+                KeyCodec.writeKey(value.key(), writer);
                 writer.writeVarLong(value.payee());
                 writer.writeVarLong(value.amount());
                 writer.writeVarLong(value.timeoutMillis());
@@ -170,7 +170,7 @@ public final class RequestCodec {
             case Request.CreateRefund value -> {
                 writer.writeByte(CREATE_REFUND);
                 writer.writeVarLong(value.account());
-                KeyCodec.write(value.key(), writer);
+                KeyCodec.writeKey(value.key(), writer);
                 writer.writeVarLong(value.payee());
                 writer.writeVarLong(value.amount());
                 value.original().writeTo(writer);
@@ -180,13 +180,13 @@ public final class RequestCodec {
             case Request.Deposit value -> {
                 writer.writeByte(DEPOSIT);
                 writer.writeVarLong(value.account());
-                KeyCodec.write(value.key(), writer);
+                KeyCodec.writeKey(value.key(), writer);
                 writer.writeVarLong(value.amount());
             }
             case Request.Withdraw value -> {
                 writer.writeByte(WITHDRAW);
                 writer.writeVarLong(value.account());
-                KeyCodec.write(value.key(), writer);
+                KeyCodec.writeKey(value.key(), writer);
                 writer.writeVarLong(value.amount());
             }
         }
@@ -246,7 +246,7 @@ public final class RequestCodec {
             case Request.FindTransfer value -> {
                 writer.writeByte(FIND_TRANSFER);
                 writer.writeVarLong(value.account());
-                KeyCodec.write(value.key(), writer);
+                KeyCodec.writeKey(value.key(), writer);
                 writer.writeBoolean(value.confirmed());
             }
             case Request.FindRefundPayer value -> {

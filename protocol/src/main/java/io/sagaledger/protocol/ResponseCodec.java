@@ -26,7 +26,7 @@ public final class ResponseCodec {
 
     private ResponseCodec() {}
 
-    public static void write(Response response, ByteWriter writer) {
+    public static void writeResponse(Response response, ByteWriter writer) {
         switch (response) {
             case Response.Transfer value -> {
                 writer.writeByte(TRANSFER);
@@ -72,7 +72,7 @@ public final class ResponseCodec {
         }
     }
 
-    public static Response read(ByteReader reader) {
+    public static Response readResponse(ByteReader reader) {
         int tag = reader.readByte();
         return switch (tag) {
             case TRANSFER -> readTransfer(reader);
@@ -116,7 +116,7 @@ public final class ResponseCodec {
     private static void writeTransfer(Response.Transfer transfer, ByteWriter writer) {
         transfer.id().writeTo(writer);
         writer.writeEnum(transfer.kind());
-        KeyCodec.write(transfer.key(), writer);
+        KeyCodec.writeKey(transfer.key(), writer);
         writer.writeVarLong(transfer.payer());
         writer.writeVarLong(transfer.payee());
         writer.writeSignedVarLong(transfer.payerParticipantId());
@@ -137,7 +137,7 @@ public final class ResponseCodec {
         return new Response.Transfer(
                 TransferId.readFrom(reader),
                 reader.readEnum(KINDS),
-                KeyCodec.read(reader),
+                KeyCodec.readKey(reader),
                 reader.readVarLong(),
                 reader.readVarLong(),
                 (int) reader.readSignedVarLong(),

@@ -28,7 +28,7 @@ public record TransferId(int shard, long sequence, long keyHash) {
     }
 
     /** Returns the public form: the three components in lower-case hexadecimal, such as {@code 2a-1f4-09c3e1d27b6a5f80}. */
-    public String format() {
+    public String toApiString() {
         return Integer.toHexString(shard)
                 + SEPARATOR
                 + Long.toHexString(sequence)
@@ -36,7 +36,7 @@ public record TransferId(int shard, long sequence, long keyHash) {
                 + HEX.toHexDigits(keyHash);
     }
 
-    /** Returns the id for which {@link #format()} gives exactly {@code text}, or null if there is none. */
+    /** Returns the id for which {@link #toApiString()} gives exactly {@code text}, or null if there is none. */
     public static @Nullable TransferId parse(String text) {
         int shardEnd = text.indexOf(SEPARATOR);
         int sequenceEnd = text.indexOf(SEPARATOR, shardEnd + 1);

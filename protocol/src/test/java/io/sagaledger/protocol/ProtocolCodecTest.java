@@ -28,8 +28,8 @@ class ProtocolCodecTest {
     @Property
     void roundTripsEveryRequest(@ForAll Random random) throws ReflectiveOperationException {
         Request request = (Request) generateValue(Request.class, random);
-        ByteReader reader = new ByteReader(encodeValue(request, RequestCodec::write));
-        assertThat(RequestCodec.read(reader))
+        ByteReader reader = new ByteReader(encodeValue(request, RequestCodec::writeRequest));
+        assertThat(RequestCodec.readRequest(reader))
                 .hasSameClassAs(request)
                 .usingRecursiveComparison()
                 .isEqualTo(request);
@@ -39,35 +39,35 @@ class ProtocolCodecTest {
     @Property
     void roundTripsEveryResponse(@ForAll Random random) throws ReflectiveOperationException {
         Response response = (Response) generateValue(Response.class, random);
-        ByteReader reader = new ByteReader(encodeValue(response, ResponseCodec::write));
-        assertThat(ResponseCodec.read(reader)).isEqualTo(response);
+        ByteReader reader = new ByteReader(encodeValue(response, ResponseCodec::writeResponse));
+        assertThat(ResponseCodec.readResponse(reader)).isEqualTo(response);
         assertThat(reader.hasRemaining()).isFalse();
     }
 
     @Property(tries = 5_000)
     void throwsOnlyMalformedDataForCorruptBytes(@ForAll Random random) throws ReflectiveOperationException {
         decodeCorrupted(
-                encodeValue((Request) generateValue(Request.class, random), RequestCodec::write),
+                encodeValue((Request) generateValue(Request.class, random), RequestCodec::writeRequest),
                 random,
-                RequestCodec::read);
+                RequestCodec::readRequest);
         decodeCorrupted(
-                encodeValue((Response) generateValue(Response.class, random), ResponseCodec::write),
+                encodeValue((Response) generateValue(Response.class, random), ResponseCodec::writeResponse),
                 random,
-                ResponseCodec::read);
+                ResponseCodec::readResponse);
     }
 
     @Property
     void encodesUuidKeyIn17Bytes(@ForAll long high, @ForAll long low) {
         String key = new UUID(high, low).toString();
-        byte[] bytes = encodeValue(key, KeyCodec::write);
+        byte[] bytes = encodeValue(key, KeyCodec::writeKey);
         assertThat(bytes).hasSize(17);
-        assertThat(KeyCodec.read(new ByteReader(bytes))).isEqualTo(key);
+        assertThat(KeyCodec.readKey(new ByteReader(bytes))).isEqualTo(key);
     }
 
     @Property
     void preservesKeyThatDiffersFromUuidInOneCharacter(@ForAll Random random) {
         String key = replaceCharacter(new UUID(random.nextLong(), random.nextLong()).toString(), random);
-        assertThat(KeyCodec.read(new ByteReader(encodeValue(key, KeyCodec::write))))
+        assertThat(KeyCodec.readKey(new ByteReader(encodeValue(key, KeyCodec::writeKey))))
                 .isEqualTo(key);
     }
 
@@ -75,12 +75,12 @@ class ProtocolCodecTest {
     void parsesOnlyTheCanonicalFormOfTransferId(@ForAll Random random) {
         TransferId id =
                 new TransferId(random.nextInt(300), random.nextLong(1L << 50), random.nextLong() >> random.nextInt(64));
-        assertThat(id.format()).matches("[0-9a-f][-0-9a-f]+");
-        assertThat(TransferId.parse(id.format())).isEqualTo(id);
+        assertThat(id.toApiString()).matches("[0-9a-f][-0-9a-f]+");
+        assertThat(TransferId.parse(id.toApiString())).isEqualTo(id);
 
-        String modified = replaceCharacter(id.format(), random);
+        String modified = replaceCharacter(id.toApiString(), random);
         TransferId parsed = TransferId.parse(modified);
-        assertThat(parsed == null || parsed.format().equals(modified)).isTrue();
+        assertThat(parsed == null || parsed.toApiString().equals(modified)).isTrue();
     }
 
     @ParameterizedTest

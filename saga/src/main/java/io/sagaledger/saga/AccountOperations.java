@@ -43,7 +43,7 @@ final class AccountOperations {
         int ownerId = owner == null ? principal.participantId() : owner.id();
         Account existing = ledger.findAccount(request.account());
         if (existing != null) {
-            return new Answer.Ready(answerRepeatedCreation(existing, ownerId, request));
+            return new Answer.Ready(handleRepeatedCreation(existing, ownerId, request));
         }
         return switch (allowance.consumeAllowance(
                 new IssuanceClaim(request.currency(), request.openingBalance(), request.account()))) {
@@ -92,7 +92,7 @@ final class AccountOperations {
         deposit.payee = account.getId();
         deposit.payeeParticipantId = account.getParticipantId();
         if (refusal == null) {
-            account.deposit(request.amount());
+            account.depositFunds(request.amount());
             history.appendEntry(account, AccountEntry.Type.DEPOSIT, request.amount(), deposit.id);
         }
         return finishRecord(deposit, Step.Name.CREDIT, refusal);
@@ -105,7 +105,7 @@ final class AccountOperations {
         withdrawal.payer = account.getId();
         withdrawal.payerParticipantId = account.getParticipantId();
         if (refusal == null) {
-            account.withdraw(request.amount());
+            account.withdrawFunds(request.amount());
             allowance.addAllowance(account.getCurrency(), request.amount());
             history.appendEntry(account, AccountEntry.Type.WITHDRAWAL, request.amount(), withdrawal.id);
         }
@@ -118,7 +118,7 @@ final class AccountOperations {
                 request.account(), request.currency(), ownerId, request.limits(), request.openingBalance());
         context.getStateHash().add(request.account(), hashCreation(request) + ownerId);
         if (request.openingBalance() > 0) {
-            account.deposit(request.openingBalance());
+            account.depositFunds(request.openingBalance());
             history.appendEntry(account, AccountEntry.Type.OPENING, request.openingBalance(), null);
         }
         return account.toResponse();
@@ -144,7 +144,7 @@ final class AccountOperations {
         return new Answer.Ready(record.toResponse());
     }
 
-    private Response answerRepeatedCreation(Account existing, int ownerId, Request.CreateAccount request) {
+    private Response handleRepeatedCreation(Account existing, int ownerId, Request.CreateAccount request) {
         if (existing.getParticipantId() == ownerId
                 && existing.getCurrency().equals(request.currency())
                 && ledger.wasCreatedWith(existing, request.openingBalance(), request.limits())) {

@@ -54,11 +54,11 @@ final class CancelNotices {
     }
 
     boolean contains(TransferId id) {
-        return notices.find(id.sequence()) != null;
+        return notices.findRow(id.sequence()) != null;
     }
 
     void remove(TransferId id) {
-        Row row = notices.find(id.sequence());
+        Row row = notices.findRow(id.sequence());
         if (row != null) {
             countsByParticipantId.addTo(row.getInt(PARTICIPANT), -1);
             notices.remove(id.sequence());

@@ -47,6 +47,6 @@ record EntryQuery(int shard, Request.ListEntries request, long lastEntryOffset) 
     }
 
     private @Nullable EntryRecord readEntry(HistoryReader history, long offset) {
-        return offset == 0 ? null : EntryRecord.read(history, shard, offset);
+        return offset == 0 ? null : EntryRecord.readFrom(history, shard, offset);
     }
 }

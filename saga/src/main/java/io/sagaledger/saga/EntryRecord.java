@@ -40,8 +40,8 @@ record EntryRecord(long account, long previousOffset, AccountEntry entry) {
     }
 
     /** Returns the entry at {@code offset}, or null if retention dropped it. */
-    static @Nullable EntryRecord read(HistoryReader history, int shard, long offset) {
-        ByteReader reader = history.read(offset);
+    static @Nullable EntryRecord readFrom(HistoryReader history, int shard, long offset) {
+        ByteReader reader = history.readRecord(offset);
         if (reader == null) {
             return null;
         }
@@ -75,7 +75,7 @@ record EntryRecord(long account, long previousOffset, AccountEntry entry) {
         if (scan == null || scan.records().isEmpty()) {
             return null;
         }
-        Saga saga = TransferRecords.read(shard, scan.records().getFirst());
+        Saga saga = TransferRecords.readSaga(shard, scan.records().getFirst());
         Stamp settled = saga.findStep(Step.Name.SETTLE);
         if (settled == null) {
             throw new MalformedDataException(

@@ -39,7 +39,7 @@ final class HistoryAppender {
     /** Records a terminal saga and returns its offset. */
     long appendTransfer(Saga saga) {
         record.clear();
-        TransferRecords.write(saga, record);
+        TransferRecords.writeSaga(saga, record);
         long offset = history.appendIndexed(saga.id.keyHash(), record);
         context.getStateHash().add(offset, record);
         return offset;
@@ -51,7 +51,7 @@ final class HistoryAppender {
     }
 
     private void finishEntry(Account account) {
-        long offset = history.append(record);
+        long offset = history.appendRecord(record);
         account.linkEntry(offset);
         context.getStateHash().add(offset, record);
     }

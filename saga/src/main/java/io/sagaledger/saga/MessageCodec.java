@@ -23,13 +23,13 @@ final class MessageCodec {
 
     private MessageCodec() {}
 
-    static void write(Message message, ByteWriter writer) {
+    static void writeMessage(Message message, ByteWriter writer) {
         switch (message) {
             case Message.CreditRequest request -> writeCreditRequest(request, writer);
             case Message.CreditReply reply -> writeCreditReply(reply, writer);
             case Message.SettingsChange(Request.SettingsWrite write) -> {
                 writer.writeByte(SETTINGS_CHANGE);
-                RequestCodec.write(write, writer);
+                RequestCodec.writeRequest(write, writer);
             }
             case Message.SettingsConfirmation(long version) -> {
                 writer.writeByte(SETTINGS_CONFIRMATION);
@@ -58,7 +58,7 @@ final class MessageCodec {
         }
     }
 
-    static Message read(ByteReader reader) {
+    static Message readMessage(ByteReader reader) {
         int tag = reader.readByte();
         return switch (tag) {
             case CREDIT_REQUEST -> readCreditRequest(reader);
@@ -120,7 +120,7 @@ final class MessageCodec {
     }
 
     private static Message readSettingsChange(ByteReader reader) {
-        Request request = RequestCodec.read(reader);
+        Request request = RequestCodec.readRequest(reader);
         if (request instanceof Request.SettingsWrite write) {
             return new Message.SettingsChange(write);
         }

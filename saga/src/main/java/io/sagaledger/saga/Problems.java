@@ -16,7 +16,7 @@ final class Problems {
     static Response.Problem createTransferNotFound(TransferId id) {
         return new Response.Problem(
                 ErrorCode.TRANSFER_NOT_FOUND,
-                "transfer id=" + id.format() + " does not exist or is no longer retained");
+                "transfer id=" + id.toApiString() + " does not exist or is no longer retained");
     }
 
     static Response.Problem createKeyNotFound(long account, String key) {

@@ -45,13 +45,13 @@ final class RefundCounters {
     }
 
     boolean exceedsCapturedAmount(Request.CreateRefund refund) {
-        Row counter = counters.find(toKey(refund.original()));
+        Row counter = counters.findRow(toKey(refund.original()));
         return (counter == null ? 0 : counter.get(RESERVED_AMOUNT)) + refund.amount() > refund.originalCapturedAmount();
     }
 
     /** Returns the account from which a refund of {@code original} was requested, or 0. */
     long findPayer(TransferId original) {
-        Row counter = counters.find(toKey(original));
+        Row counter = counters.findRow(toKey(original));
         return counter == null ? 0 : counter.get(PAYER);
     }
 
@@ -59,7 +59,7 @@ final class RefundCounters {
     void recordRefund(Request.CreateRefund refund, long reservedAmount) {
         evictClosedWindows();
         long key = toKey(refund.original());
-        if (counters.find(key) == null) {
+        if (counters.findRow(key) == null) {
             int slot = expiringKeys.allocateSlot();
             expiringKeys.get(slot).set(COUNTER_KEY, key);
             windowEnds.add(slot, getWindowEndMillis(refund) + RETRY_PERIOD_MILLIS);
@@ -70,7 +70,7 @@ final class RefundCounters {
     }
 
     void restoreAmount(TransferId original, long amount) {
-        Row counter = counters.find(toKey(original));
+        Row counter = counters.findRow(toKey(original));
         // The window can close while the refund is in flight.
         if (counter != null) {
             addAmount(counter, -amount);
@@ -78,7 +78,7 @@ final class RefundCounters {
     }
 
     SnapshotPart takeSnapshot() {
-        return SnapshotPart.concatenate(
+        return SnapshotPart.concatenateParts(
                 counters.takeSnapshot(), expiringKeys.takeSnapshot(), windowEnds.takeSnapshot());
     }
 

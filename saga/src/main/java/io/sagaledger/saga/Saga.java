@@ -78,7 +78,7 @@ final class Saga {
                 return stamp;
             }
         }
-        throw new IllegalStateException("saga id=%s has no step".formatted(id.format()));
+        throw new IllegalStateException("saga id=%s has no step".formatted(id.toApiString()));
     }
 
     long getHeldAmount() {

@@ -71,7 +71,7 @@ final class SagaDecisions {
         if (saga == null) {
             int shard = context.getShard();
             return new Answer.Deferred(
-                    history -> answerFromHistory(TransferRecords.findById(history, shard, id), id, validator));
+                    history -> respondFromHistory(TransferRecords.findById(history, shard, id), id, validator));
         }
         Response.Problem problem = validator.findProblem(saga);
         if (problem != null) {
@@ -88,7 +88,7 @@ final class SagaDecisions {
         return new Answer.Ready(saga.toResponse());
     }
 
-    private static Response answerFromHistory(@Nullable Saga saga, TransferId id, Validator validator) {
+    private static Response respondFromHistory(@Nullable Saga saga, TransferId id, Validator validator) {
         if (saga == null) {
             return Problems.createTransferNotFound(id);
         }
@@ -111,7 +111,7 @@ final class SagaDecisions {
     }
 
     private static Response.Problem createProblem(ErrorCode code, Saga saga, String condition) {
-        return new Response.Problem(code, "transfer id=" + saga.id.format() + " " + condition);
+        return new Response.Problem(code, "transfer id=" + saga.id.toApiString() + " " + condition);
     }
 
     /** Uses only immutable values, because it runs off the apply thread for a finished saga. */

@@ -13,7 +13,7 @@ record SagaDetails(
 
     byte[] encode() {
         ByteWriter writer = new ByteWriter(TYPICAL_BYTES);
-        KeyCodec.write(key, writer);
+        KeyCodec.writeKey(key, writer);
         writer.writeNullableString(reference);
         writer.writeNullable(refundOf, TransferId::writeTo);
         return writer.toByteArray();
@@ -22,6 +22,6 @@ record SagaDetails(
     static SagaDetails decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
         return new SagaDetails(
-                KeyCodec.read(reader), reader.readNullableString(), reader.readNullable(TransferId::readFrom));
+                KeyCodec.readKey(reader), reader.readNullableString(), reader.readNullable(TransferId::readFrom));
     }
 }

@@ -20,7 +20,7 @@ final class SagaKeyIndex {
     }
 
     int getFirstSlot(long keyHash) {
-        Row chain = chains.find(toNonZeroKey(keyHash));
+        Row chain = chains.findRow(toNonZeroKey(keyHash));
         return chain == null ? SlotTable.NO_SLOT : chain.getInt(FIRST_SLOT);
     }
 
@@ -39,7 +39,7 @@ final class SagaKeyIndex {
     }
 
     void remove(long keyHash, int slot) {
-        Row chain = Objects.requireNonNull(chains.find(toNonZeroKey(keyHash)));
+        Row chain = Objects.requireNonNull(chains.findRow(toNonZeroKey(keyHash)));
         int nextSlot = getNextSlot(slot);
         int previousSlot = chain.getInt(FIRST_SLOT);
         if (previousSlot != slot) {

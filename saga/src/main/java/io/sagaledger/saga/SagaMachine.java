@@ -38,10 +38,10 @@ public interface SagaMachine {
     /** Records that an endpoint received a cancel notice, unless {@code epoch} is stale. */
     void applyCancelDelivered(long epoch, TransferId id);
 
-    Answer read(Principal principal, Request.Read read);
+    Answer executeRead(Principal principal, Request.Read read);
 
     /** Answers a write whose key is in use: authorizes, compares it with the original and returns that, or {@code TRANSFER_NOT_FOUND}. */
-    Answer answerRetry(Principal principal, Request.KeyedWrite write);
+    Answer resolveRetry(Principal principal, Request.KeyedWrite write);
 
     long hashKey(Request.KeyedWrite write);
 

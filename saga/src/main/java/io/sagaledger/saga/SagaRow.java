@@ -62,7 +62,7 @@ final class SagaRow {
     }
 
     /** Writes the fields of {@code saga}, except for its currency and details. */
-    static void write(Saga saga, Row row) {
+    static void writeSaga(Saga saga, Row row) {
         row.set(SEQUENCE, saga.id.sequence());
         row.set(KEY_HASH, saga.id.keyHash());
         row.set(PAYER, saga.payer);
@@ -84,7 +84,7 @@ final class SagaRow {
         writeStep(row, ACCEPT_STEP, saga.findStep(Step.Name.ACCEPT));
     }
 
-    static Saga read(Row row, int shard, String currency, byte[] details) {
+    static Saga readSaga(Row row, int shard, String currency, byte[] details) {
         int flags = row.getInt(FLAGS);
         Saga saga = new Saga(
                 getId(row, shard), KINDS[(flags >>> KIND_SHIFT) & ENUM_MASK], currency, row.get(AMOUNT), details);
@@ -112,6 +112,6 @@ final class SagaRow {
     }
 
     private static @Nullable Stamp readStep(Row row, int column) {
-        return row.get(column) == 0 ? null : Stamp.unpack(row.get(column) - 1, row.get(column + 1));
+        return row.get(column) == 0 ? null : Stamp.fromPackedOwner(row.get(column) - 1, row.get(column + 1));
     }
 }

@@ -46,7 +46,7 @@ final class SagaStarter {
             return new Response.Problem(
                     ErrorCode.INVALID_STATE,
                     "transfer id=%s completed more than %d days ago and can no longer be refunded"
-                            .formatted(request.original().format(), RefundCounters.REFUND_WINDOW_DAYS));
+                            .formatted(request.original().toApiString(), RefundCounters.REFUND_WINDOW_DAYS));
         }
         Account payer = state.ledger.getAccount(request.account());
         Saga saga = new Saga(

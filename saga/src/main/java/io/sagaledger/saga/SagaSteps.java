@@ -23,7 +23,7 @@ final class SagaSteps {
 
     /** Holds the money and uses the daily limit for a new saga that passed its checks, then continues as far as possible. */
     void executeHold(Saga saga, Account payer) {
-        payer.hold(saga.getHeldAmount());
+        payer.holdFunds(saga.getHeldAmount());
         payer.addDailyUsage(saga.amount, context.getTimeMillis());
         history.appendEntry(payer, AccountEntry.Type.HOLD, saga.getHeldAmount(), saga.id);
         saga.setStep(Step.Name.HOLD, context.getStamp());
@@ -62,7 +62,7 @@ final class SagaSteps {
         Account payee = state.ledger.findAccount(request.payee());
         Reason refusal = payee == null ? Reason.PAYEE_NOT_FOUND : payee.checkCredit(request.currency());
         if (payee != null && refusal == null) {
-            payee.credit(request.amount());
+            payee.creditFunds(request.amount());
             history.appendEntry(payee, AccountEntry.Type.CREDIT, request.amount(), request.id());
         }
         return new Message.CreditReply(
@@ -80,7 +80,7 @@ final class SagaSteps {
         Saga saga = state.sagas.loadSaga(reply.slot());
         if (saga.state != TransferState.CREDITING || saga.id.sequence() != reply.sequence()) {
             throw new IllegalStateException("%s does not match the saga with id=%s and state=%s"
-                    .formatted(reply, saga.id.format(), saga.state));
+                    .formatted(reply, saga.id.toApiString(), saga.state));
         }
         finishCredit(saga, reply);
     }
@@ -139,7 +139,7 @@ final class SagaSteps {
             releaseHold(saga, payer, saga.amount - saga.capturedAmount, saga.fee - chargedFee);
             saga.fee = chargedFee;
         }
-        payer.settle(saga.capturedAmount, saga.fee);
+        payer.settleHold(saga.capturedAmount, saga.fee);
         saga.setStep(Step.Name.SETTLE, context.getStamp());
         long transferOffset = history.appendTransfer(saga);
         history.appendSettleEntry(payer, saga.capturedAmount + saga.fee, transferOffset);
@@ -147,7 +147,7 @@ final class SagaSteps {
     }
 
     private void releaseHold(Saga saga, Account payer, long amount, long fee) {
-        payer.release(amount + fee);
+        payer.releaseHold(amount + fee);
         payer.restoreDailyUsage(amount, saga.getFirstStep().timeMillis());
         history.appendEntry(payer, AccountEntry.Type.RELEASE, amount + fee, saga.id);
     }

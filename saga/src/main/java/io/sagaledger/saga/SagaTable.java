@@ -44,7 +44,7 @@ final class SagaTable {
 
     Saga loadSaga(int slot) {
         Row row = rows.get(slot);
-        Saga saga = SagaRow.read(
+        Saga saga = SagaRow.readSaga(
                 row,
                 context.getShard(),
                 ledger.getCurrencyCode(row.getInt(SagaRow.CURRENCY_INDEX)),
@@ -174,7 +174,7 @@ final class SagaTable {
             writer.writeVarLongs(stateCounts);
             activeSagas.writeTo(writer);
         });
-        return SnapshotPart.concatenate(
+        return SnapshotPart.concatenateParts(
                 counters,
                 rows.takeSnapshot(),
                 details.takeSnapshot(),
@@ -196,7 +196,7 @@ final class SagaTable {
     private void insertRow(Saga saga) {
         saga.slot = rows.allocateSlot();
         Row row = rows.get(saga.slot);
-        SagaRow.write(saga, row);
+        SagaRow.writeSaga(saga, row);
         row.set(SagaRow.CURRENCY_INDEX, ledger.getCurrencyIndex(saga.currency));
         row.set(SagaRow.DETAILS_HANDLE, details.add(saga.details));
         keyIndex.add(saga.id.keyHash(), saga.slot);
@@ -213,7 +213,7 @@ final class SagaTable {
             details.remove(row.getInt(SagaRow.DETAILS_HANDLE));
             rows.freeSlot(saga.slot);
         } else {
-            SagaRow.write(saga, row);
+            SagaRow.writeSaga(saga, row);
         }
     }
 

@@ -75,7 +75,7 @@ final class ShardContext {
 
     void sendMessage(int destinationShard, Message message) {
         messageBuffer.clear();
-        MessageCodec.write(message, messageBuffer);
+        MessageCodec.writeMessage(message, messageBuffer);
         stateHash.add(destinationShard, messageBuffer);
         effects.sendMessage(destinationShard, messageBuffer);
     }

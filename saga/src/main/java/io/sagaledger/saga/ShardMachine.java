@@ -60,7 +60,7 @@ final class ShardMachine implements SagaMachine {
 
     @Override
     public void applyMessage(int sourceShard, ByteReader message) {
-        switch (MessageCodec.read(message)) {
+        switch (MessageCodec.readMessage(message)) {
             case Message.CreditRequest request -> context.sendMessage(sourceShard, steps.executeCredit(request));
             case Message.CreditReply reply -> steps.applyCreditReply(reply);
             case Message.SettingsChange(Request.SettingsWrite write) -> state.settings.applyChange(write);
@@ -89,15 +89,15 @@ final class ShardMachine implements SagaMachine {
     }
 
     @Override
-    public Answer read(Principal principal, Request.Read read) {
+    public Answer executeRead(Principal principal, Request.Read read) {
         Response.Problem problem = authorizer.checkAccess(principal, read);
-        return problem == null ? queries.answerRead(read) : new Answer.Ready(problem);
+        return problem == null ? queries.executeRead(read) : new Answer.Ready(problem);
     }
 
     @Override
-    public Answer answerRetry(Principal principal, Request.KeyedWrite write) {
+    public Answer resolveRetry(Principal principal, Request.KeyedWrite write) {
         Response.Problem problem = authorizer.checkAccess(principal, write);
-        return problem == null ? queries.answerRetry(write) : new Answer.Ready(problem);
+        return problem == null ? queries.resolveRetry(write) : new Answer.Ready(problem);
     }
 
     @Override
@@ -112,7 +112,7 @@ final class ShardMachine implements SagaMachine {
 
     @Override
     public boolean isKeyInHistory(HistoryReader history, long keyHash, Request.KeyedWrite write) {
-        return TransferRecords.find(
+        return TransferRecords.findSaga(
                         history, context.getShard(), keyHash, saga -> saga.hasKey(write.account(), write.key()))
                 != null;
     }
@@ -160,7 +160,7 @@ final class ShardMachine implements SagaMachine {
 
     @Override
     public @Nullable CreditedAmount decodeCreditedAmount(ByteReader message) {
-        return MessageCodec.read(message) instanceof Message.CreditReply reply && reply.refusal() == null
+        return MessageCodec.readMessage(message) instanceof Message.CreditReply reply && reply.refusal() == null
                 ? new CreditedAmount(reply.payer(), reply.currency(), reply.amount())
                 : null;
     }

@@ -24,7 +24,7 @@ final class ShardQueries {
         shard = state.context.getShard();
     }
 
-    Answer answerRead(Request.Read read) {
+    Answer executeRead(Request.Read read) {
         return switch (read) {
             case Request.GetAccount request ->
                 new Answer.Ready(state.ledger.getAccount(request.account()).toResponse());
@@ -37,7 +37,7 @@ final class ShardQueries {
         };
     }
 
-    Answer answerRetry(Request.KeyedWrite write) {
+    Answer resolveRetry(Request.KeyedWrite write) {
         return findByKey(
                 write.account(),
                 write.key(),
@@ -46,7 +46,7 @@ final class ShardQueries {
                         : new Response.Problem(
                                 ErrorCode.IDEMPOTENCY_KEY_REUSED,
                                 "key=%s of account id=%d was used with a different operation or body, by transfer id=%s"
-                                        .formatted(write.key(), write.account(), original.id.format())));
+                                        .formatted(write.key(), write.account(), original.id.toApiString())));
     }
 
     Answer captureAudit(boolean deep) {
@@ -106,7 +106,7 @@ final class ShardQueries {
             return new Answer.Ready(responder.apply(inFlight));
         }
         return new Answer.Deferred(history -> {
-            Saga finished = TransferRecords.find(history, shard, keyHash, saga -> saga.hasKey(account, key));
+            Saga finished = TransferRecords.findSaga(history, shard, keyHash, saga -> saga.hasKey(account, key));
             return finished == null ? Problems.createKeyNotFound(account, key) : responder.apply(finished);
         });
     }

@@ -40,7 +40,7 @@ final class ShardState {
     Snapshot takeSnapshot() {
         ByteWriter header = new ByteWriter();
         writeHeader(header);
-        SnapshotPart body = SnapshotPart.concatenate(
+        SnapshotPart body = SnapshotPart.concatenateParts(
                 settings.takeSnapshot(),
                 ledger.takeSnapshot(),
                 sagas.takeSnapshot(),
@@ -50,7 +50,7 @@ final class ShardState {
             ChunkWriter chunks = new ChunkWriter(chunkSink);
             chunks.writeLargeItem(header);
             body.writeTo(chunks);
-            chunks.flush();
+            chunks.flushChunk();
         };
     }
 

@@ -8,7 +8,7 @@ record Stamp(int site, long epoch, long timeMillis) {
     private static final int SITE_BITS = 4;
     private static final int SITE_MASK = (1 << SITE_BITS) - 1;
 
-    static Stamp unpack(long packedOwner, long timeMillis) {
+    static Stamp fromPackedOwner(long packedOwner, long timeMillis) {
         return new Stamp((int) (packedOwner & SITE_MASK), packedOwner >>> SITE_BITS, timeMillis);
     }
 
@@ -23,6 +23,6 @@ record Stamp(int site, long epoch, long timeMillis) {
     }
 
     static Stamp readFrom(ByteReader reader, long baseTimeMillis) {
-        return unpack(reader.readVarLong(), baseTimeMillis + reader.readSignedVarLong());
+        return fromPackedOwner(reader.readVarLong(), baseTimeMillis + reader.readSignedVarLong());
     }
 }

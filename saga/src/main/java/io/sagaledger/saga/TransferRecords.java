@@ -25,7 +25,7 @@ final class TransferRecords {
     private TransferRecords() {}
 
     /** Writes {@code saga} without its shard and key hash, which the history already knows. */
-    static void write(Saga saga, ByteWriter writer) {
+    static void writeSaga(Saga saga, ByteWriter writer) {
         writer.writeByte(TRANSFER_FLAG | saga.kind.ordinal());
         writer.writeVarLong(saga.id.sequence());
         writer.writeString(saga.currency);
@@ -42,7 +42,7 @@ final class TransferRecords {
         writer.writeVarLong(saga.deadlineMillis - saga.getFirstStep().timeMillis());
     }
 
-    static Saga read(int shard, HistoryReader.IndexedRecord record) {
+    static Saga readSaga(int shard, HistoryReader.IndexedRecord record) {
         ByteReader reader = record.content();
         int kindOrdinal = reader.readByte() ^ TRANSFER_FLAG;
         if (kindOrdinal >= KINDS.length) {
@@ -64,9 +64,9 @@ final class TransferRecords {
     }
 
     /** Returns the newest retained saga with {@code keyHash} that satisfies {@code filter}, which resolves hash collisions. */
-    static @Nullable Saga find(HistoryReader history, int shard, long keyHash, Predicate<Saga> filter) {
+    static @Nullable Saga findSaga(HistoryReader history, int shard, long keyHash, Predicate<Saga> filter) {
         for (HistoryReader.IndexedRecord record : history.findByKeyHash(keyHash)) {
-            Saga saga = read(shard, record);
+            Saga saga = readSaga(shard, record);
             if (filter.test(saga)) {
                 return saga;
             }
@@ -75,7 +75,7 @@ final class TransferRecords {
     }
 
     static @Nullable Saga findById(HistoryReader history, int shard, TransferId id) {
-        return find(history, shard, id.keyHash(), saga -> saga.id.equals(id));
+        return findSaga(history, shard, id.keyHash(), saga -> saga.id.equals(id));
     }
 
     static Response listEvents(HistoryReader history, int shard, long offset, int limit) {
@@ -86,7 +86,7 @@ final class TransferRecords {
             }
             return new Response.EventPage(
                     scan.records().stream()
-                            .map(record -> read(shard, record).toResponse())
+                            .map(record -> readSaga(shard, record).toResponse())
                             .toList(),
                     scan.nextOffset());
         } catch (MalformedDataException exception) {

@@ -58,7 +58,8 @@ final class ApplyBenchmark implements HistoryWriter, SagaEffects {
         Arrays.stream(inboxes).forEach(writers -> Arrays.setAll(writers, _ -> new ByteWriter()));
         Arrays.setAll(machines, index -> SagaMachines.create(new SagaConfig(index, SHARDING, 1), this, this));
         ByteWriter fee = new ByteWriter();
-        MessageCodec.write(new Message.SettingsChange(new Request.PutFee("EUR", new Settings.FeeSchedule(2, 25))), fee);
+        MessageCodec.writeMessage(
+                new Message.SettingsChange(new Request.PutFee("EUR", new Settings.FeeSchedule(2, 25))), fee);
         Arrays.stream(machines)
                 .forEach(
                         machine -> machine.applyMessage(SHARDING.getControlShard(), new ByteReader(fee.toByteArray())));
@@ -190,7 +191,7 @@ final class ApplyBenchmark implements HistoryWriter, SagaEffects {
     }
 
     @Override
-    public long append(ByteWriter record) {
+    public long appendRecord(ByteWriter record) {
         long offset = getNextOffset();
         historyBytes[shard] += record.size();
         return offset;
@@ -198,7 +199,7 @@ final class ApplyBenchmark implements HistoryWriter, SagaEffects {
 
     @Override
     public long appendIndexed(long keyHash, ByteWriter record) {
-        return append(record);
+        return appendRecord(record);
     }
 
     @Override

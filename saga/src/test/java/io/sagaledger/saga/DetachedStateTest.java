@@ -32,7 +32,7 @@ class DetachedStateTest {
         for (String name : List.of("undelivered", "later")) {
             assertThat(machine.getSettings().properties()).isEmpty();
             ByteWriter message = new ByteWriter();
-            MessageCodec.write(new Message.SettingsChange(new Request.PutProperty(name, null, "1")), message);
+            MessageCodec.writeMessage(new Message.SettingsChange(new Request.PutProperty(name, null, "1")), message);
             machine.applyMessage(TestCluster.SHARDING.getControlShard(), new ByteReader(message.toByteArray()));
         }
         assertThat(machine.getSettings().properties()).containsOnlyKeys("later");

@@ -23,7 +23,7 @@ final class MemoryHistory implements HistoryWriter, HistoryReader {
     }
 
     @Override
-    public long append(ByteWriter record) {
+    public long appendRecord(ByteWriter record) {
         return storeRecord(null, record);
     }
 
@@ -38,7 +38,7 @@ final class MemoryHistory implements HistoryWriter, HistoryReader {
     }
 
     @Override
-    public ByteReader read(long offset) {
+    public ByteReader readRecord(long offset) {
         if (offset < firstOffset) {
             return null;
         }
@@ -57,7 +57,7 @@ final class MemoryHistory implements HistoryWriter, HistoryReader {
 
     @Override
     public Scan scanIndexed(long offset, int limit) {
-        if (offset != 0 && offset < nextOffset && read(offset) == null) {
+        if (offset != 0 && offset < nextOffset && readRecord(offset) == null) {
             return null;
         }
         List<IndexedRecord> found = new ArrayList<>();

@@ -140,9 +140,9 @@ final class TestCluster {
         return resolveAnswer(
                 owner,
                 switch (request) {
-                    case Request.Read read -> owner.machine.read(principal, read);
+                    case Request.Read read -> owner.machine.executeRead(principal, read);
                     case Request.KeyedWrite write
-                    when isKeyUsed(owner, write) -> owner.machine.answerRetry(principal, write);
+                    when isKeyUsed(owner, write) -> owner.machine.resolveRetry(principal, write);
                     default -> applyWrite(shard, principal, (Request.Write) request);
                 });
     }

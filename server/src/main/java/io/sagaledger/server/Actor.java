@@ -55,14 +55,14 @@ final class Actor<T> implements Mailbox<T> {
     }
 
     /** Hands {@code state} to a new thread, which begins with the tasks posted so far. */
-    void start(T state, Flusher<T> flusher) {
+    void startThread(T state, Flusher<T> flusher) {
         Thread created = threadFactory.newThread(() -> runCycles(state, flusher));
         thread = created;
         created.start();
     }
 
     /** Waits for the current cycle to end, and runs no further task. */
-    void stop() throws InterruptedException {
+    void stopThread() throws InterruptedException {
         stopped = true;
         Thread started = thread;
         if (started != null) {

@@ -4,7 +4,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 
-/** Collects short tasks until {@link #flush}, so that they share one wakeup of a pool thread. Thread-safe. */
+/** Collects short tasks until {@link #flushTasks}, so that they share one wakeup of a pool thread. Thread-safe. */
 final class BatchingExecutor implements Executor {
     private final Executor pool;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -19,7 +19,7 @@ final class BatchingExecutor implements Executor {
     }
 
     /** Each call that finds tasks adds a thread, so a slow task delays the others only until the next call. */
-    void flush() {
+    void flushTasks() {
         if (!tasks.isEmpty()) {
             pool.execute(this::runTasks);
         }

@@ -51,9 +51,9 @@ final class HealthMonitor {
         this.membership = membership;
     }
 
-    void poll() {
+    void pollHealth() {
         List.of(clusterView, replicas, allShardsReachable, settingsCurrent, blockedShards)
-                .forEach(Poller::poll);
+                .forEach(Poller::refreshResult);
         readiness.recordSample(getClusterView().hasQuorum(), servesAllShards(), System.nanoTime());
     }
 

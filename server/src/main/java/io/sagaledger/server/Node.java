@@ -150,7 +150,7 @@ public final class Node implements AutoCloseable {
     @Override
     public void close() {
         try {
-            threads.stop();
+            threads.stopThreads();
             EventLoops.shutDownGroup(apiLoops);
             approvals.close();
             transport.close();
@@ -220,10 +220,10 @@ public final class Node implements AutoCloseable {
         transport.startListening(
                 new InetSocketAddress(config.self().listenHost(), config.self().peerPort()), frames);
 
-        threads.consensus.start(consensus, (state, _) -> state.flush());
+        threads.consensus.startThread(consensus, (state, _) -> state.flushOutput());
 
         placement.startThread(agent);
-        threads.scheduleTask(STORAGE_TICK_INTERVAL, storage::tick);
+        threads.scheduleTask(STORAGE_TICK_INTERVAL, storage::onTick);
         metrics.registerStorage(storage::getMetrics);
         metrics.registerPeerTraffic(transport, frames);
     }
@@ -242,12 +242,12 @@ public final class Node implements AutoCloseable {
                     tuning.entryIntervalNanos(),
                     tuning.checkpointLogBytes(),
                     tuning.maxInFlightSagas());
-            worker.start(
+            worker.startThread(
                     new ShardHost(hostConfig, membership.getMap().topology(), new WorkerEnvironment(worker, outputs)),
                     (host, queueDelayNanos) -> {
                         requests.recordQueueDelay(hostConfig.worker(), queueDelayNanos, System.nanoTime());
-                        threads.storageReads.flush();
-                        return host.flush();
+                        threads.storageReads.flushTasks();
+                        return host.flushOutput();
                     });
         }
     }
@@ -259,7 +259,7 @@ public final class Node implements AutoCloseable {
 
     private void startMonitoring() {
         BackgroundAudit audit = new BackgroundAudit(topology.sharding().getControlShard(), health, requests);
-        threads.scheduleTask(HealthMonitor.POLL_INTERVAL, health::poll);
+        threads.scheduleTask(HealthMonitor.POLL_INTERVAL, health::pollHealth);
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, new ChangeLogger(health)::logChanges);
         threads.scheduleTask(Duration.ofNanos(config.tuning().auditIntervalNanos()), audit::startAudit);
         metrics.registerHealth(health);

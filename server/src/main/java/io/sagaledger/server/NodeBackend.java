@@ -42,7 +42,7 @@ final class NodeBackend implements Backend {
     }
 
     @Override
-    public void submit(Principal principal, Request request, Consumer<Response> callback) {
+    public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
         if (stopping) {
             callback.accept(STOPPING);
             return;
@@ -55,7 +55,7 @@ final class NodeBackend implements Backend {
     }
 
     @Override
-    public void flush() {
+    public void flushRequests() {
         requests.wakeWorkers();
     }
 

@@ -31,10 +31,10 @@ final class NodePlacement implements PlacementEnvironment {
     }
 
     void startThread(PlacementAgent agent) {
-        threads.placement.start(agent, (_, _) -> {
+        threads.placement.startThread(agent, (_, _) -> {
             if (System.nanoTime() >= nextTickNanos) {
                 nextTickNanos = System.nanoTime() + PlacementAgent.TICK_INTERVAL.toNanos();
-                agent.tick();
+                agent.onTick();
             }
             return nextTickNanos;
         });

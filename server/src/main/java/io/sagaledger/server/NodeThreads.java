@@ -66,12 +66,12 @@ final class NodeThreads {
     }
 
     /** Stops producers before consumers, and interrupts no thread: an interrupt would close the file that it is using. */
-    void stop() throws InterruptedException {
+    void stopThreads() throws InterruptedException {
         stopPool(timer);
-        placement.stop();
-        consensus.stop();
+        placement.stopThread();
+        consensus.stopThread();
         for (Actor<ShardHost> worker : workers) {
-            worker.stop();
+            worker.stopThread();
         }
         for (ExecutorService pool : List.of(wal, storageWrites, storageReadPool)) {
             stopPool(pool);

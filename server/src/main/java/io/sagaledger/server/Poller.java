@@ -15,7 +15,7 @@ final class Poller<T> {
     }
 
     /** Starts a query if the previous one has finished, and rethrows that one's failure. Called by one thread. */
-    void poll() {
+    void refreshResult() {
         if (outstandingQuery.isDone()) {
             outstandingQuery.join();
             outstandingQuery = query.get().thenAccept(result -> latestResult = result);

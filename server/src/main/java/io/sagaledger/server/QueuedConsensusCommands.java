@@ -6,8 +6,8 @@ import io.sagaledger.consensus.ConsensusNode;
 /** Carries the commands of shard workers to the consensus thread. */
 record QueuedConsensusCommands(Mailbox<ConsensusNode> mailbox) implements ConsensusCommands {
     @Override
-    public void propose(int group, long term, byte[] payload) {
-        mailbox.postTask(consensus -> consensus.propose(group, term, payload));
+    public void proposeEntry(int group, long term, byte[] payload) {
+        mailbox.postTask(consensus -> consensus.proposeEntry(group, term, payload));
     }
 
     @Override

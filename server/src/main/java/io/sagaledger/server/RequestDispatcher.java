@@ -40,7 +40,7 @@ final class RequestDispatcher {
         if (loadShedders.get(worker).shouldRefuse(request)
                 || !workers.get(worker)
                         .offerTask(
-                                host -> host.submit(principal, request, callback),
+                                host -> host.submitRequest(principal, request, callback),
                                 ESTIMATED_REQUEST_BYTES,
                                 MAX_QUEUED_BYTES)) {
             callback.accept(OVERLOADED);

@@ -16,14 +16,14 @@ class ActorTest {
     @ValueSource(longs = {0, 50_000})
     void losesNoWakeupWithoutDeadline(long batchIntervalNanos) throws InterruptedException {
         Actor<int[]> actor = new Actor<>(Thread::new, (_, _) -> batchIntervalNanos);
-        actor.start(new int[1], (_, _) -> Long.MAX_VALUE);
+        actor.startThread(new int[1], (_, _) -> Long.MAX_VALUE);
 
         IntStream.range(0, 5_000)
                 .parallel()
                 .forEach(_ -> actor.postQuery(counter -> counter[0]++).join());
 
         assertThat(actor.postQuery(counter -> counter[0]).join()).isEqualTo(5_000);
-        actor.stop();
+        actor.stopThread();
     }
 
     @Test
@@ -33,10 +33,10 @@ class ActorTest {
         assertThat(actor.offerTask(log -> log.add("first"), 10, 10)).isTrue();
         assertThat(actor.offerTask(log -> log.add("refused"), 10, 10)).isFalse();
         actor.postTask(log -> log.add("internal"));
-        actor.start(new ArrayList<>(), (_, _) -> Long.MAX_VALUE);
+        actor.startThread(new ArrayList<>(), (_, _) -> Long.MAX_VALUE);
 
         assertThat(actor.postQuery(List::copyOf).join()).containsExactly("first", "internal");
-        actor.stop();
+        actor.stopThread();
         assertThat(actor.offerTask(log -> log.add("after drain"), 10, 10)).isTrue();
     }
 }

@@ -17,7 +17,7 @@ record ApprovalCall(Replica replica, long epoch, ApprovalTask task) {
     }
 
     /** Logs the endpoint's answer. Returns false if the call must be repeated. */
-    boolean complete(ApprovalBatch.@Nullable Verdict verdict) {
+    boolean recordVerdict(ApprovalBatch.@Nullable Verdict verdict) {
         Owner owner = findOwner();
         if (owner == null) {
             return true;

@@ -42,7 +42,7 @@ final class ApprovalQueue {
     }
 
     /** Posts a batch if one is due, and returns when to call again. */
-    long flush() {
+    long flushCalls() {
         // Behind a dead endpoint the queues stay within twice the number of pending tasks.
         if (getQueuedCount() > purgeSize) {
             newCalls.removeIf(ApprovalCall::isObsolete);
@@ -110,7 +110,7 @@ final class ApprovalQueue {
 
     private void completeCalls(List<ApprovalCall> calls, Map<TransferId, ApprovalBatch.Verdict> verdicts) {
         for (ApprovalCall call : calls) {
-            if (!call.complete(verdicts.get(call.task().id()))) {
+            if (!call.recordVerdict(verdicts.get(call.task().id()))) {
                 resumedCalls.add(call);
             }
         }

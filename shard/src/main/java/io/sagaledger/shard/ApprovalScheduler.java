@@ -25,10 +25,10 @@ final class ApprovalScheduler {
     }
 
     /** Posts what is due, and returns when to call again. */
-    long flush() {
+    long flushCalls() {
         long deadlineNanos = Long.MAX_VALUE;
         for (ApprovalQueue queue : queuesByParticipant.values()) {
-            deadlineNanos = Math.min(deadlineNanos, queue.flush());
+            deadlineNanos = Math.min(deadlineNanos, queue.flushCalls());
         }
         return deadlineNanos;
     }

@@ -41,12 +41,12 @@ sealed interface Call {
             case Execute(Principal principal, Request request) -> {
                 writer.writeByte(0);
                 principal.writeTo(writer);
-                RequestCodec.write(request, writer);
+                RequestCodec.writeRequest(request, writer);
             }
             case OpenCut(Principal principal, Request query) -> {
                 writer.writeByte(1);
                 principal.writeTo(writer);
-                RequestCodec.write(query, writer);
+                RequestCodec.writeRequest(query, writer);
             }
             case CaptureCut(long queryId, long cutNumber) -> {
                 writer.writeByte(2);
@@ -64,8 +64,8 @@ sealed interface Call {
     static Call readFrom(ByteReader reader) {
         int tag = reader.readByte();
         return switch (tag) {
-            case 0 -> new Execute(Principal.readFrom(reader), RequestCodec.read(reader));
-            case 1 -> new OpenCut(Principal.readFrom(reader), RequestCodec.read(reader));
+            case 0 -> new Execute(Principal.readFrom(reader), RequestCodec.readRequest(reader));
+            case 1 -> new OpenCut(Principal.readFrom(reader), RequestCodec.readRequest(reader));
             case 2 -> new CaptureCut(reader.readLong(), reader.readVarLong());
             case 3 -> new AwaitMessages(reader.readVarLongs());
             case 4 -> new GetStatus();

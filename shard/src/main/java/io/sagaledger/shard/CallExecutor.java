@@ -55,12 +55,12 @@ final class CallExecutor {
     }
 
     private void executeConfirmedRead(Principal principal, Request.Read read, Consumer<Reply> callback) {
-        reads.add(() -> sendAnswer(replica.getMachine().read(principal, read), callback), callback);
+        reads.add(() -> sendAnswer(replica.getMachine().executeRead(principal, read), callback), callback);
     }
 
     /** A stale replica may not have applied the creation of the token, so only a confirmed read may reject it. */
     private void executeLocalRead(Principal principal, Request.Read read, Consumer<Reply> callback) {
-        Answer answer = replica.getMachine().read(principal, read);
+        Answer answer = replica.getMachine().executeRead(principal, read);
         if (!isUnauthorized(answer)) {
             sendAnswer(answer, callback);
         } else if (replica.isServing()) {

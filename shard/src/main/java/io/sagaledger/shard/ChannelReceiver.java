@@ -172,7 +172,7 @@ final class ChannelReceiver {
         }
     }
 
-    void tick() {
+    void onTick() {
         receiveDeferredMessages(context.getNowNanos() - DEFERRAL_NANOS);
         PeerLink leader = replica.isServing() ? replica.findLinkToLeader() : null;
         for (int source = unappliedSources.nextSetBit(0);
@@ -197,7 +197,7 @@ final class ChannelReceiver {
 
     private Inbox getTrimmedInbox(int source) {
         Inbox inbox = inboxes[source];
-        inbox.messages.trim(replica.getChannels().getAppliedSequence(source));
+        inbox.messages.trimThrough(replica.getChannels().getAppliedSequence(source));
         return inbox;
     }
 }

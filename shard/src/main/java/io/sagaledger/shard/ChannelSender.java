@@ -55,7 +55,7 @@ final class ChannelSender {
         }
     }
 
-    void tick() {
+    void onTick() {
         for (int destination = unconfirmedDestinations.nextSetBit(0);
                 destination >= 0;
                 destination = unconfirmedDestinations.nextSetBit(destination + 1)) {

@@ -59,7 +59,7 @@ final class ChannelState {
     }
 
     /** Appends a message to an outbox and returns its sequence. */
-    long append(int destination, ByteWriter payload) {
+    long appendMessage(int destination, ByteWriter payload) {
         messageBuffer.clear();
         messageBuffer.writeVarLong(appliedSequences[destination]);
         messageBuffer.writeVarLong(cutNumber);
@@ -69,7 +69,7 @@ final class ChannelState {
 
     void recordApplied(int source, Header header) {
         appliedSequences[source]++;
-        outboxes[source].trim(header.acknowledgedSequence());
+        outboxes[source].trimThrough(header.acknowledgedSequence());
     }
 
     long computeHash() {

@@ -43,7 +43,7 @@ final class CutCoordinator {
         }
     }
 
-    void start() {
+    void startCut() {
         if (++attemptCount > MAX_ATTEMPTS) {
             callback.accept(new Response.Problem(
                     ErrorCode.NO_QUORUM,
@@ -59,10 +59,10 @@ final class CutCoordinator {
                 shards,
                 (shard, onReply) -> router.callShard(shard, call, onReply),
                 Reply.CutOpened.class,
-                this::capture);
+                this::captureCut);
     }
 
-    private void capture(Map<Integer, Reply.CutOpened> opened) {
+    private void captureCut(Map<Integer, Reply.CutOpened> opened) {
         long cutNumber = 1
                 + opened.values().stream()
                         .mapToLong(Reply.CutOpened::cutNumber)
@@ -93,7 +93,7 @@ final class CutCoordinator {
             BiConsumer<Integer, Consumer<Reply>> sender,
             Class<R> expectedType,
             Consumer<Map<Integer, R>> next) {
-        ReplyCollector.collect(targets, sender, replies -> {
+        ReplyCollector.collectReplies(targets, sender, replies -> {
             Map<Integer, R> results = new TreeMap<>();
             for (Map.Entry<Integer, Reply> entry : replies.entrySet()) {
                 if (entry.getValue() instanceof Reply.Executed(Response problem)) {
@@ -101,7 +101,7 @@ final class CutCoordinator {
                     return;
                 }
                 if (!expectedType.isInstance(entry.getValue())) {
-                    start();
+                    startCut();
                     return;
                 }
                 results.put(entry.getKey(), expectedType.cast(entry.getValue()));

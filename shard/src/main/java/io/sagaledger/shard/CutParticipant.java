@@ -122,7 +122,7 @@ final class CutParticipant {
         List<Response.Account> accounts = new ArrayList<>();
         for (long accountId : accountIds) {
             if (context.getTopology().sharding().getShard(accountId) == replica.getShard()) {
-                Answer answer = replica.getMachine().read(principal, new Request.GetAccount(accountId, false));
+                Answer answer = replica.getMachine().executeRead(principal, new Request.GetAccount(accountId, false));
                 if (!(answer instanceof Answer.Ready(Response.Account account))) {
                     return answer;
                 }
@@ -182,7 +182,7 @@ final class CutParticipant {
         }
     }
 
-    void tick() {
+    void onTick() {
         if (context.getNowNanos() >= nextProposalNanos) {
             proposeCut();
         }

@@ -21,7 +21,7 @@ final class EntryBuilder {
     void addWrite(int originSite, long requestId, Principal principal, Request.Write write) {
         addOrigin(CommandType.WRITE, originSite, requestId);
         principal.writeTo(payload);
-        RequestCodec.write(write, payload);
+        RequestCodec.writeRequest(write, payload);
     }
 
     void addRetry(int originSite, long requestId) {

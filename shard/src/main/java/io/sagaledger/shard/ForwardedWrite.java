@@ -18,14 +18,14 @@ record ForwardedWrite(int originNode, long requestId, long epoch, Principal prin
         writer.writeLong(requestId);
         writer.writeVarLong(epoch);
         principal.writeTo(writer);
-        RequestCodec.write(write, writer);
+        RequestCodec.writeRequest(write, writer);
     }
 
     static ForwardedWrite readFrom(int originNode, ByteReader reader) {
         long requestId = reader.readLong();
         long epoch = reader.readVarLong();
         Principal principal = Principal.readFrom(reader);
-        if (RequestCodec.read(reader) instanceof Request.Write write) {
+        if (RequestCodec.readRequest(reader) instanceof Request.Write write) {
             return new ForwardedWrite(originNode, requestId, epoch, principal, write);
         }
         throw new MalformedDataException("forwarded requestId=%d is not a write".formatted(requestId));

@@ -120,6 +120,6 @@ final class HostContext {
     }
 
     void tickLinks() {
-        links.forEach(PeerLink::tick);
+        links.forEach(PeerLink::onTick);
     }
 }

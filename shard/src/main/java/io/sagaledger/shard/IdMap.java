@@ -37,7 +37,7 @@ final class IdMap<V> {
         if (values.get(getSlot(id)) != null && ids.length < (long) MAX_SLOTS_PER_VALUE * size) {
             growRing();
         }
-        placeInRing(id, value);
+        insertIntoRing(id, value);
     }
 
     @Nullable
@@ -74,7 +74,7 @@ final class IdMap<V> {
         return (int) id & (ids.length - 1);
     }
 
-    private void placeInRing(long id, V value) {
+    private void insertIntoRing(long id, V value) {
         int slot = getSlot(id);
         V evicted = values.set(slot, value);
         if (evicted != null) {
@@ -89,7 +89,7 @@ final class IdMap<V> {
         List<@Nullable V> oldValues = values;
         ids = new long[2 * oldIds.length];
         values = createSlots(ids.length);
-        forEachSlot(oldIds, oldValues, this::placeInRing);
+        forEachSlot(oldIds, oldValues, this::insertIntoRing);
     }
 
     private void forEachSlot(long[] slotIds, List<@Nullable V> slotValues, BiConsumer<Long, V> action) {

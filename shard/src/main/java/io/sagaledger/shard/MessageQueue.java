@@ -43,7 +43,7 @@ final class MessageQueue {
     long add(ByteReader message) {
         int length = message.getRemaining();
         if (size() == offsets.length || length > bytes.length - endOffset) {
-            compact(length);
+            compactBuffer(length);
         }
         System.arraycopy(message.getArray(), message.getPosition(), bytes, endOffset, length);
         lastSequence++;
@@ -53,14 +53,14 @@ final class MessageQueue {
     }
 
     /** Drops the messages up to {@code sequence}, which may be past the last. */
-    void trim(long sequence) {
+    void trimThrough(long sequence) {
         trimmedSequence = Math.max(trimmedSequence, sequence);
         lastSequence = Math.max(lastSequence, sequence);
     }
 
     MessageQueue copy() {
         MessageQueue copy = new MessageQueue();
-        copy.trim(trimmedSequence);
+        copy.trimThrough(trimmedSequence);
         for (long sequence = trimmedSequence + 1; sequence <= lastSequence; sequence++) {
             copy.add(get(sequence));
         }
@@ -77,7 +77,7 @@ final class MessageQueue {
 
     static MessageQueue readFrom(ByteReader reader) {
         MessageQueue queue = new MessageQueue();
-        queue.trim(reader.readVarLong());
+        queue.trimThrough(reader.readVarLong());
         reader.readList(ByteReader::readSlice).forEach(queue::add);
         return queue;
     }
@@ -92,7 +92,7 @@ final class MessageQueue {
     }
 
     /** Moves the retained messages to offset 0 and leaves at least half of the array free, so an append takes amortized constant time. */
-    private void compact(int additionalBytes) {
+    private void compactBuffer(int additionalBytes) {
         int startOffset = getOffset(trimmedSequence + 1);
         int[] newOffsets = size() == offsets.length ? new int[2 * offsets.length] : offsets;
         for (long sequence = trimmedSequence + 1; sequence <= lastSequence; sequence++) {

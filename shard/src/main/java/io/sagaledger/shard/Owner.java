@@ -105,14 +105,14 @@ final class Owner {
         unappliedBytes -= applied.payload().length;
     }
 
-    void tick() {
+    void onTick() {
         if (hasLease() && replica.getMachine().getNextDeadlineMillis() <= context.getClusterTimeMillis()) {
             entry.addExpiry(epoch, MAX_EXPIRIES_PER_TICK);
         }
     }
 
     /** Proposes the next entry if the entry interval has passed, and returns when to call again. */
-    long flush() {
+    long flushDecisions() {
         if (hasWork() && context.getNowNanos() >= nextProposalNanos) {
             replica.getReceiver().addUnproposedMessages(entry, MAX_ENTRY_BYTES);
             proposeEntry();
@@ -136,7 +136,7 @@ final class Owner {
     private void proposeEntry() {
         if (entry.size() > 0) {
             unappliedBytes += entry.size();
-            context.getConsensus().propose(replica.getShard(), epoch, entry.takePayload());
+            context.getConsensus().proposeEntry(replica.getShard(), epoch, entry.takePayload());
         }
     }
 }

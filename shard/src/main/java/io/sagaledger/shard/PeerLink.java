@@ -138,7 +138,7 @@ final class PeerLink {
         }
     }
 
-    void tick() {
+    void onTick() {
         if (missingFrameCount > 0 && context.getNowNanos() - missingSinceNanos > REORDERING_TIMEOUT_NANOS) {
             missingFrameCount = 0;
             settledFrameNumber = highestFrameNumber;

@@ -28,7 +28,7 @@ final class ReadBarrierQueue {
         reads.add(new WaitingRead(unrequestedToken, context.getNowNanos() + BARRIER_TIMEOUT_NANOS, read, callback));
     }
 
-    void flush() {
+    void flushReads() {
         if (unrequestedToken != 0) {
             context.getConsensus().requestReadBarrier(shard, unrequestedToken);
             unrequestedToken = 0;

@@ -333,7 +333,7 @@ final class Replica {
         }
     }
 
-    void tick() {
+    void onTick() {
         if (!serving
                 && isAvailable()
                 && context.getNowNanos() >= replayingUntilNanos
@@ -345,15 +345,15 @@ final class Replica {
             stopServing();
         }
 
-        writes.tick();
-        cuts.tick();
+        writes.onTick();
+        cuts.onTick();
         if (serving) {
-            sender.tick();
+            sender.onTick();
         }
-        receiver.tick();
+        receiver.onTick();
         Owner owner = getOwner();
         if (owner != null) {
-            owner.tick();
+            owner.onTick();
         }
         if (!installing) {
             checkpointer.writeIfDue(state);
@@ -369,16 +369,16 @@ final class Replica {
     }
 
     /** Passes the batched work to consensus, and returns when to call again. */
-    long flush() {
-        reads.flush();
+    long flushOutput() {
+        reads.flushReads();
         Owner owner = getOwner();
-        return owner == null ? Long.MAX_VALUE : owner.flush();
+        return owner == null ? Long.MAX_VALUE : owner.flushDecisions();
     }
 
     private final class Observer implements ApplyObserver {
         @Override
         public void sendMessage(int destinationShard, ByteWriter message) {
-            sender.sendMessage(destinationShard, getChannels().append(destinationShard, message));
+            sender.sendMessage(destinationShard, getChannels().appendMessage(destinationShard, message));
         }
 
         @Override

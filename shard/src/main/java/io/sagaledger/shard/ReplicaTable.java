@@ -32,13 +32,13 @@ final class ReplicaTable {
     }
 
     @Nullable
-    Replica find(int shard) {
+    Replica findReplica(int shard) {
         return shard < replicasByShard.length ? replicasByShard[shard] : null;
     }
 
     /** Runs {@code action} unless the replica was removed while its input was queued. */
     void runIfPresent(int shard, Consumer<Replica> action) {
-        Replica replica = find(shard);
+        Replica replica = findReplica(shard);
         if (replica != null) {
             action.accept(replica);
         }
@@ -49,7 +49,7 @@ final class ReplicaTable {
     }
 
     void executeCall(int shard, Call call, Consumer<Reply> callback) {
-        Replica replica = find(shard);
+        Replica replica = findReplica(shard);
         if (replica == null) {
             callback.accept(Reply.Failed.NOT_SERVING);
         } else {

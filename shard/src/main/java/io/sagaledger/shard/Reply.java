@@ -58,7 +58,7 @@ sealed interface Reply {
         switch (this) {
             case Executed(Response response) -> {
                 writer.writeByte(0);
-                ResponseCodec.write(response, writer);
+                ResponseCodec.writeResponse(response, writer);
             }
             case Failed(boolean mayHaveApplied) -> {
                 writer.writeByte(1);
@@ -72,7 +72,7 @@ sealed interface Reply {
             }
             case CutCaptured captured -> {
                 writer.writeByte(3);
-                ResponseCodec.write(captured.response(), writer);
+                ResponseCodec.writeResponse(captured.response(), writer);
                 writer.writeVarLongs(captured.appliedSequences());
                 writer.writeList(captured.credits(), CreditReply::writeTo);
             }
@@ -83,12 +83,14 @@ sealed interface Reply {
     static Reply readFrom(ByteReader reader) {
         int tag = reader.readByte();
         return switch (tag) {
-            case 0 -> new Executed(ResponseCodec.read(reader));
+            case 0 -> new Executed(ResponseCodec.readResponse(reader));
             case 1 -> new Failed(reader.readBoolean());
             case 2 -> new CutOpened(reader.readVarInt(), reader.readLong(), reader.readVarLong());
             case 3 ->
                 new CutCaptured(
-                        ResponseCodec.read(reader), reader.readVarLongs(), reader.readList(CreditReply::readFrom));
+                        ResponseCodec.readResponse(reader),
+                        reader.readVarLongs(),
+                        reader.readList(CreditReply::readFrom));
             case 4 -> new MessagesApplied();
             default -> throw new MalformedDataException("unknown reply tag=" + tag);
         };

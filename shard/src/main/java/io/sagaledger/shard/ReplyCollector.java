@@ -10,7 +10,7 @@ import java.util.function.Consumer;
 final class ReplyCollector {
     private ReplyCollector() {}
 
-    static void collect(
+    static void collectReplies(
             Set<Integer> targets,
             BiConsumer<Integer, Consumer<Reply>> sender,
             Consumer<Map<Integer, Reply>> onComplete) {

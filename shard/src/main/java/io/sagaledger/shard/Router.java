@@ -95,7 +95,7 @@ final class Router {
         }
     }
 
-    void tick() {
+    void onTick() {
         List.copyOf(remoteCalls.values()).forEach(RemoteCalls::checkLink);
         for (int remaining = retries.size(); remaining > 0; remaining--) {
             dispatchCall(retries.remove());

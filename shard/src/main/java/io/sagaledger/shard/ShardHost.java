@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One shard worker: its replicas and the router for its clients. It owns no thread, clock, socket or file. One thread passes it
- * inputs and then calls {@link #flush}.
+ * inputs and then calls {@link #flushOutput}.
  */
 public final class ShardHost implements ConsensusListener {
     private static final MessageType[] MESSAGE_TYPES = MessageType.values();
@@ -69,13 +69,13 @@ public final class ShardHost implements ConsensusListener {
     }
 
     /** Executes {@code request} wherever its shard is served, and calls {@code callback} exactly once. */
-    public void submit(Principal principal, Request request, Consumer<Response> callback) {
+    public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
         if (request instanceof Request.GetStatus) {
             collectSiteStatus(callback);
         } else if (request instanceof Request.GetAudit && !principal.isOperator()) {
             callback.accept(new Response.Problem(ErrorCode.FORBIDDEN, "Only the operator may audit."));
         } else if (request instanceof Request.GetAudit || request instanceof Request.GetAccounts) {
-            new CutCoordinator(context, router, principal, request, callback).start();
+            new CutCoordinator(context, router, principal, request, callback).startCut();
         } else {
             routeRequest(principal, request, callback);
         }
@@ -100,7 +100,7 @@ public final class ShardHost implements ConsensusListener {
                 IntStream.range(0, topology.sharding().shardCount()).boxed().toList());
         BiConsumer<Integer, Consumer<Reply>> sender = (shard, onReply) ->
                 router.callNode(topology.getNode(shard, context.getSite()), shard, new Call.GetStatus(), onReply);
-        ReplyCollector.collect(
+        ReplyCollector.collectReplies(
                 shards, sender, replies -> callback.accept(new Response.SiteStatus(extractStatuses(replies))));
     }
 
@@ -108,7 +108,7 @@ public final class ShardHost implements ConsensusListener {
     public void collectReplicaStatuses(int shard, Consumer<List<ShardStatus>> callback) {
         Set<Integer> nodes = new TreeSet<>(
                 IntStream.of(context.getTopology().members()[shard]).boxed().toList());
-        ReplyCollector.collect(
+        ReplyCollector.collectReplies(
                 nodes,
                 (node, onReply) -> router.callNode(node, shard, new Call.GetStatus(), onReply),
                 replies -> callback.accept(extractStatuses(replies)));
@@ -139,7 +139,7 @@ public final class ShardHost implements ConsensusListener {
         }
         while (reader.hasRemaining()) {
             int length = reader.readInt();
-            ByteReader message = new ByteReader(frame, reader.skip(length), length);
+            ByteReader message = new ByteReader(frame, reader.skipBytes(length), length);
             dispatchMessage(link, message.readEnum(MESSAGE_TYPES), message.readVarInt(), message);
         }
     }
@@ -151,7 +151,7 @@ public final class ShardHost implements ConsensusListener {
             case CALL -> router.onCall(link, shard, message);
             case REPLY -> router.onReply(link, message);
             default -> {
-                Replica replica = replicas.find(shard);
+                Replica replica = replicas.findReplica(shard);
                 if (replica != null) {
                     replica.onMessage(link, type, message);
                 }
@@ -160,29 +160,29 @@ public final class ShardHost implements ConsensusListener {
     }
 
     /** Runs due timers, proposes entries and sends frames. Returns the monotonic time at which to call again without input. */
-    public long flush() {
+    public long flushOutput() {
         if (context.readClock() >= nextTickNanos) {
             nextTickNanos = context.getNowNanos() + TICK_INTERVAL_NANOS;
-            tick();
+            onTick();
         }
-        long deadlineNanos = Math.min(nextTickNanos, approvals.flush());
+        long deadlineNanos = Math.min(nextTickNanos, approvals.flushCalls());
         for (Replica replica : replicas.getAll()) {
-            deadlineNanos = Math.min(deadlineNanos, replica.flush());
+            deadlineNanos = Math.min(deadlineNanos, replica.flushOutput());
         }
         context.sendFrames();
         return deadlineNanos;
     }
 
-    private void tick() {
+    private void onTick() {
         tickCount++;
         context.tickLinks();
         for (Replica replica : replicas.getAll()) {
-            replica.tick();
+            replica.onTick();
             if ((tickCount + replica.getShard()) % TICKS_PER_TIMEOUT_SCAN == 0) {
                 replica.expireCalls();
             }
         }
-        router.tick();
+        router.onTick();
     }
 
     public List<ShardStatus> getReplicaStatuses() {
@@ -191,7 +191,7 @@ public final class ShardHost implements ConsensusListener {
     }
 
     public @Nullable BackupSource findBackupSource(int shard) {
-        Replica replica = replicas.find(shard);
+        Replica replica = replicas.findReplica(shard);
         return replica == null ? null : replica.getBackupSource();
     }
 
@@ -204,7 +204,7 @@ public final class ShardHost implements ConsensusListener {
     }
 
     private ShardState getState(int shard) {
-        return Objects.requireNonNull(replicas.find(shard), () -> "no replica of shard=" + shard)
+        return Objects.requireNonNull(replicas.findReplica(shard), () -> "no replica of shard=" + shard)
                 .getState();
     }
 

@@ -99,7 +99,7 @@ final class ShardState {
         boolean respond = command.readByte() == localSite;
         long requestId = command.readLong();
         Principal principal = Principal.readFrom(command);
-        Request.Write write = (Request.Write) RequestCodec.read(command);
+        Request.Write write = (Request.Write) RequestCodec.readRequest(command);
         batchWrites.add(write);
         return () -> observer.onWriteApplied(requestId, write, machine.applyWrite(principal, write, respond));
     }

@@ -114,7 +114,7 @@ final class WriteForwarder {
         if (pending == null) {
             return;
         }
-        Answer answer = replica.getMachine().answerRetry(pending.principal, (Request.KeyedWrite) pending.write);
+        Answer answer = replica.getMachine().resolveRetry(pending.principal, (Request.KeyedWrite) pending.write);
         replica.getAnswers().resolveAnswer(answer, response -> onOriginalRead(pending, response), pending.callback);
     }
 
@@ -127,7 +127,7 @@ final class WriteForwarder {
         }
     }
 
-    void tick() {
+    void onTick() {
         PeerLink leader = replica.findLinkToLeader();
         if (leader != null) {
             if (leader.equals(monitoredLink) && leader.getInterruptionCount() != interruptionCount) {

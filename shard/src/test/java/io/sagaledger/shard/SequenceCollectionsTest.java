@@ -38,7 +38,7 @@ class SequenceCollectionsTest {
         for (int step = 0; step < 1000; step++) {
             if (random.nextInt(10) == 0) {
                 long sequence = queue.getLastSequence() + 2 - random.nextInt(100);
-                queue.trim(sequence);
+                queue.trimThrough(sequence);
                 expected.headMap(sequence, true).clear();
             }
             byte[] message = new byte[random.nextInt(80)];

@@ -80,18 +80,18 @@ public final class Simulation {
         trace.recordEvent(TraceEvent.PHASE_STARTED, "startup", config);
         cluster.awaitServing();
         probe.createAccounts(cluster.getNodes().getFirst());
-        workload.start();
+        workload.startClients();
         boolean productive = scheduler.runUntil(
                 () -> workload.getCompletedCount() >= MIN_COMPLETED_TRANSFERS, SimulatedCluster.LIVENESS_TIMEOUT_NANOS);
-        Invariant.NON_VACUOUS_RUN.check(
+        Invariant.NON_VACUOUS_RUN.checkCondition(
                 productive, "the workload completed only %s transfers", workload.getCompletedCount());
     }
 
     private void runFaultPhase(FaultInjector faults) {
         trace.recordEvent(TraceEvent.PHASE_STARTED, "faults");
-        faults.start();
+        faults.startFaults();
         scheduler.runFor(Randoms.drawLogUniform(random, MIN_FAULT_PHASE_NANOS, MAX_FAULT_PHASE_NANOS));
-        faults.stop();
+        faults.stopFaults();
         cluster.getApprovalEndpoint().setFailureProbability(0);
     }
 

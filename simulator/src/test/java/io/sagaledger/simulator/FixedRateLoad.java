@@ -61,17 +61,17 @@ final class FixedRateLoad {
             Request request = scenario.createTransfer(
                     accounts.get(index % accounts.size()), accounts.get((index + 1) % accounts.size()), 1);
             submitAttempt(gateways.get(index % gateways.size()), request, scheduler.getNowNanos());
-            scheduler.schedule(INTERVAL_NANOS, this::submitNextTransfer);
+            scheduler.scheduleTask(INTERVAL_NANOS, this::submitNextTransfer);
         }
     }
 
     private void submitAttempt(SimulatedNode gateway, Request request, long startNanos) {
-        scenario.client.submit(gateway, Principal.OPERATOR, request, operation -> {
+        scenario.client.submitRequest(gateway, Principal.OPERATOR, request, operation -> {
             if (operation.hasResult()) {
                 results.add((Response.Transfer) operation.getResponse());
                 maxLatencyNanos = Math.max(maxLatencyNanos, scheduler.getNowNanos() - startNanos);
             } else {
-                scheduler.schedule(INTERVAL_NANOS, () -> submitAttempt(gateway, request, startNanos));
+                scheduler.scheduleTask(INTERVAL_NANOS, () -> submitAttempt(gateway, request, startNanos));
             }
         });
     }

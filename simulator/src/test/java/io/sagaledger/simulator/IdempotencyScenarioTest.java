@@ -28,9 +28,9 @@ class IdempotencyScenarioTest {
 
     @Test
     void appliesTransferOnceWhenClientRetriesAfterOwnerCrash() {
-        Operation lost = scenario.submit("s1n1", transfer);
+        Operation lost = scenario.submitRequest("s1n1", transfer);
         scenario.runUntil(() -> scenario.getStatus("s2n1", 0).sagas().inFlight() == 1, SECOND);
-        scenario.getNode("s1n1").crash();
+        scenario.getNode("s1n1").crashProcess();
 
         Response.Transfer retried = scenario.executeTransfer("s4n1", transfer);
 
@@ -45,7 +45,7 @@ class IdempotencyScenarioTest {
     @Test
     void givesOneResultForOneKeyAtFiveSites() {
         List<Operation> attempts = scenario.cluster.getNodes().stream()
-                .map(node -> scenario.client.submit(node, transfer))
+                .map(node -> scenario.client.submitRequest(node, transfer))
                 .toList();
 
         assertThat(attempts.stream().map(scenario::awaitResponse).distinct())
@@ -65,13 +65,13 @@ class IdempotencyScenarioTest {
         scenario.healCluster();
 
         assertThat(scenario.executeTransfer("s5n1", transfer)).isEqualTo(original);
-        assertThat(scenario.awaitError(scenario.submit("s5n1", new Request.Deposit(payer, transfer.key(), 30))))
+        assertThat(scenario.awaitError(scenario.submitRequest("s5n1", new Request.Deposit(payer, transfer.key(), 30))))
                 .isEqualTo(ErrorCode.IDEMPOTENCY_KEY_REUSED);
     }
 
     @Test
     void answersOutcomeUnknownWhenCutOffAfterForwarding() {
-        Operation attempt = scenario.submit("s5n1", transfer);
+        Operation attempt = scenario.submitRequest("s5n1", transfer);
         scenario.runFor(20 * MILLISECOND);
         scenario.isolateNodes("s5n1");
 

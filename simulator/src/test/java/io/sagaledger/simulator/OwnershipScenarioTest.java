@@ -29,7 +29,7 @@ class OwnershipScenarioTest {
 
     @BeforeEach
     void createAccounts() {
-        scenario.execute("s1n1", new Request.PutParticipant("bank", ApprovalEndpoint.URL, "secret"));
+        scenario.executeRequest("s1n1", new Request.PutParticipant("bank", ApprovalEndpoint.URL, "secret"));
         payer = scenario.createAccount(0, "bank");
         payee = scenario.createAccount(1);
     }
@@ -43,12 +43,12 @@ class OwnershipScenarioTest {
     void discardsVerdictThatPausedOwnerReceived() {
         endpoint.setPolicy(line -> line.epoch() == 1 ? ApprovalBatch.Verdict.APPROVED : ApprovalBatch.Verdict.DECLINED);
         Request.CreateTransfer transfer = scenario.createTransfer(payer, payee, 30);
-        scenario.submit("s1n1", transfer);
+        scenario.submitRequest("s1n1", transfer);
         scenario.runUntil(() -> !endpoint.getCalls().isEmpty(), SECOND);
 
-        scenario.getNode("s1n1").pause();
+        scenario.getNode("s1n1").pauseProcess();
         scenario.runFor(10 * SECOND);
-        scenario.getNode("s1n1").resume();
+        scenario.getNode("s1n1").resumeProcess();
 
         assertThat(scenario.executeTransfer("s1n1", transfer).reason()).isEqualTo(Reason.DECLINED);
         assertThat(scenario.getBalance("s1n1", payee)).isEqualTo(Scenario.OPENING_BALANCE);
@@ -57,18 +57,18 @@ class OwnershipScenarioTest {
     @Test
     void asksAgainAfterTakeoverAndFencesLateVerdict() {
         endpoint.setPolicy(_ -> ApprovalBatch.Verdict.PENDING);
-        Operation attempt = scenario.submit("s3n1", scenario.createTransfer(payer, payee, 30));
+        Operation attempt = scenario.submitRequest("s3n1", scenario.createTransfer(payer, payee, 30));
         scenario.runUntil(() -> endpoint.getCalls().size() == 1, SECOND);
-        scenario.getNode("s1n1").crash();
+        scenario.getNode("s1n1").crashProcess();
         scenario.runUntil(() -> endpoint.getCalls().size() == 2, 2 * SECOND);
         TransferId id = endpoint.getCalls().getFirst().task().id();
 
-        Operation stale = scenario.submit(
+        Operation stale = scenario.submitRequest(
                 "s3n1",
                 new Request.SubmitVerdict(
                         id, false, endpoint.getCalls().getFirst().epoch()));
         assertThat(scenario.awaitError(stale)).isEqualTo(ErrorCode.STALE_EPOCH);
-        scenario.execute(
+        scenario.executeRequest(
                 "s3n1",
                 new Request.SubmitVerdict(
                         id, true, endpoint.getCalls().getLast().epoch()));
@@ -80,7 +80,7 @@ class OwnershipScenarioTest {
     @Test
     void stopsCallingEndpointWhenLeaseExpires() {
         endpoint.setFailureProbability(1);
-        scenario.submit("s1n1", scenario.createTransfer(payer, payee, 30));
+        scenario.submitRequest("s1n1", scenario.createTransfer(payer, payee, 30));
         scenario.runUntil(() -> !endpoint.getCalls().isEmpty(), 10 * SECOND);
         scenario.isolateNodes("s1n1", "s2n1");
         scenario.runUntil(() -> !scenario.getStatus("s1n1", 0).lease(), SECOND);
@@ -107,7 +107,7 @@ class OwnershipScenarioTest {
     void expiresIdleHoldOnTimeAfterTakeoverBySiteWithWrongClock(long jumpMillis) {
         Response.Transfer hold = scenario.executeTransfer("s3n1", scenario.createHold(payer, payee, 30, 5000));
         scenario.getNode("s2n1").getClock().setJumpMillis(jumpMillis);
-        scenario.getNode("s1n1").crash();
+        scenario.getNode("s1n1").crashProcess();
         scenario.runFor(6 * SECOND);
 
         Response.Transfer expired = scenario.executeTransfer("s3n1", new Request.GetTransfer(hold.id(), false));
@@ -121,8 +121,8 @@ class OwnershipScenarioTest {
     @Test
     void movesOwnershipOffStalledDiskAndKeepsAcceptedHoldAfterwards() {
         Response.Transfer hold = scenario.executeTransfer("s3n1", scenario.createHold(payer, payee, 30, 10_000));
-        scenario.getNode("s1n1").findProcess().getWalThread().suspend();
-        scenario.execute("s3n1", new Request.Deposit(payer, "starts-an-fsync", 1));
+        scenario.getNode("s1n1").findProcess().getWalThread().suspendTasks();
+        scenario.executeRequest("s3n1", new Request.Deposit(payer, "starts-an-fsync", 1));
         scenario.runUntil(() -> scenario.getStatus("s3n1", 0).ownerSite() > 0, 4 * SECOND);
 
         Response.Transfer accepted = scenario.executeTransfer("s3n1", new Request.AcceptHold(hold.id(), 0));
@@ -140,8 +140,9 @@ class OwnershipScenarioTest {
         for (int round = 0; round < 12; round++) {
             Response.Transfer hold = scenario.executeTransfer("s1n1", scenario.createHold(payer, payee, 30, 700));
             scenario.runFor(round * 50L * MILLISECOND);
-            Operation accept = scenario.submit(round % 2 == 0 ? "s2n1" : "s4n1", new Request.AcceptHold(hold.id(), 20));
-            Operation reject = scenario.submit("s3n1", new Request.RejectHold(hold.id()));
+            Operation accept =
+                    scenario.submitRequest(round % 2 == 0 ? "s2n1" : "s4n1", new Request.AcceptHold(hold.id(), 20));
+            Operation reject = scenario.submitRequest("s3n1", new Request.RejectHold(hold.id()));
 
             assertThat(scenario.awaitResponse(accept)).isEqualTo(scenario.awaitResponse(reject));
             reasons.add(((Response.Transfer) accept.getResponse()).reason());

@@ -24,12 +24,12 @@ class ReadScenarioTest {
 
     @Test
     void resumedOwnerDoesNotAnswerConfirmedReadFromStaleState() {
-        scenario.getNode("s1n1").pause();
+        scenario.getNode("s1n1").pauseProcess();
         Runnable reconnect = scenario.isolateNodes("s1n1");
-        scenario.execute("s3n1", new Request.Deposit(payer, "deposit", 5));
+        scenario.executeRequest("s3n1", new Request.Deposit(payer, "deposit", 5));
 
-        Operation read = scenario.submit("s1n1", new Request.GetAccount(payer, true));
-        scenario.getNode("s1n1").resume();
+        Operation read = scenario.submitRequest("s1n1", new Request.GetAccount(payer, true));
+        scenario.getNode("s1n1").resumeProcess();
 
         assertThat(scenario.awaitError(read)).isEqualTo(ErrorCode.NO_QUORUM);
         reconnect.run();
@@ -41,9 +41,9 @@ class ReadScenarioTest {
         List<Operation> reads = new ArrayList<>();
         List<Operation> audits = new ArrayList<>();
         for (int round = 0; round < 50; round++) {
-            scenario.submit("s1n1", scenario.createTransfer(payer, payee, 7));
-            reads.add(scenario.submit("s3n1", new Request.GetAccounts(new long[] {payer, payee})));
-            audits.add(scenario.submit("s5n1", new Request.GetAudit(round % 2 == 0)));
+            scenario.submitRequest("s1n1", scenario.createTransfer(payer, payee, 7));
+            reads.add(scenario.submitRequest("s3n1", new Request.GetAccounts(new long[] {payer, payee})));
+            audits.add(scenario.submitRequest("s5n1", new Request.GetAudit(round % 2 == 0)));
             scenario.runFor(20 * MILLISECOND);
         }
 

@@ -52,9 +52,9 @@ class RecoveryScenarioTest {
     @Test
     void resumesWhenOneOfThreeCrashedSitesRestarts() {
         load.stopSubmitting();
-        scenario.getNodes("s1n1", "s2n1", "s3n1").forEach(SimulatedNode::crash);
+        scenario.getNodes("s1n1", "s2n1", "s3n1").forEach(SimulatedNode::crashProcess);
         scenario.runFor(5 * SECOND);
-        scenario.getNode("s1n1").start();
+        scenario.getNode("s1n1").startProcess();
 
         new HistoryChecker(scenario.cluster, scenario.client).awaitAllOutcomes(scenario.getNode("s4n1"));
         assertAcknowledgedTransfersAt("s1n1");
@@ -62,7 +62,7 @@ class RecoveryScenarioTest {
 
     @Test
     void returnsToNormalLatencyUnaidedAfterSiteLossWithRetries() {
-        scenario.getNode("s1n1").crash();
+        scenario.getNode("s1n1").crashProcess();
         scenario.runFor(4 * SECOND);
         assertThat(load.takeMaxLatencyNanos()).isLessThan(3 * SECOND);
 
@@ -73,12 +73,12 @@ class RecoveryScenarioTest {
 
     @Test
     void returnsShardToSiteOnlyAfterCatchUpWithoutStallingTraffic() {
-        scenario.getNode("s1n1").crash();
+        scenario.getNode("s1n1").crashProcess();
         scenario.runFor(15 * SECOND);
         long completedCount = scenario.getStatus("s3n1", 0).sagas().completed();
         load.takeMaxLatencyNanos();
 
-        scenario.getNode("s1n1").start();
+        scenario.getNode("s1n1").startProcess();
         scenario.runUntil(() -> scenario.cluster.getLastLeader(0).getSite() == 0, Scenario.TIMEOUT_NANOS);
         assertThat(scenario.getStatus("s1n1", 0).sagas().completed()).isGreaterThanOrEqualTo(completedCount);
         scenario.runFor(2 * SECOND);
@@ -90,11 +90,11 @@ class RecoveryScenarioTest {
 
     @Test
     void finishesCatchUpFromAnotherPeerWhenSnapshotSourceCrashes() {
-        scenario.getNode("s1n1").crash();
+        scenario.getNode("s1n1").crashProcess();
         scenario.runFor(8 * SECOND);
-        scenario.getNode("s1n1").start();
+        scenario.getNode("s1n1").startProcess();
         scenario.runUntil(() -> getCount(TraceEvent.SNAPSHOT_REQUESTED) > 0, 2 * SECOND);
-        scenario.getNode("s2n1").crash();
+        scenario.getNode("s2n1").crashProcess();
         load.awaitAllCompleted();
 
         scenario.runUntil(() -> scenario.getStatus("s1n1", 1).serving(), Scenario.TIMEOUT_NANOS);

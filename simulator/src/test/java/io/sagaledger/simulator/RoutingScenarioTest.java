@@ -37,10 +37,11 @@ class RoutingScenarioTest {
         scenario.isolateNodes("s1n1", "s1n2", "s2n1", "s2n2");
         scenario.runFor(2 * SECOND);
 
-        assertThat(scenario.awaitError(scenario.submit("s1n1", transfer))).isEqualTo(ErrorCode.NO_QUORUM);
-        assertThat(scenario.awaitError(scenario.submit("s2n2", new Request.GetAccount(payer, true))))
+        assertThat(scenario.awaitError(scenario.submitRequest("s1n1", transfer)))
                 .isEqualTo(ErrorCode.NO_QUORUM);
-        assertThat(scenario.awaitResponse(scenario.submit("s2n2", new Request.GetAccount(payer, false))))
+        assertThat(scenario.awaitError(scenario.submitRequest("s2n2", new Request.GetAccount(payer, true))))
+                .isEqualTo(ErrorCode.NO_QUORUM);
+        assertThat(scenario.awaitResponse(scenario.submitRequest("s2n2", new Request.GetAccount(payer, false))))
                 .isInstanceOf(Response.Account.class);
         scenario.healCluster();
         assertThat(scenario.getBalance("s1n1", payer)).isEqualTo(Scenario.OPENING_BALANCE);
@@ -50,9 +51,9 @@ class RoutingScenarioTest {
     void failsOverWhenReplicaCanSendButNotReceive() {
         scenario.cutOneWay("s3n2", "s3n1");
         // This unanswered call makes s3n1 ping the gateway, which therefore keeps receiving frames from it.
-        scenario.submit("s3n1", new Request.GetAccount(payee, false));
+        scenario.submitRequest("s3n1", new Request.GetAccount(payee, false));
 
-        assertThat(scenario.awaitResponse(scenario.submit("s3n2", transfer)))
+        assertThat(scenario.awaitResponse(scenario.submitRequest("s3n2", transfer)))
                 .extracting("state")
                 .isEqualTo(TransferState.COMPLETED);
     }
@@ -60,7 +61,7 @@ class RoutingScenarioTest {
     @Test
     void stopsServingWhenCutOffFromTheOwnerButNotFromTheMajority() {
         // The four remaining replicas form a ring, so none is better connected than the owner.
-        scenario.getNode("s4n1").crash();
+        scenario.getNode("s4n1").crashProcess();
         scenario.runFor(2 * SECOND);
         scenario.cutOneWay("s2n1", "s3n1");
         scenario.cutOneWay("s3n1", "s2n1");
@@ -70,27 +71,27 @@ class RoutingScenarioTest {
 
         assertThat(scenario.getStatus("s2n1", 0).ownerSite()).isZero();
         assertThat(scenario.getStatus("s5n1", 0).serving()).isFalse();
-        Operation operation = scenario.submit("s5n1", transfer);
+        Operation operation = scenario.submitRequest("s5n1", transfer);
         scenario.runUntil(operation::isDone, 3 * SECOND);
         assertThat(scenario.awaitResponse(operation)).extracting("state").isEqualTo(TransferState.COMPLETED);
     }
 
     @Test
     void triesFurtherReplicasAfterOneThatReachesOnlyTheOwner() {
-        scenario.getNode("s5n1").crash();
+        scenario.getNode("s5n1").crashProcess();
         scenario.cutOneWay("s4n1", "s2n1", "s3n1");
         scenario.cutOneWay("s2n1", "s4n1");
         scenario.runFor(3 * SECOND);
 
-        assertThat(scenario.awaitResponse(scenario.submit("s5n2", new Request.GetAccount(payer, true))))
+        assertThat(scenario.awaitResponse(scenario.submitRequest("s5n2", new Request.GetAccount(payer, true))))
                 .isInstanceOf(Response.Account.class);
     }
 
     @Test
     void failsOverHistoryReadWhenItsReplicaMovesAway() {
         NodeProcess source = scenario.getNode("s3n1").findProcess();
-        source.getReadThreads().suspend();
-        Operation read = scenario.submit("s3n1", new Request.ListEntries(payer, 10, 0, false));
+        source.getReadThreads().suspendTasks();
+        Operation read = scenario.submitRequest("s3n1", new Request.ListEntries(payer, 10, 0, false));
 
         source.changePlacement(agent -> agent.startMove(0, NodeIds.parse("s3n2")));
 
@@ -103,7 +104,7 @@ class RoutingScenarioTest {
         var config = new ClusterConfig(3, 5, 1, ClusterConfig.Delays.WAN, ClusterConfig.Capacities.DEFAULT);
         try (Scenario growing = new Scenario(1, config)) {
             var read = new Request.GetAccount(growing.createAccount(1), true);
-            growing.execute("s3n3", read);
+            growing.executeRequest("s3n3", read);
 
             List<Operation> reads = new ArrayList<>();
             for (String destination : List.of("s3n3", "s3n1")) {
@@ -111,7 +112,7 @@ class RoutingScenarioTest {
                         .findProcess()
                         .changePlacement(agent -> agent.startMove(0, NodeIds.parse(destination)));
                 for (int count = 0; count < 500; count++) {
-                    reads.add(growing.submit("s3n3", read));
+                    reads.add(growing.submitRequest("s3n3", read));
                     growing.runFor(SECOND / 100);
                 }
                 assertThat(growing.getStatus(destination, 0).serving()).isTrue();
@@ -123,7 +124,7 @@ class RoutingScenarioTest {
 
     @Test
     void relaysChannelMessagesWhenOnlyOneSiteHasBothShards() {
-        scenario.getNodes("s1n2", "s4n2", "s2n1", "s5n1").forEach(SimulatedNode::crash);
+        scenario.getNodes("s1n2", "s4n2", "s2n1", "s5n1").forEach(SimulatedNode::crashProcess);
 
         assertThat(scenario.executeTransfer("s1n1", transfer).state()).isEqualTo(TransferState.COMPLETED);
     }
@@ -142,8 +143,8 @@ class RoutingScenarioTest {
     @Test
     void keepsSagaCreditingPastDeadlineWhilePayeeShardIsDown() {
         long otherPayee = scenario.createAccount(1);
-        scenario.getNodes("s1n2", "s2n2", "s3n2").forEach(SimulatedNode::crash);
-        Operation stalled = scenario.submit("s1n1", transfer);
+        scenario.getNodes("s1n2", "s2n2", "s3n2").forEach(SimulatedNode::crashProcess);
+        Operation stalled = scenario.submitRequest("s1n1", transfer);
         scenario.runFor(30 * SECOND);
 
         assertThat(stalled.isDone()).isFalse();
@@ -158,31 +159,33 @@ class RoutingScenarioTest {
     void staleReplicaDoesNotRejectAValidTokenInALocalRead() {
         scenario.isolateNodes("s5n2");
         scenario.runFor(2 * SECOND);
-        scenario.execute("s1n1", new Request.PutParticipant("bank", null, "secret"));
-        var created = (Response.CurrentSettings) scenario.execute("s1n1", new Request.CreateToken("bank", "hash"));
+        scenario.executeRequest("s1n1", new Request.PutParticipant("bank", null, "secret"));
+        var created =
+                (Response.CurrentSettings) scenario.executeRequest("s1n1", new Request.CreateToken("bank", "hash"));
         Principal token = created.settings().tokens().get("hash");
         var request = new Request.GetAccount(scenario.createAccount(5, "bank"), false);
 
-        Operation read = scenario.client.submit(scenario.getNode("s5n2"), token, request, _ -> {});
+        Operation read = scenario.client.submitRequest(scenario.getNode("s5n2"), token, request, _ -> {});
 
         assertThat(scenario.awaitError(read)).isEqualTo(ErrorCode.NO_QUORUM);
     }
 
     @Test
     void acknowledgesRevocationOnlyWhenEveryShardEnforcesIt() {
-        scenario.execute("s1n1", new Request.PutParticipant("bank", null, "secret"));
-        var created = (Response.CurrentSettings) scenario.execute("s1n1", new Request.CreateToken("bank", "hash"));
+        scenario.executeRequest("s1n1", new Request.PutParticipant("bank", null, "secret"));
+        var created =
+                (Response.CurrentSettings) scenario.executeRequest("s1n1", new Request.CreateToken("bank", "hash"));
         Principal token = created.settings().tokens().get("hash");
         long account = scenario.createAccount(5, "bank");
-        scenario.getNodes("s1n2", "s2n2", "s3n2").forEach(SimulatedNode::crash);
+        scenario.getNodes("s1n2", "s2n2", "s3n2").forEach(SimulatedNode::crashProcess);
 
-        Operation revocation = scenario.submit("s1n1", new Request.RevokeToken("bank", token.tokenId()));
+        Operation revocation = scenario.submitRequest("s1n1", new Request.RevokeToken("bank", token.tokenId()));
         scenario.runFor(5 * SECOND);
         assertThat(revocation.isDone()).isFalse();
         scenario.healCluster();
 
         assertThat(scenario.awaitResponse(revocation)).isInstanceOf(Response.CurrentSettings.class);
-        Operation debit = scenario.client.submit(
+        Operation debit = scenario.client.submitRequest(
                 scenario.getNode("s5n2"), token, scenario.createTransfer(account, payer, 1), _ -> {});
         assertThat(scenario.awaitError(debit)).isEqualTo(ErrorCode.UNAUTHORIZED);
     }

@@ -61,7 +61,8 @@ final class Scenario implements AutoCloseable {
 
     long createAccount(int shard, String participant) {
         lastAccount = LivenessProbe.findAccountInShard(cluster.getTopology().sharding(), shard, lastAccount + 1);
-        execute("s1n1", new Request.CreateAccount(lastAccount, "EUR", participant, OPENING_BALANCE, Limits.NONE));
+        executeRequest(
+                "s1n1", new Request.CreateAccount(lastAccount, "EUR", participant, OPENING_BALANCE, Limits.NONE));
         return lastAccount;
     }
 
@@ -74,8 +75,8 @@ final class Scenario implements AutoCloseable {
         return new Request.CreateTransfer(payer, "key-" + ++keyCount, payee, amount, timeoutMillis, null, true, true);
     }
 
-    Operation submit(String node, Request request) {
-        return client.submit(getNode(node), request);
+    Operation submitRequest(String node, Request request) {
+        return client.submitRequest(getNode(node), request);
     }
 
     Response awaitResponse(Operation operation) {
@@ -89,16 +90,16 @@ final class Scenario implements AutoCloseable {
     }
 
     /** Repeats {@code request} until it has a result. */
-    Response execute(String node, Request request) {
-        return client.execute(getNode(node), request, Response.class);
+    Response executeRequest(String node, Request request) {
+        return client.executeRequest(getNode(node), request, Response.class);
     }
 
     Response.Transfer executeTransfer(String node, Request request) {
-        return client.execute(getNode(node), request, Response.Transfer.class);
+        return client.executeRequest(getNode(node), request, Response.Transfer.class);
     }
 
     long getBalance(String node, long account) {
-        return ((Response.Account) execute(node, new Request.GetAccount(account, true))).balance();
+        return ((Response.Account) executeRequest(node, new Request.GetAccount(account, true))).balance();
     }
 
     ShardStatus getStatus(String node, int shard) {

@@ -107,7 +107,7 @@ final class FileShardStore implements ShardStore, Closeable {
     }
 
     @Override
-    public long append(ByteWriter record) {
+    public long appendRecord(ByteWriter record) {
         return history.appendPlain(record);
     }
 

@@ -74,7 +74,7 @@ public final class NodeStorage implements Closeable {
     }
 
     /** Makes an empty directory a member of a new cluster. */
-    public static void format(String clusterId, int node, StorageFileSystem fileSystem, Witness witness)
+    public static void formatDirectory(String clusterId, int node, StorageFileSystem fileSystem, Witness witness)
             throws IOException {
         Closeable lock = fileSystem.lockRoot();
         try (lock) {
@@ -83,7 +83,7 @@ public final class NodeStorage implements Closeable {
                 throw new IOException("data directory %s is not empty: it contains %s".formatted(fileSystem, entries));
             }
             IdentityFile.writeIdentity(fileSystem, clusterId, node);
-            WriteAheadLog.format(clusterId, node, fileSystem, witness);
+            WriteAheadLog.createEmptyLog(clusterId, node, fileSystem, witness);
         }
     }
 
@@ -194,7 +194,7 @@ public final class NodeStorage implements Closeable {
     }
 
     /** Runs the pacing and retries of transfers without blocking. Call it every 10 to 100 ms. */
-    public void tick() {
+    public void onTick() {
         if (!scope.isActive()) {
             return;
         }

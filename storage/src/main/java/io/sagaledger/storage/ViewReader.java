@@ -22,7 +22,7 @@ final class ViewReader implements HistoryReader {
     }
 
     @Override
-    public @Nullable ByteReader read(long offset) {
+    public @Nullable ByteReader readRecord(long offset) {
         if (isDropped(offset)) {
             return null;
         }

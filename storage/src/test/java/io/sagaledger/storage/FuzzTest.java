@@ -58,7 +58,7 @@ class FuzzTest {
             try {
                 replica.node.restartProcess();
                 discardedCount += replica.node.store.loadCheckpoint((_, chunks) -> chunks.get()) == null ? 1 : 0;
-                replica.node.store.append(TestReplica.createRecord(new byte[2000]));
+                replica.node.store.appendRecord(TestReplica.createRecord(new byte[2000]));
             } catch (MalformedDataException rejection) {
                 assertThat(rejection).as("seed=%d", seed).hasMessageContaining("history record");
             }

@@ -57,7 +57,7 @@ class HistoryTest {
     void rejectsEveryOffsetAtWhichNoRecordStarts() {
         List<Long> offsets = new ArrayList<>();
         for (int entry = 0; entry < 120; entry++) {
-            offsets.add(node.store.append(TestReplica.createRecord(TestReplica.createContent(entry))));
+            offsets.add(node.store.appendRecord(TestReplica.createRecord(TestReplica.createContent(entry))));
         }
         node.cluster.drainEvents();
         LongStream candidates = LongStream.range(-5, node.store.getNextOffset() + 2000);
@@ -95,8 +95,9 @@ class HistoryTest {
         replica.applyEntries(5000);
         node.cluster.drainEvents();
         long readCount = node.disk.getReadCount();
-        assertThat(replica.readHistory(reader ->
-                        replica.offsets.reversed().stream().map(reader::read).toList()))
+        assertThat(replica.readHistory(reader -> replica.offsets.reversed().stream()
+                        .map(reader::readRecord)
+                        .toList()))
                 .isPresent();
         assertThat(node.disk.getReadCount() - readCount).isLessThan(30);
     }
@@ -108,7 +109,7 @@ class HistoryTest {
         for (int transfer = 0; transfer < transferCount; transfer++) {
             node.store.appendIndexed(transfer, TestReplica.createRecord(new byte[90]));
             for (int entry = 0; entry < 3; entry++) {
-                node.store.append(TestReplica.createRecord(new byte[25]));
+                node.store.appendRecord(TestReplica.createRecord(new byte[25]));
             }
         }
         replica.writeCheckpoint();
@@ -133,7 +134,7 @@ class HistoryTest {
         }
         node.cluster.drainEvents();
         long droppedOffset = replica.offsets.get(30 * 70);
-        assertThat(replica.readHistory(reader -> reader.read(droppedOffset) == null))
+        assertThat(replica.readHistory(reader -> reader.readRecord(droppedOffset) == null))
                 .contains(true);
         assertThat(replica.readHistory(reader -> reader.scanIndexed(droppedOffset, 1) == null))
                 .contains(true);
@@ -161,7 +162,7 @@ class HistoryTest {
 
     private static boolean isAccepted(HistoryReader reader, long offset) {
         try {
-            return reader.read(offset) != null;
+            return reader.readRecord(offset) != null;
         } catch (MalformedDataException _) {
             return false;
         }

@@ -34,7 +34,7 @@ class IdentityTest {
 
     @Test
     void refusesToFormatUsedDirectory() {
-        assertThatThrownBy(() -> NodeStorage.format(TestCluster.CLUSTER_ID, 0, node.disk, node))
+        assertThatThrownBy(() -> NodeStorage.formatDirectory(TestCluster.CLUSTER_ID, 0, node.disk, node))
                 .hasMessageContaining("is not empty");
     }
 

@@ -33,7 +33,7 @@ final class TestCluster {
         random = new Random(seed);
         for (int id = 0; id < nodeCount; id++) {
             TestNode node = new TestNode(this, id);
-            NodeStorage.format(CLUSTER_ID, id, node.disk, node);
+            NodeStorage.formatDirectory(CLUSTER_ID, id, node.disk, node);
             nodes.add(node);
             node.restartProcess();
         }
@@ -77,7 +77,7 @@ final class TestCluster {
                 runNextEvent();
             } else {
                 nowNanos = tickNanos;
-                nodes.forEach(node -> node.storage.tick());
+                nodes.forEach(node -> node.storage.onTick());
             }
         }
     }

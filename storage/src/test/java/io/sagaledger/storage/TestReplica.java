@@ -63,7 +63,7 @@ final class TestReplica {
     void applyEntries(int endEntry) {
         for (int entry = offsets.size(); entry < endEntry; entry++) {
             ByteWriter record = createRecord(createContent(entry));
-            offsets.add(node.store.append(record));
+            offsets.add(node.store.appendRecord(record));
             node.store.appendIndexed(getKeyHash(entry), record);
         }
     }
@@ -119,7 +119,8 @@ final class TestReplica {
                         List<HistoryReader.IndexedRecord> found = reader.findByKeyHash(getKeyHash(entry));
                         if (found.size() != 1
                                 || !Arrays.equals(getBytes(found.getFirst().content()), createContent(entry))
-                                || !Arrays.equals(getBytes(reader.read(offsets.get(entry))), createContent(entry))) {
+                                || !Arrays.equals(
+                                        getBytes(reader.readRecord(offsets.get(entry))), createContent(entry))) {
                             throw new AssertionError(
                                     "wrong records for entry=%d, foundCount=%d".formatted(entry, found.size()));
                         }

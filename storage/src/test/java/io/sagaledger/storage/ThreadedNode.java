@@ -39,7 +39,7 @@ public final class ThreadedNode implements StorageListener, AutoCloseable {
         Witness witness = MappedWitness.open(witnessDirectory, witnessName, node);
         Files.delete(MappedWitness.getPath(witnessDirectory, witnessName, node));
         StorageFileSystem fileSystem = new LocalFileSystem(directory);
-        NodeStorage.format(CLUSTER_ID, node, fileSystem, witness);
+        NodeStorage.formatDirectory(CLUSTER_ID, node, fileSystem, witness);
         storage = NodeStorage.open(
                 StorageConfig.createDefault(CLUSTER_ID, node, 1),
                 new StoragePorts(

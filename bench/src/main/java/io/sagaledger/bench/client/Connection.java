@@ -47,7 +47,7 @@ abstract class Connection {
 
     abstract void writeBufferedRequests(Channel connectedChannel);
 
-    final void connect(EventLoop eventLoop, @Nullable SslContext sslContext) {
+    final void openChannel(EventLoop eventLoop, @Nullable SslContext sslContext) {
         String host = node.url().getHost();
         int port = node.getPort();
         ChannelFuture future = new Bootstrap()
@@ -74,7 +74,7 @@ abstract class Connection {
         bufferRequest(outstanding.addOperation(operation), operation.getRequest());
     }
 
-    final void flush() {
+    final void flushRequests() {
         if (connected && !closed && channel != null) {
             writeBufferedRequests(channel);
         }

@@ -53,8 +53,8 @@ public final class FailoverClient {
         connections = new Connection[context.cluster().getNodes().size()];
     }
 
-    /** Buffers the operation until the next {@link #flush}. */
-    public void submit(Operation operation, long nowNanos) {
+    /** Buffers the operation until the next {@link #flushConnections}. */
+    public void submitOperation(Operation operation, long nowNanos) {
         if (outstandingCount >= MAX_OUTSTANDING_OPERATIONS) {
             operation.onResult(new Result(), nowNanos);
             return;
@@ -64,7 +64,7 @@ public final class FailoverClient {
     }
 
     /** Starts the retries that are due, writes buffered requests and closes connections that timed out. */
-    public void flush(long nowNanos) {
+    public void flushConnections(long nowNanos) {
         while (!retries.isEmpty() && retries.element().dueNanos() <= nowNanos) {
             startAttempt(retries.remove().operation(), nowNanos);
         }
@@ -77,7 +77,7 @@ public final class FailoverClient {
             if (connection != null && connection.hasTimedOut(nowNanos, silenceTimeoutNanos, operationTimeoutNanos)) {
                 connection.close();
             } else if (connection != null) {
-                connection.flush();
+                connection.flushRequests();
             }
         }
         selector.rotateNodes();
@@ -108,7 +108,7 @@ public final class FailoverClient {
                 case HTTP2 -> new Http2Connection(node, config, this::onAttemptResult);
             };
             connections[node.index()] = connection;
-            connection.connect(eventLoop, sslContext);
+            connection.openChannel(eventLoop, sslContext);
         }
         return connection;
     }

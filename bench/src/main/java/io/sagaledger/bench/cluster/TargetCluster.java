@@ -31,7 +31,7 @@ public final class TargetCluster implements AutoCloseable {
         if (nodeHeapMebibytes > 0) {
             cluster.reserveNodeHeap(nodeHeapMebibytes);
         }
-        cluster.start();
+        cluster.startNodes();
         return new TargetCluster(cluster.readClusterFile(), cluster, true);
     }
 
@@ -39,7 +39,9 @@ public final class TargetCluster implements AutoCloseable {
     public static TargetCluster openExisting(Path path) throws IOException {
         Path directory = Files.isDirectory(path) ? path : path.resolveSibling(".");
         return new TargetCluster(
-                ClusterFile.read(path), LocalCluster.existsIn(directory) ? LocalCluster.open(directory) : null, false);
+                ClusterFile.readFrom(path),
+                LocalCluster.existsIn(directory) ? LocalCluster.open(directory) : null,
+                false);
     }
 
     public ClusterAccess getAccess() {

@@ -4,5 +4,5 @@ package io.sagaledger.bench.load;
 @FunctionalInterface
 public interface Activity {
     /** Submits the operations that are due, and returns true if there will be no more. */
-    boolean advance(long nowNanos);
+    boolean advanceTo(long nowNanos);
 }

@@ -53,7 +53,7 @@ public final class BulkJob implements Activity {
 
     /** Retries {@code request} until it is answered. If it never is, the job fails. */
     public void submitRequest(ApiRequest request, Consumer<Result> resultConsumer) {
-        client.submit(new BulkOperation(request, resultConsumer), tickNanos);
+        client.submitOperation(new BulkOperation(request, resultConsumer), tickNanos);
     }
 
     /** Ends the job, and the run, with this error. */
@@ -69,7 +69,7 @@ public final class BulkJob implements Activity {
     }
 
     @Override
-    public boolean advance(long nowNanos) {
+    public boolean advanceTo(long nowNanos) {
         tickNanos = nowNanos;
         for (int count = 0;
                 !exhausted && count < MAX_ITEMS_PER_TICK && client.getOutstandingCount() < window;

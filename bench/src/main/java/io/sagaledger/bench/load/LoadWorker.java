@@ -75,10 +75,10 @@ public final class LoadWorker {
     private void runTick() {
         try {
             long nowNanos = System.nanoTime();
-            activities.removeIf(activity -> activity.advance(nowNanos));
+            activities.removeIf(activity -> activity.advanceTo(nowNanos));
             int outstandingCount = 0;
             for (FailoverClient client : clients) {
-                client.flush(nowNanos);
+                client.flushConnections(nowNanos);
                 outstandingCount += client.getOutstandingCount();
             }
             if (activities.isEmpty() && outstandingCount == 0) {

@@ -33,10 +33,10 @@ public final class RefusalProbe implements Activity {
     }
 
     @Override
-    public boolean advance(long nowNanos) {
+    public boolean advanceTo(long nowNanos) {
         if (nextProbeNanos <= nowNanos) {
             nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
-            client.submit(new Probe(nowNanos), nowNanos);
+            client.submitOperation(new Probe(nowNanos), nowNanos);
         }
         return refusalCount >= REQUIRED_REFUSAL_COUNT || nowNanos - faultNanos > MAX_DURATION_NANOS;
     }

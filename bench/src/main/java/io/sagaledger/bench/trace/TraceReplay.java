@@ -58,7 +58,7 @@ final class TraceReplay implements Activity {
     }
 
     @Override
-    public boolean advance(long nowNanos) {
+    public boolean advanceTo(long nowNanos) {
         for (int count = 0; count < MAX_ROWS_PER_TICK && nextRowIndex < rows.size(); count++) {
             TraceRow row = rows.get(nextRowIndex);
             long scheduledNanos = clock.startNanos() + TimeUnit.MICROSECONDS.toNanos(row.offsetMicros());
@@ -97,7 +97,7 @@ final class TraceReplay implements Activity {
                         scheduledNanos);
         };
         if (operation != null) {
-            client.submit(operation, nowNanos);
+            client.submitOperation(operation, nowNanos);
         }
     }
 

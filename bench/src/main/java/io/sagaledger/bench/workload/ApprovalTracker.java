@@ -108,7 +108,7 @@ final class ApprovalTracker implements Activity, ApprovalPolicy, VerdictSender {
     }
 
     @Override
-    public boolean advance(long nowNanos) {
+    public boolean advanceTo(long nowNanos) {
         while (!lookupQueue.isEmpty()
                 && (lookupQueue.element().finished || lookupQueue.element().lookupNanos <= nowNanos)) {
             WaitingSaga saga = lookupQueue.remove();
@@ -135,7 +135,7 @@ final class ApprovalTracker implements Activity, ApprovalPolicy, VerdictSender {
             SagaPlan plan = session.sagas().getOwnSaga(saga.sequence);
             outstandingCount++;
             session.client()
-                    .submit(
+                    .submitOperation(
                             new Resolution(saga, plan, requestFactory.apply(plan), kind, scheduledNanos),
                             System.nanoTime());
         }

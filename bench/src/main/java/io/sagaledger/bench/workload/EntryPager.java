@@ -32,7 +32,7 @@ final class EntryPager {
         if (!pageOutstanding && nextPageNanos <= nowNanos) {
             pageOutstanding = true;
             nextPageNanos = nowNanos + MIN_PAGE_INTERVAL_NANOS;
-            session.client().submit(new PageRead(nowNanos), nowNanos);
+            session.client().submitOperation(new PageRead(nowNanos), nowNanos);
         }
     }
 

@@ -23,7 +23,7 @@ final class HoldDecider {
             OpenHolds.Hold hold = holds.removeOldest();
             SagaPlan plan = session.sagas().getSaga(hold);
             session.sagas().setOutcome(plan, session.sagas().getOutcome(plan).withUnknownState());
-            session.client().submit(new HoldDecision(plan, hold.transferId(), nowNanos), nowNanos);
+            session.client().submitOperation(new HoldDecision(plan, hold.transferId(), nowNanos), nowNanos);
         }
     }
 

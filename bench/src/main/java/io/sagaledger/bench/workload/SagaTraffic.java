@@ -43,7 +43,7 @@ final class SagaTraffic implements Activity {
     }
 
     @Override
-    public boolean advance(long nowNanos) {
+    public boolean advanceTo(long nowNanos) {
         if (schedule.getNextNanos() <= nowNanos) {
             session.recorder().timeline().recordLatency(LatencyKind.SEND_LAG, schedule.getNextNanos(), nowNanos);
         }
@@ -52,12 +52,12 @@ final class SagaTraffic implements Activity {
             SagaPlan plan = session.sagas().planNextSaga();
             session.recorder().timeline().incrementCounter(Counter.SUBMITTED, scheduledNanos);
             unansweredCount++;
-            session.client().submit(new Creation(plan, scheduledNanos), nowNanos);
+            session.client().submitOperation(new Creation(plan, scheduledNanos), nowNanos);
             if (config.workload() == Workload.PEAK) {
                 submitReadAndRetry(plan, scheduledNanos, nowNanos);
             }
         }
-        boolean approvalsFinished = approvals == null || approvals.advance(nowNanos);
+        boolean approvalsFinished = approvals == null || approvals.advanceTo(nowNanos);
         return approvalsFinished && unansweredCount == 0 && schedule.getNextNanos() == ArrivalSchedule.END;
     }
 
@@ -65,18 +65,19 @@ final class SagaTraffic implements Activity {
     private void submitReadAndRetry(SagaPlan newSaga, long scheduledNanos, long nowNanos) {
         sagasSinceRetry++;
         if (finishedSagas.isEmpty()) {
-            session.client().submit(new AccountRead(newSaga, scheduledNanos), nowNanos);
+            session.client().submitOperation(new AccountRead(newSaga, scheduledNanos), nowNanos);
             return;
         }
         SagaPlan finished = session.sagas().getOwnSaga(finishedSagas.removeLast());
         Operation read = newSaga.sequence() % 2 == 0
                 ? new AccountRead(finished, scheduledNanos)
                 : new Repetition(finished, finished.getLookupRequest(), LatencyKind.READ, scheduledNanos);
-        session.client().submit(read, nowNanos);
+        session.client().submitOperation(read, nowNanos);
         if (sagasSinceRetry >= SAGAS_PER_RETRY) {
             sagasSinceRetry -= SAGAS_PER_RETRY;
             session.client()
-                    .submit(new Repetition(finished, finished.request(), LatencyKind.RETRY, scheduledNanos), nowNanos);
+                    .submitOperation(
+                            new Repetition(finished, finished.request(), LatencyKind.RETRY, scheduledNanos), nowNanos);
         }
     }
 
@@ -117,7 +118,7 @@ final class SagaTraffic implements Activity {
             if (++refusalCount > config.overloadRetryCount()) {
                 return NO_RETRY;
             }
-            session.client().submit(new StatusPoll(getPlan(), nowNanos), nowNanos);
+            session.client().submitOperation(new StatusPoll(getPlan(), nowNanos), nowNanos);
             return 0;
         }
 

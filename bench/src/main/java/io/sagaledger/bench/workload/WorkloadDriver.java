@@ -99,7 +99,7 @@ final class WorkloadDriver implements Scenario.Driver {
         return nowNanos -> {
             holdDecider.submitDecisions(nowNanos);
             pagers.forEach(pager -> pager.submitPage(nowNanos));
-            return traffic.advance(nowNanos);
+            return traffic.advanceTo(nowNanos);
         };
     }
 

@@ -20,7 +20,7 @@ final class Violations {
         assertionCount++;
         if (!condition && violationCount++ < MAX_MESSAGES) {
             messages.add(Arrays.stream(evidence)
-                    .map(item -> item instanceof Call call ? call.describe() : String.valueOf(item))
+                    .map(item -> item instanceof Call call ? call.formatDescription() : String.valueOf(item))
                     .collect(Collectors.joining("; ", message + ": ", "")));
         }
     }

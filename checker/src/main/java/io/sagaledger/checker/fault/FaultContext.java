@@ -31,12 +31,13 @@ record FaultContext(
     void sustainFault(Duration duration, List<String> minoritySites) throws InterruptedException {
         long startMicros = Micros.readClock();
         Thread.sleep(duration);
-        history.append(new FaultInterval(fault + " " + sites, startMicros, Micros.readClock(), minoritySites, true));
+        history.appendEvent(
+                new FaultInterval(fault + " " + sites, startMicros, Micros.readClock(), minoritySites, true));
     }
 
     /** Records that there was no majority from {@code startMicros} until now. */
     void recordOutage(long startMicros) {
-        history.append(new FaultInterval(fault + " " + sites, startMicros, Micros.readClock(), List.of(), false));
+        history.appendEvent(new FaultInterval(fault + " " + sites, startMicros, Micros.readClock(), List.of(), false));
     }
 
     Duration drawDuration(int minMillis, int maxMillis) {

@@ -58,7 +58,7 @@ public final class FaultSchedule {
             supervisor.checkLogs();
             supervisor.checkProcesses();
         } catch (IOException exception) {
-            history.append(new RunFailure(exception.toString()));
+            history.appendEvent(new RunFailure(exception.toString()));
         }
     }
 

@@ -39,9 +39,9 @@ final class HostFaults {
     }
 
     void pauseSite() throws IOException, InterruptedException {
-        cluster.pause(context.getSite(0));
+        cluster.pauseNodes(context.getSite(0));
         context.sustainFault(FaultContext.LONG_FAULT, context.getSite(0));
-        cluster.resume(context.getSite(0));
+        cluster.resumeNodes(context.getSite(0));
     }
 
     void killDuringTakeover() throws IOException, InterruptedException {
@@ -98,12 +98,12 @@ final class HostFaults {
         }
         supervisor.startNodes(target);
         supervisor.waitUntilRecovered(target);
-        cluster.partition(sites.subList(3, 5));
+        cluster.partitionNodes(sites.subList(3, 5));
         context.sustainFault(FaultContext.SHORT_FAULT, sites.subList(3, 5));
 
         long startMicros = Micros.readClock();
         supervisor.killNodes(target);
-        cluster.partition(sites.subList(1, 3));
+        cluster.partitionNodes(sites.subList(1, 3));
         for (ClusterFile.Node node : cluster.resolveTargets(target)) {
             FileTrees.deleteTree(node.dataDirectory());
             Files.move(getCopyDirectory(node), node.dataDirectory());

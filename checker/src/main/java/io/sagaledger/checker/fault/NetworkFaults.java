@@ -23,7 +23,7 @@ final class NetworkFaults {
 
     void isolateSites(int siteCount) throws IOException, InterruptedException {
         List<String> minority = sites.subList(0, siteCount);
-        context.cluster().partition(minority);
+        context.cluster().partitionNodes(minority);
         sustainAndHeal(FaultContext.LONG_FAULT, minority);
     }
 
@@ -48,7 +48,7 @@ final class NetworkFaults {
     void flapLinks() throws IOException, InterruptedException {
         for (int flap = 0; flap < FLAP_COUNT; flap++) {
             List<String> minority = sites.subList(0, context.random().nextInt(1, 3));
-            context.cluster().partition(minority);
+            context.cluster().partitionNodes(minority);
             sustainAndHeal(context.drawDuration(200, 1_500), minority);
             Thread.sleep(context.drawDuration(100, 800));
         }

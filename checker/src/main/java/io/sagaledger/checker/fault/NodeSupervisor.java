@@ -39,19 +39,19 @@ final class NodeSupervisor {
 
     void killNodes(List<String> targets) throws IOException, InterruptedException {
         checkProcesses();
-        cluster.kill(targets);
+        cluster.killNodes(targets);
         cluster.resolveTargets(targets).forEach(node -> stoppedNodeIds.add(node.id()));
     }
 
     /** Kills the targets and removes their data directories and witnesses, as the loss of their machines would. */
     void destroyNodes(List<String> targets) throws IOException, InterruptedException {
         killNodes(targets);
-        cluster.wipe(targets);
+        cluster.wipeNodes(targets);
         cluster.deleteWitnesses(targets);
     }
 
     void startNodes(List<String> targets) throws IOException, InterruptedException {
-        cluster.restart(targets);
+        cluster.restartNodes(targets);
         cluster.resolveTargets(targets).forEach(node -> stoppedNodeIds.remove(node.id()));
     }
 
@@ -101,7 +101,7 @@ final class NodeSupervisor {
                 lines.filter(line -> line.toLowerCase(Locale.ROOT).contains(DIVERGENCE_MESSAGE))
                         .findFirst()
                         .ifPresent(line ->
-                                history.append(new RunFailure("node=%s logged: %s".formatted(node.id(), line))));
+                                history.appendEvent(new RunFailure("node=%s logged: %s".formatted(node.id(), line))));
             }
         }
     }

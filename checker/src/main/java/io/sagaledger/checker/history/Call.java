@@ -32,7 +32,7 @@ public record Call(
         return status <= NO_RESPONSE || status == 429 || status == 503 || status == 504;
     }
 
-    public String describe() {
+    public String formatDescription() {
         return "%s at node=%s (start_micros=%d, status=%d)".formatted(request.operation(), node, startMicros, status);
     }
 }

@@ -24,7 +24,7 @@ public final class HistoryFile implements AutoCloseable {
         }
     }
 
-    public synchronized void append(Event event) {
+    public synchronized void appendEvent(Event event) {
         try {
             writer.write(Json.MAPPER.writeValueAsString(event));
             writer.write('\n');

@@ -80,7 +80,7 @@ final class ApprovalEndpoint implements AutoCloseable {
                     String.valueOf(exchange.getRequestHeaders().getFirst("Sagaledger-Signature")), body);
             StringBuilder answers = new StringBuilder();
             for (String line : body.lines().toList()) {
-                answers.append(answerLine(Json.MAPPER.readTree(line), signatureValid));
+                answers.append(handleLine(Json.MAPPER.readTree(line), signatureValid));
             }
             Thread.sleep(random.nextInt(MAX_RESPONSE_DELAY_MILLIS));
             byte[] response = answers.toString().getBytes(StandardCharsets.UTF_8);
@@ -91,12 +91,12 @@ final class ApprovalEndpoint implements AutoCloseable {
         }
     }
 
-    private String answerLine(JsonNode line, boolean signatureValid) {
+    private String handleLine(JsonNode line, boolean signatureValid) {
         String type = line.path("type").asText();
         String transferId = line.path("transfer_id").asText();
         long epoch = line.path("epoch").asLong();
         String verdict = type.equals("approve") ? issueVerdict(transferId, epoch) : "";
-        history.append(new ApprovalCall(
+        history.appendEvent(new ApprovalCall(
                 Micros.readClock(), type, transferId, epoch, line.path("site").asText(), signatureValid, verdict));
         return verdict.isEmpty()
                 ? ""

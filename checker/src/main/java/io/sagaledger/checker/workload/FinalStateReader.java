@@ -58,7 +58,7 @@ final class FinalStateReader {
         Call call = client.sendWithRetries(request, () -> api.chooseNode(random, site));
         if (!call.hasSucceeded()) {
             throw new IOException("final read %s failed: %s"
-                    .formatted(call.describe(), call.result().error()));
+                    .formatted(call.formatDescription(), call.result().error()));
         }
         return call.result();
     }

@@ -73,7 +73,7 @@ final class RecordingClient {
             return recordCall(
                     request, node, startMicros, status, ResultParser.parseResponse(request.operation(), status, body));
         } catch (JsonProcessingException exception) {
-            history.append(new RunFailure("node=%s answered %s with a malformed body: %s"
+            history.appendEvent(new RunFailure("node=%s answered %s with a malformed body: %s"
                     .formatted(node.id(), request, exception.getMessage())));
             return recordCall(request, node, startMicros, Call.NO_RESPONSE, Result.ofError(body));
         }
@@ -82,7 +82,7 @@ final class RecordingClient {
     private Call recordCall(Request request, ClusterFile.Node node, long startMicros, int status, Result result) {
         Call call =
                 new Call(request, node.site(), node.id(), startMicros, Micros.readClock(), status, result, finalReads);
-        history.append(call);
+        history.appendEvent(call);
         return call;
     }
 

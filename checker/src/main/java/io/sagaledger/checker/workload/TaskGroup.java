@@ -26,7 +26,7 @@ final class TaskGroup implements AutoCloseable {
             try {
                 task.run();
             } catch (IOException | InterruptedException | RuntimeException exception) {
-                history.append(new RunFailure(exception + " at "
+                history.appendEvent(new RunFailure(exception + " at "
                         + Arrays.stream(exception.getStackTrace()).limit(3).toList()));
             }
         });

@@ -44,7 +44,7 @@ public final class Workload {
             Provisioner provisioner = new Provisioner(api);
             provisioner.createParticipants(endpoint);
             Setup setup = provisioner.createAccounts(options.seed(), options.outageAllowanceSeconds());
-            history.append(setup);
+            history.appendEvent(setup);
             List<EventFollower> followers = Stream.of(Caller.PLAIN_BANK, Caller.APPROVING_BANK)
                     .map(caller -> new EventFollower(api, client, caller, new Random(random.nextLong())))
                     .toList();

@@ -38,7 +38,7 @@ class HistoryCheckerTest {
         history.events.add(new ApprovalCall(1, "cancel", "t1", 1, "s1", true, ""));
         Path path = directory.resolve("history.ndjson");
         try (HistoryFile file = new HistoryFile(path)) {
-            history.events.forEach(file::append);
+            history.events.forEach(file::appendEvent);
         }
         assertThat(HistoryChecker.checkEvents(HistoryFile.readEvents(path)))
                 .isEqualTo(HistoryChecker.checkEvents(history.events));

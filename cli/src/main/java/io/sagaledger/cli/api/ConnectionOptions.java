@@ -51,7 +51,7 @@ public final class ConnectionOptions {
         String token = System.getenv(TOKEN_VARIABLE);
         ClientConfig base;
         if (clusterPath != null) {
-            base = ClusterFile.read(clusterPath).createClientConfig();
+            base = ClusterFile.readFrom(clusterPath).createClientConfig();
         } else if (token != null && !urls.isEmpty()) {
             base = new ClientConfig(urls, token);
         } else {

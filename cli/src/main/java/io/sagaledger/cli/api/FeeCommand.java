@@ -38,6 +38,6 @@ public final class FeeCommand {
     private static String formatFees(List<FeeSchedule> fees) {
         Table table = new Table("CURRENCY", "FIXED", "BASIS POINTS");
         fees.forEach(fee -> table.addRow(fee.currency(), fee.fixed(), fee.basisPoints()));
-        return table.format();
+        return table.formatRows();
     }
 }

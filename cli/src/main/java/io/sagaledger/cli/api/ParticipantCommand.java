@@ -79,18 +79,18 @@ public final class ParticipantCommand {
     private static String formatParticipant(Participant participant) {
         Table table = new Table("NAME", "APPROVAL URL", "SIGNING SECRET");
         table.addRow(participant.name(), participant.approvalUrl(), participant.signingSecret());
-        return table.format();
+        return table.formatRows();
     }
 
     private static String formatSummaries(List<Participant.Summary> summaries) {
         Table table = new Table("NAME", "APPROVAL URL", "TOKEN IDS");
         summaries.forEach(summary -> table.addRow(summary.name(), summary.approvalUrl(), summary.tokenIds()));
-        return table.format();
+        return table.formatRows();
     }
 
     private static String formatToken(Participant.Token token) {
         Table table = new Table("ID", "TOKEN");
         table.addRow(token.id(), token.token());
-        return table.format();
+        return table.formatRows();
     }
 }

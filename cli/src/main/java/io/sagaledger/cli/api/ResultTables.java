@@ -16,7 +16,7 @@ public final class ResultTables {
         Table table = new Table("ID", "CURRENCY", "STATUS", "BALANCE", "HELD");
         accounts.forEach(account ->
                 table.addRow(account.id(), account.currency(), account.status(), account.balance(), account.held()));
-        return table.format();
+        return table.formatRows();
     }
 
     static String formatEntries(EntryPage page) {
@@ -30,7 +30,7 @@ public final class ResultTables {
                         entry.balance(),
                         entry.held(),
                         entry.transferId()));
-        return table.format() + (page.nextCursor() == null ? "" : "\nMore: --cursor=" + page.nextCursor());
+        return table.formatRows() + (page.nextCursor() == null ? "" : "\nMore: --cursor=" + page.nextCursor());
     }
 
     public static String formatTransfer(Transfer transfer) {
@@ -49,7 +49,7 @@ public final class ResultTables {
                 transfer.currency());
         Table steps = new Table("STEP", "SITE", "EPOCH", "TIME");
         transfer.steps().forEach(step -> steps.addRow(step.name(), step.site(), step.epoch(), step.time()));
-        return summary.format() + "\n\n" + steps.format();
+        return summary.formatRows() + "\n\n" + steps.formatRows();
     }
 
     public static String formatAudit(Audit audit) {
@@ -57,7 +57,7 @@ public final class ResultTables {
         audit.currencies()
                 .forEach((currency, totals) -> table.addRow(
                         currency, totals.issued(), totals.balances(), totals.openHolds(), totals.computeDifference()));
-        return table.format() + "\nSagas in flight: " + audit.inFlight();
+        return table.formatRows() + "\nSagas in flight: " + audit.inFlight();
     }
 
     public static String formatSites(ClusterStatus status) {
@@ -73,7 +73,7 @@ public final class ResultTables {
                     .collect(Collectors.joining(" "));
             table.addRow(site.id(), site.reachable(), site.ownedShards(), inFlight, unreachable);
         }
-        return table.format()
+        return table.formatRows()
                 + "\nAs seen by %s, which has %s quorum.".formatted(status.node(), status.hasQuorum() ? "a" : "no");
     }
 
@@ -88,6 +88,6 @@ public final class ResultTables {
                         shard.lag(),
                         shard.recovering(),
                         shard.inFlight()));
-        return table.format();
+        return table.formatRows();
     }
 }

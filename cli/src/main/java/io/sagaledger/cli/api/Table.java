@@ -28,7 +28,7 @@ public final class Table {
                 : Objects.toString(cell, "-").replaceAll("\\p{Cc}", "?");
     }
 
-    public String format() {
+    public String formatRows() {
         String pattern = IntStream.range(0, rows.getFirst().size())
                 .mapToObj(column -> "%-" + computeWidth(column) + "s")
                 .collect(Collectors.joining("  "));

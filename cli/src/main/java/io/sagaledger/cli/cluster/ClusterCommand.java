@@ -62,7 +62,7 @@ public final class ClusterCommand {
             @Option(names = "--json", description = "Print JSON instead of a table.") boolean json)
             throws IOException, InterruptedException {
         try (ClusterClient client = new ClusterClient(connection.createConfig())) {
-            ClusterReport report = ClusterReport.collect(client);
+            ClusterReport report = ClusterReport.fetchReport(client);
             System.out.println(json ? ApiJson.format(report) : report.formatText());
             return report.isHealthy() ? 0 : ApiInvocation.EXIT_NEGATIVE_RESULT;
         }
@@ -146,7 +146,7 @@ public final class ClusterCommand {
             if (dryRun) {
                 Table table = new Table("SHARD", "SOURCE", "DESTINATION");
                 moves.forEach(move -> table.addRow(move.shard(), move.source(), move.destination()));
-                System.out.println(table.format());
+                System.out.println(table.formatRows());
             } else {
                 new MoveRunner(client, options.concurrency).runMoves(moves);
                 System.out.printf("Moved %d replicas.%n", moves.size());

@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
 /** The placement, with the state of each node that answered, by node id. */
 record ClusterReport(ClusterClient.Placement placement, Map<String, ClusterClient.LocalState> states) {
 
-    static ClusterReport collect(ClusterClient client) throws IOException, InterruptedException {
+    static ClusterReport fetchReport(ClusterClient client) throws IOException, InterruptedException {
         ClusterClient.Placement placement = client.getPlacement();
         return new ClusterReport(
                 placement,
@@ -29,7 +29,7 @@ record ClusterReport(ClusterClient.Placement placement, Map<String, ClusterClien
     String formatText() {
         Table table = new Table("NODE", "ADDRESS", "STATE", "REPLICAS", "OWNED", "RECOVERING", "MAP_VERSION");
         placement.nodes().forEach(node -> addRow(table, node));
-        StringBuilder text = new StringBuilder(table.format());
+        StringBuilder text = new StringBuilder(table.formatRows());
         for (ClusterClient.Move move : placement.moves()) {
             text.append("\nShard %d moves from %s to %s: %s"
                     .formatted(

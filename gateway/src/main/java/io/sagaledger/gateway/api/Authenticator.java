@@ -40,7 +40,7 @@ final class Authenticator {
     }
 
     /** Calls one of the callbacks, possibly during this call. */
-    void authenticate(
+    void authenticateToken(
             @Nullable CharSequence authorization, Consumer<Credential> onSuccess, Consumer<ApiException> onFailure) {
         String header = Objects.toString(authorization, "");
         if (!header.regionMatches(true, 0, SCHEME_PREFIX, 0, SCHEME_PREFIX.length())) {
@@ -76,7 +76,7 @@ final class Authenticator {
         List<WaitingRequest> requests = waitingRequests;
         waitingRequests = new ArrayList<>();
         readInFlight = true;
-        client.submit(Principal.OPERATOR, new Request.GetSettings(true), response -> {
+        client.submitRequest(Principal.OPERATOR, new Request.GetSettings(true), response -> {
             readInFlight = false;
             readSettings();
             if (response instanceof Response.CurrentSettings current) {

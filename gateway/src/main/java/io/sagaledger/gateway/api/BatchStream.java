@@ -69,7 +69,7 @@ final class BatchStream implements ExchangeListener, LineSplitter.LineListener, 
         this.revocationTimer = context.scheduleRepeatedly(this::checkRevocation, REVOCATION_CHECK_MILLIS);
     }
 
-    static void open(LoopContext context, ApiRequest request) {
+    static void openStream(LoopContext context, ApiRequest request) {
         Fields fields = context.clearFields();
         fields.putQuery(request.query(), Field.STEPS.getBit());
         BatchStream stream = new BatchStream(context, request, fields.getBooleanOrDefault(Field.STEPS, false));
@@ -91,7 +91,7 @@ final class BatchStream implements ExchangeListener, LineSplitter.LineListener, 
     public void onRequestEnd() {
         splitter.endLine();
         requestEnded = true;
-        flush.schedule();
+        flush.scheduleFlush();
     }
 
     @Override
@@ -115,7 +115,8 @@ final class BatchStream implements ExchangeListener, LineSplitter.LineListener, 
                 throw ApiException.of(Credential.INVALID_TOKEN);
             }
             context.executor()
-                    .execute(Operation.resolveBatchLine(fields), fields, credential.principal(), this, lineCount);
+                    .executeOperation(
+                            Operation.resolveBatchLine(fields), fields, credential.principal(), this, lineCount);
         } catch (ApiException problem) {
             onResult(lineCount, problem);
         }
@@ -136,13 +137,13 @@ final class BatchStream implements ExchangeListener, LineSplitter.LineListener, 
         }
         if (chunk == null) {
             chunk = exchange.allocateBuffer(CHUNK_CAPACITY_BYTES);
-            flush.schedule();
+            flush.scheduleFlush();
         }
         try {
             context.output().appendLine(chunk, output -> writeResult(output, index, result));
         } catch (RuntimeException exception) {
             LOGGER.error("Aborting a batch, because the result with index={} cannot be written", index, exception);
-            exchange.abort();
+            exchange.abortResponse();
         }
         if (chunk.readableBytes() > CHUNK_CAPACITY_BYTES - CHUNK_RESERVE_BYTES) {
             sendChunk();
@@ -197,7 +198,7 @@ final class BatchStream implements ExchangeListener, LineSplitter.LineListener, 
     private void checkRevocation() {
         if (!revoked && credential.isRevoked(context.gateway().settings())) {
             revoked = true;
-            flush.schedule();
+            flush.scheduleFlush();
         }
     }
 }

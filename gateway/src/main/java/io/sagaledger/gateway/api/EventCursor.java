@@ -23,7 +23,7 @@ final class EventCursor {
 
     private EventCursor() {}
 
-    static String encode(long[] offsets, HistoryOrigin origin) {
+    static String encodeOffsets(long[] offsets, HistoryOrigin origin) {
         ByteWriter writer = new ByteWriter();
         writer.writeByte(FORMAT_VERSION);
         writer.writeString(origin.clusterId());
@@ -33,7 +33,7 @@ final class EventCursor {
     }
 
     /** Returns the offsets by shard, or throws a 400. The checksum keeps a damaged cursor from skipping events. */
-    static long[] decode(String cursor, int shardCount, HistoryOrigin origin) {
+    static long[] decodeOffsets(String cursor, int shardCount, HistoryOrigin origin) {
         try {
             ByteReader reader = new ByteReader(Base64.getUrlDecoder().decode(cursor));
             int version = reader.readByte();

@@ -59,10 +59,10 @@ final class EventStream implements ExchangeListener {
         this.timer = context.scheduleRepeatedly(this::onTick, TICK_MILLIS);
     }
 
-    void start() {
+    void startStreaming() {
         exchange.setListener(this);
         exchange.startStream(Responder.NDJSON_HEAD);
-        flush.schedule();
+        flush.scheduleFlush();
         pollShards();
     }
 
@@ -87,7 +87,7 @@ final class EventStream implements ExchangeListener {
         }
         endIfRevoked();
         if (tick - lastCursorTick >= HEARTBEAT_TICKS && exchange.getUnsentBytes() == 0) {
-            flush.schedule();
+            flush.scheduleFlush();
         }
         pollShards();
     }
@@ -105,7 +105,7 @@ final class EventStream implements ExchangeListener {
             appendLine(lines, "transfer", output -> LedgerJson.writeTransfer(output, transfer, true));
         }
         exchange.sendContent(lines);
-        flush.schedule();
+        flush.scheduleFlush();
     }
 
     private void endGroup() {
@@ -117,7 +117,8 @@ final class EventStream implements ExchangeListener {
 
     private void sendCursor() {
         lastCursorTick = tick;
-        String cursor = EventCursor.encode(offsets, context.gateway().config().historyOrigin());
+        String cursor =
+                EventCursor.encodeOffsets(offsets, context.gateway().config().historyOrigin());
         sendLine("cursor", output -> output.getGenerator().writeString(cursor));
     }
 
@@ -178,14 +179,14 @@ final class EventStream implements ExchangeListener {
             }
             pageInFlight = true;
             Request request = new Request.ListEvents(shard, offsets[shard], PAGE_TRANSFER_COUNT, false);
-            context.backendClient().submit(Principal.OPERATOR, request, this::onResponse);
+            context.backendClient().submitRequest(Principal.OPERATOR, request, this::onResponse);
         }
 
         private void onResponse(Response response) {
             if (response instanceof Response.EventPage page) {
                 VisibilityFilter filter = new VisibilityFilter(
                         page.transfers(), visibleTransfers -> onPage(page, visibleTransfers), this::onFailure);
-                filter.start(context.authorizer(), credential.principal());
+                filter.startFiltering(context.authorizer(), credential.principal());
             } else {
                 onFailure((Response.Problem) response);
             }
@@ -197,7 +198,7 @@ final class EventStream implements ExchangeListener {
             // A replica that lags behind the cursor must not move it back.
             offsets[shard] = Math.max(offsets[shard], page.nextOffset());
             if (isFinished()) {
-                flush.schedule();
+                flush.scheduleFlush();
             }
             firstFailureTick = NOT_FAILING;
             int intervalTicks = switch (page.transfers().size()) {

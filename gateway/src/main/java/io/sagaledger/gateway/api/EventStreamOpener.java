@@ -42,12 +42,12 @@ final class EventStreamOpener {
         this.startsAtEnd = CURSOR_NOW.equals(cursor);
         this.startOffsets = cursor == null || startsAtEnd
                 ? new long[shardCount]
-                : EventCursor.decode(
+                : EventCursor.decodeOffsets(
                         cursor, shardCount, context.gateway().config().historyOrigin());
         this.endOffsets = new long[shardCount];
     }
 
-    static void open(LoopContext context, ApiRequest request) {
+    static void openStream(LoopContext context, ApiRequest request) {
         new EventStreamOpener(context, request).sendProbes();
     }
 
@@ -72,7 +72,7 @@ final class EventStreamOpener {
 
     private void sendProbe(Request probe, Consumer<Response> onSuccess) {
         pendingProbeCount++;
-        context.backendClient().submit(Principal.OPERATOR, probe, response -> {
+        context.backendClient().submitRequest(Principal.OPERATOR, probe, response -> {
             if (response instanceof Response.Problem problem) {
                 failure = ApiException.of(problem);
             } else {
@@ -97,7 +97,7 @@ final class EventStreamOpener {
         if (follow) {
             Arrays.fill(endOffsets, EventStream.NO_END_OFFSET);
         }
-        new EventStream(context, request, quota, offsets, endOffsets).start();
+        new EventStream(context, request, quota, offsets, endOffsets).startStreaming();
     }
 
     private @Nullable ApiException findRefusal() {

@@ -25,13 +25,14 @@ final class OperationEndpoint {
                 operation.getMethod().equals("POST") && (operation.getParameterMask() & Field.KEY.getBit()) != 0;
     }
 
-    void serve(ApiRequest request) {
+    void serveRequest(ApiRequest request) {
         Exchange exchange = request.exchange();
         BodyAggregator.readBody(context, exchange, body -> {
             Fields fields = collectFields(request, body);
             OperationExecutor.ResultListener listener =
                     (_, result) -> context.responder().sendResult(exchange, result);
-            context.executor().execute(operation, fields, request.credential().principal(), listener, 0);
+            context.executor()
+                    .executeOperation(operation, fields, request.credential().principal(), listener, 0);
         });
     }
 

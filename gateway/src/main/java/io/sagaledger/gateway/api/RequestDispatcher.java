@@ -33,11 +33,12 @@ public final class RequestDispatcher implements RequestHandler {
                     operation.getMethod(),
                     operation.getPathPattern(),
                     operation.getAccess(),
-                    new OperationEndpoint(context, operation)::serve));
+                    new OperationEndpoint(context, operation)::serveRequest));
         }
-        routes.add(Route.of("POST", "/v1/batch", Access.AUTHENTICATED, request -> BatchStream.open(context, request)));
         routes.add(Route.of(
-                "GET", "/v1/events", Access.AUTHENTICATED, request -> EventStreamOpener.open(context, request)));
+                "POST", "/v1/batch", Access.AUTHENTICATED, request -> BatchStream.openStream(context, request)));
+        routes.add(Route.of(
+                "GET", "/v1/events", Access.AUTHENTICATED, request -> EventStreamOpener.openStream(context, request)));
         routes.addAll(new NodeEndpoints(context).createRoutes(extraRoutes));
     }
 
@@ -57,10 +58,10 @@ public final class RequestDispatcher implements RequestHandler {
         for (Route route : routes) {
             if (route.matchesPath(segments)
                     && route.matchesMethod(exchange.getHead().method())) {
-                authenticate(
+                authenticateRequest(
                         route,
                         exchange,
-                        credential -> serve(
+                        credential -> serveRequest(
                                 route, new ApiRequest(exchange, credential, route.extractParameters(segments), query)));
                 return;
             }
@@ -73,19 +74,19 @@ public final class RequestDispatcher implements RequestHandler {
         responder.sendResult(exchange, ApiException.of(ErrorCode.INVALID_REQUEST, "malformed HTTP request: " + detail));
     }
 
-    private void authenticate(Route route, Exchange exchange, Consumer<Credential> onSuccess) {
+    private void authenticateRequest(Route route, Exchange exchange, Consumer<Credential> onSuccess) {
         if (route.access() == Access.PUBLIC) {
             onSuccess.accept(Credential.ANONYMOUS);
         } else {
             context.authenticator()
-                    .authenticate(
+                    .authenticateToken(
                             exchange.getHead().authorization(),
                             onSuccess,
                             failure -> responder.sendResult(exchange, failure));
         }
     }
 
-    private void serve(Route route, ApiRequest request) {
+    private void serveRequest(Route route, ApiRequest request) {
         if (request.exchange().isClosed()) {
             return;
         }

@@ -29,7 +29,7 @@ final class VisibilityFilter {
     }
 
     /** Calls one of the callbacks, possibly during this call. */
-    void start(TransferAuthorizer authorizer, Principal principal) {
+    void startFiltering(TransferAuthorizer authorizer, Principal principal) {
         if (principal.isOperator() || transfers.isEmpty()) {
             onSuccess.accept(transfers);
             return;

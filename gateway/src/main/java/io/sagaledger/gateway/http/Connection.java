@@ -72,7 +72,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         unsentBytes += byteCount;
         gatewayUnsentBytes.addAndGet(byteCount);
-        flush.schedule();
+        flush.scheduleFlush();
         return channel.newPromise().addListener(_ -> {
             unsentBytes -= byteCount;
             gatewayUnsentBytes.addAndGet(-byteCount);
@@ -81,7 +81,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     void scheduleFlush() {
-        flush.schedule();
+        flush.scheduleFlush();
     }
 
     void close() {

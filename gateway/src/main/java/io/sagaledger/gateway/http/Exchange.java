@@ -46,7 +46,7 @@ public abstract class Exchange {
     abstract void onContentConsumed(int byteCount, boolean queueEmpty);
 
     /** Terminates the exchange in a way that the client cannot mistake for a complete response. */
-    public abstract void abort();
+    public abstract void abortResponse();
 
     public final RequestHead getHead() {
         return head;
@@ -144,7 +144,7 @@ public abstract class Exchange {
             discardTimer = connection
                     .getChannel()
                     .eventLoop()
-                    .schedule(this::abort, DISCARD_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+                    .schedule(this::abortResponse, DISCARD_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
         }
         close();
     }

@@ -22,7 +22,7 @@ public final class FlushQueue {
             this.action = action;
         }
 
-        public void schedule() {
+        public void scheduleFlush() {
             if (!queued) {
                 queued = true;
                 requested.add(this);

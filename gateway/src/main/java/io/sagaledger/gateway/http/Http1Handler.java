@@ -191,7 +191,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
         }
 
         @Override
-        public void abort() {
+        public void abortResponse() {
             connection.close();
         }
     }

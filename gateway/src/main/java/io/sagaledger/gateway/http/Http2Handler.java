@@ -223,7 +223,7 @@ final class Http2Handler extends Http2ConnectionHandler {
         }
 
         @Override
-        public void abort() {
+        public void abortResponse() {
             if (stream.state() != Http2Stream.State.CLOSED) {
                 // After a complete response, NO_ERROR only asks the client to stop sending (RFC 9113, section 8.1).
                 Http2Error error = stream.state().localSideOpen() ? Http2Error.INTERNAL_ERROR : Http2Error.NO_ERROR;

@@ -70,7 +70,7 @@ public final class JsonOutput {
     }
 
     void writeTime(SerializableString name, long epochMillis) throws IOException {
-        byte[] text = timestampFormatter.format(epochMillis);
+        byte[] text = timestampFormatter.formatTimestamp(epochMillis);
         generator.writeFieldName(name);
         generator.writeRawUTF8String(text, 0, text.length);
     }

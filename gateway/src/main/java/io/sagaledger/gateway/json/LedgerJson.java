@@ -59,7 +59,7 @@ public final class LedgerJson {
             throws IOException {
         JsonGenerator json = output.getGenerator();
         json.writeStartObject();
-        output.writeString(ID, transfer.id().format());
+        output.writeString(ID, transfer.id().toApiString());
         output.writeEnum(KIND, KINDS, transfer.kind());
         output.writeString(KEY, transfer.key());
         writeAccountId(output, PAYER, transfer.payer());
@@ -75,7 +75,7 @@ public final class LedgerJson {
             output.writeString(REFERENCE, transfer.reference());
         }
         if (transfer.refundOf() != null) {
-            output.writeString(REFUND_OF, transfer.refundOf().format());
+            output.writeString(REFUND_OF, transfer.refundOf().toApiString());
         }
         if (includeSteps) {
             writeSteps(output, transfer.steps());
@@ -158,7 +158,7 @@ public final class LedgerJson {
             output.writeNumber(SEQUENCE, entry.sequence());
             output.writeString(
                     TRANSFER_ID,
-                    entry.transferId() == null ? null : entry.transferId().format());
+                    entry.transferId() == null ? null : entry.transferId().toApiString());
             output.writeEnum(TYPE, ENTRY_TYPES, entry.type());
             output.writeNumber(AMOUNT, entry.amount());
             output.writeNumber(BALANCE, entry.balance());

@@ -11,7 +11,7 @@ final class TimestampFormatter {
     private long cachedEpochDay;
 
     /** Returns ASCII text that is valid until the next call. */
-    byte[] format(long epochMillis) {
+    byte[] formatTimestamp(long epochMillis) {
         long epochDay = Math.floorDiv(epochMillis, MILLIS_PER_DAY);
         if (epochDay != cachedEpochDay) {
             cachedEpochDay = epochDay;

@@ -39,7 +39,7 @@ final class AccountOwners {
 
     private void readAccount(
             Request.GetAccount request, IntConsumer onParticipant, Consumer<? super Response.Problem> onFailure) {
-        client.submit(Principal.OPERATOR, request, response -> {
+        client.submitRequest(Principal.OPERATOR, request, response -> {
             if (response instanceof Response.Account account) {
                 int slot = getSlot(account.id());
                 cachedAccounts[slot] = account.id();

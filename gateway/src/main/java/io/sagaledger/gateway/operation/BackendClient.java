@@ -36,13 +36,13 @@ public final class BackendClient {
     public BackendClient(Backend backend, EventExecutor eventLoop, FlushQueue flushQueue) {
         this.backend = backend;
         this.eventLoop = eventLoop;
-        this.backendFlush = flushQueue.createFlush(backend::flush);
+        this.backendFlush = flushQueue.createFlush(backend::flushRequests);
     }
 
     /** Calls {@code callback} exactly once, on the event loop, and never during this call. */
-    public void submit(Principal principal, Request request, Consumer<Response> callback) {
-        backend.submit(principal, request, new Call(callback));
-        backendFlush.schedule();
+    public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
+        backend.submitRequest(principal, request, new Call(callback));
+        backendFlush.scheduleFlush();
     }
 
     private void scheduleDrain() {

@@ -40,7 +40,8 @@ public final class OperationExecutor {
      *
      * @throws ApiException if the operation is refused, in which case nothing was submitted
      */
-    public void execute(Operation operation, Fields fields, Principal principal, ResultListener listener, long index) {
+    public void executeOperation(
+            Operation operation, Fields fields, Principal principal, ResultListener listener, long index) {
         if (operation.getAccess() == Access.OPERATOR && !principal.isOperator()) {
             throw ApiException.of(ErrorCode.FORBIDDEN, operation.getName() + " needs the operator token");
         }
@@ -126,7 +127,7 @@ public final class OperationExecutor {
         }
 
         private void submit(Request request) {
-            client.submit(principal, request, this);
+            client.submitRequest(principal, request, this);
         }
 
         @Override

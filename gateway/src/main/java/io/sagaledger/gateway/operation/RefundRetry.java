@@ -28,7 +28,7 @@ final class RefundRetry {
     void searchShards(int shardCount) {
         remainingShardCount = shardCount;
         for (int shard = 0; shard < shardCount; shard++) {
-            client.submit(
+            client.submitRequest(
                     Principal.OPERATOR,
                     new Request.FindRefundPayer(shard, refund.original(), true),
                     this::onShardResponse);
@@ -55,7 +55,7 @@ final class RefundRetry {
 
     private void findRefund(Response.Account payer) {
         if (principal.canAccess(payer.participantId())) {
-            client.submit(
+            client.submitRequest(
                     principal,
                     new Request.FindTransfer(payer.id(), refund.key(), true),
                     response -> onKeyLookup(payer.id(), response));
@@ -69,7 +69,7 @@ final class RefundRetry {
             // The shard compares the retry and waits for the outcome. Should the key expire first,
             // originalFinishedAtMillis=0
             // is outside the refund window, so no second refund can start.
-            client.submit(
+            client.submitRequest(
                     principal,
                     new Request.CreateRefund(
                             payer, refund.key(), stored.payee(), refund.amount(), refund.original(), 0, 0),

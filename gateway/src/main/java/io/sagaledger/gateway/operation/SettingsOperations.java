@@ -31,12 +31,12 @@ final class SettingsOperations {
     }
 
     void listParticipants(Fields fields, Consumer<Result> callback) {
-        submit(RequestFactory.getSettings(fields), callback, OperatorJson::writeParticipants);
+        submitRequest(RequestFactory.getSettings(fields), callback, OperatorJson::writeParticipants);
     }
 
     void putParticipant(Fields fields, Consumer<Result> callback) {
         Request.PutParticipant request = RequestFactory.putParticipant(fields);
-        submit(request, callback, (json, settings) -> {
+        submitRequest(request, callback, (json, settings) -> {
             Settings.Participant participant = settings.participants().get(request.name());
             OperatorJson.writeParticipant(json, Objects.requireNonNull(participant));
         });
@@ -46,7 +46,7 @@ final class SettingsOperations {
         String participant = RequestFactory.getParticipantName(fields, Field.NAME);
         String token = Tokens.generateSecret();
         String tokenHash = Tokens.hashToken(token);
-        submit(new Request.CreateToken(participant, tokenHash), callback, (json, settings) -> {
+        submitRequest(new Request.CreateToken(participant, tokenHash), callback, (json, settings) -> {
             Principal principal = Objects.requireNonNull(settings.tokens().get(tokenHash));
             OperatorJson.writeToken(json, principal.tokenId(), token);
         });
@@ -54,20 +54,21 @@ final class SettingsOperations {
 
     void revokeToken(Fields fields, Consumer<Result> callback) {
         Request.RevokeToken request = RequestFactory.revokeToken(fields);
-        submit(request, callback, (json, settings) -> OperatorJson.writeRevocation(json, request, settings));
+        submitRequest(request, callback, (json, settings) -> OperatorJson.writeRevocation(json, request, settings));
     }
 
     void listFees(Fields fields, Consumer<Result> callback) {
-        submit(RequestFactory.getSettings(fields), callback, OperatorJson::writeFees);
+        submitRequest(RequestFactory.getSettings(fields), callback, OperatorJson::writeFees);
     }
 
     void putFee(Fields fields, Consumer<Result> callback) {
         Request.PutFee request = RequestFactory.putFee(fields);
-        submit(request, callback, (json, _) -> OperatorJson.writeFee(json, request.currency(), request.schedule()));
+        submitRequest(
+                request, callback, (json, _) -> OperatorJson.writeFee(json, request.currency(), request.schedule()));
     }
 
-    private void submit(Request request, Consumer<Result> callback, ExcerptWriter writer) {
-        client.submit(Principal.OPERATOR, request, response -> {
+    private void submitRequest(Request request, Consumer<Result> callback, ExcerptWriter writer) {
+        client.submitRequest(Principal.OPERATOR, request, response -> {
             if (response instanceof Response.CurrentSettings(Settings settings)) {
                 settingsCache.recordSettings(settings);
                 callback.accept((output, _) -> writer.writeExcerpt(output.getGenerator(), settings));

@@ -55,7 +55,7 @@ public final class TransferAuthorizer {
     }
 
     void readTransfer(Principal principal, Request.GetTransfer request, Consumer<Response> callback) {
-        client.submit(principal, request, response -> {
+        client.submitRequest(principal, request, response -> {
             if (response instanceof Response.Transfer transfer) {
                 checkVisibility(
                         principal,
@@ -70,7 +70,7 @@ public final class TransferAuthorizer {
 
     /** The shard forbids everyone but the payer. A caller that may not see the transfer must not learn that it exists. */
     void submitVerdict(Principal principal, Request.SubmitVerdict verdict, Consumer<Response> callback) {
-        client.submit(principal, verdict, response -> {
+        client.submitRequest(principal, verdict, response -> {
             if (response instanceof Response.Problem problem && problem.code() == ErrorCode.FORBIDDEN) {
                 readTransfer(
                         principal,
@@ -84,7 +84,7 @@ public final class TransferAuthorizer {
 
     void decideHold(Principal principal, Request.ForTransfer decision, Consumer<Response> callback) {
         if (principal.isOperator()) {
-            client.submit(principal, decision, callback);
+            client.submitRequest(principal, decision, callback);
             return;
         }
         // The payee never changes, so any state of the transfer is sufficient.
@@ -92,8 +92,8 @@ public final class TransferAuthorizer {
                 new Request.GetTransfer(decision.id(), false),
                 _ -> true,
                 callback,
-                transfer ->
-                        runIfPayee(principal, transfer, callback, () -> client.submit(principal, decision, callback)));
+                transfer -> runIfPayee(
+                        principal, transfer, callback, () -> client.submitRequest(principal, decision, callback)));
     }
 
     void refundTransfer(Principal principal, Refund refund, Consumer<Response> callback) {
@@ -130,7 +130,7 @@ public final class TransferAuthorizer {
                     original.id(),
                     original.capturedAmount(),
                     finishedAtMillis);
-            client.submit(principal, request, callback);
+            client.submitRequest(principal, request, callback);
         }
     }
 
@@ -140,7 +140,7 @@ public final class TransferAuthorizer {
             Predicate<TransferState> isSufficient,
             Consumer<Response> onFailure,
             Consumer<Response.Transfer> onTransfer) {
-        client.submit(Principal.OPERATOR, request, response -> {
+        client.submitRequest(Principal.OPERATOR, request, response -> {
             if (response instanceof Response.Transfer transfer
                     && (request.confirmed() || isSufficient.test(transfer.state()))) {
                 onTransfer.accept(transfer);

@@ -46,7 +46,7 @@ class JsonPropertiesTest {
 
     @Property
     void timestampMatchesTheJdk(@ForAll @LongRange(max = 250_000_000_000_000L) long epochMillis) {
-        assertThat(Instant.parse(new String(formatter.format(epochMillis), StandardCharsets.US_ASCII)))
+        assertThat(Instant.parse(new String(formatter.formatTimestamp(epochMillis), StandardCharsets.US_ASCII)))
                 .isEqualTo(Instant.ofEpochMilli(epochMillis));
     }
 

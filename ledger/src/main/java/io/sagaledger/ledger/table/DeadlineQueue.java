@@ -41,7 +41,7 @@ public final class DeadlineQueue {
     }
 
     public SnapshotPart takeSnapshot() {
-        return SnapshotPart.concatenate(heap.takeSnapshot(), heapIndexesBySlot.takeSnapshot());
+        return SnapshotPart.concatenateParts(heap.takeSnapshot(), heapIndexesBySlot.takeSnapshot());
     }
 
     public void restore(ChunkReader chunks) {

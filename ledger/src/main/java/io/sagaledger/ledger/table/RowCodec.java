@@ -12,7 +12,7 @@ final class RowCodec {
         previous = new long[columnCount];
     }
 
-    void write(Row row, ByteWriter writer) {
+    void writeRow(Row row, ByteWriter writer) {
         long changedMask = 0;
         for (int column = 0; column < previous.length; column++) {
             changedMask |= (row.get(column) == previous[column] ? 0L : 1L) << column;
@@ -25,7 +25,7 @@ final class RowCodec {
         }
     }
 
-    long[] read(ByteReader reader) {
+    long[] readRow(ByteReader reader) {
         long changedMask = reader.readVarLong();
         if ((changedMask >>> previous.length) != 0) {
             throw new MalformedDataException(

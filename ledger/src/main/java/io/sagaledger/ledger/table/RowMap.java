@@ -46,7 +46,7 @@ public final class RowMap {
         return size;
     }
 
-    public @Nullable Row find(long key) {
+    public @Nullable Row findRow(long key) {
         long hash = hashKey(key);
         int pageIndex = getPageIndex(hash);
         int capacity = capacities[pageIndex];
@@ -131,7 +131,7 @@ public final class RowMap {
     }
 
     public SnapshotPart takeSnapshot() {
-        return SnapshotPart.concatenate(SnapshotPart.encodeItem(this::writeCapacities), captureRows());
+        return SnapshotPart.concatenateParts(SnapshotPart.encodeItem(this::writeCapacities), captureRows());
     }
 
     /** Loads a snapshot into this empty table. */

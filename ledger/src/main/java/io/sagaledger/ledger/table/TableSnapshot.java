@@ -46,7 +46,7 @@ public final class TableSnapshot implements SnapshotPart {
     public void writeTo(ChunkWriter chunks) {
         chunks.beginItem().writeVarLong(rowCount);
         RowCodec codec = new RowCodec(columnCount);
-        forEachRow(row -> codec.write(row, chunks.beginItem()));
+        forEachRow(row -> codec.writeRow(row, chunks.beginItem()));
     }
 
     /** Passes each row that {@link #writeTo} wrote to {@code action}, in a reused array. */
@@ -54,7 +54,7 @@ public final class TableSnapshot implements SnapshotPart {
         int rowCount = chunks.beginItem().readVarInt();
         RowCodec codec = new RowCodec(columnCount);
         for (int index = 0; index < rowCount; index++) {
-            action.accept(codec.read(chunks.beginItem()));
+            action.accept(codec.readRow(chunks.beginItem()));
         }
     }
 }

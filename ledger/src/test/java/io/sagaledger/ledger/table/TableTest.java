@@ -26,7 +26,7 @@ class TableTest {
         List<Runnable> snapshotChecks = new ArrayList<>();
         for (int operation = 0; operation < 2_000; operation++) {
             long key = 1 + random.nextLong(200);
-            Row found = table.find(key);
+            Row found = table.findRow(key);
             assertThat(found == null ? null : found.get(1)).isEqualTo(model.get(key));
             if (random.nextInt(3) == 0) {
                 table.remove(key);
@@ -127,7 +127,7 @@ class TableTest {
         ArrayDeque<ByteReader> chunks = new ArrayDeque<>();
         ChunkWriter writer = new ChunkWriter(chunk -> chunks.add(new ByteReader(chunk.toByteArray())));
         snapshot.writeTo(writer);
-        writer.flush();
+        writer.flushChunk();
         return new ChunkReader(chunks::remove);
     }
 }

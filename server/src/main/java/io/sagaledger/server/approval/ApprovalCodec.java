@@ -50,7 +50,7 @@ final class ApprovalCodec {
         ApprovalTask task = line.task();
         generator.writeStartObject();
         generator.writeStringField("type", task.cancel() ? "cancel" : "approve");
-        generator.writeStringField("transfer_id", task.id().format());
+        generator.writeStringField("transfer_id", task.id().toApiString());
         generator.writeNumberField("epoch", line.epoch());
         generator.writeStringField("site", site);
         generator.writeNumberField("payer", task.payer());

@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** One attempt to post a batch. Whichever of the response, a failure and the timeout comes first completes {@code result}. */
 record ApprovalPost(ApprovalBatch batch, CompletableFuture<Map<TransferId, ApprovalBatch.Verdict>> result) {
-    void fail(String reason) {
+    void recordFailure(String reason) {
         result.completeExceptionally(new IOException(reason));
     }
 }

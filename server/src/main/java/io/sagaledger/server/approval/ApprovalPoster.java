@@ -76,7 +76,9 @@ public final class ApprovalPoster implements AutoCloseable {
         Settings.Participant participant = post.batch().participant();
         long timeoutMillis = timeout.toMillis();
         Future<?> timer = eventLoop.schedule(
-                () -> post.fail("no response within " + timeoutMillis + " ms"), timeoutMillis, TimeUnit.MILLISECONDS);
+                () -> post.recordFailure("no response within " + timeoutMillis + " ms"),
+                timeoutMillis,
+                TimeUnit.MILLISECONDS);
         post.result().whenComplete((_, failure) -> {
             timer.cancel(false);
             if (failure != null) {
@@ -88,10 +90,10 @@ public final class ApprovalPoster implements AutoCloseable {
             if (hostFilter.test(endpoint.getHost())) {
                 endpoint.sendPost(post);
             } else {
-                post.fail("approval_hosts in the configuration excludes host=" + endpoint.getHost());
+                post.recordFailure("approval_hosts in the configuration excludes host=" + endpoint.getHost());
             }
         } catch (IllegalArgumentException _) {
-            post.fail("approval_url is not a valid HTTP URL");
+            post.recordFailure("approval_url is not a valid HTTP URL");
         }
     }
 

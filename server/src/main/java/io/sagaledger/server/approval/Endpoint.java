@@ -98,7 +98,7 @@ final class Endpoint extends AbstractChannelPoolHandler {
             if (step.isSuccess()) {
                 nextStep.accept(step.getNow());
             } else {
-                post.fail(step.cause().toString());
+                post.recordFailure(step.cause().toString());
             }
         });
     }
@@ -112,12 +112,12 @@ final class Endpoint extends AbstractChannelPoolHandler {
 
     private void writeRequest(Channel channel, ApprovalPost post) {
         if (post.result().isDone() || !channel.isActive()) {
-            post.fail("the connection closed before the request");
+            post.recordFailure("the connection closed before the request");
             return;
         }
         FullHttpRequest request = createRequest(post.batch());
         if (System.nanoTime() >= post.batch().leaseExpiryNanos()) {
-            post.fail("the lease expired before the request was written");
+            post.recordFailure("the lease expired before the request was written");
             return;
         }
         channel.pipeline().get(EndpointConnection.class).expectResponse(post);

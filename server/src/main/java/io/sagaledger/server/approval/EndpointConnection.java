@@ -37,14 +37,14 @@ final class EndpointConnection extends SimpleChannelInboundHandler<FullHttpRespo
 
     private static void completePost(ApprovalPost post, FullHttpResponse response) {
         if (response.decoderResult().isFailure()) {
-            post.fail("the response is not valid HTTP");
+            post.recordFailure("the response is not valid HTTP");
         } else if (response.status().codeClass() != HttpStatusClass.SUCCESS) {
-            post.fail("the response has status=" + response.status().code());
+            post.recordFailure("the response has status=" + response.status().code());
         } else {
             try {
                 post.result().complete(ApprovalCodec.decodeVerdicts(ByteBufUtil.getBytes(response.content())));
             } catch (IOException _) {
-                post.fail("the response body is not one JSON object per line");
+                post.recordFailure("the response body is not one JSON object per line");
             }
         }
     }
@@ -69,7 +69,7 @@ final class EndpointConnection extends SimpleChannelInboundHandler<FullHttpRespo
 
     private void failCurrentPost(String reason) {
         if (currentPost != null) {
-            currentPost.fail(reason);
+            currentPost.recordFailure(reason);
         }
     }
 }

@@ -111,7 +111,7 @@ public final class ClusterInitializer {
     private void formatDataDirectory(NodeAddress node) throws IOException {
         Path witnessDirectory = options.isLocal() ? MappedWitness.DEFAULT_DIRECTORY : getNodeDirectory(node);
         Witness witness = MappedWitness.open(witnessDirectory, cluster.id(), node.node());
-        NodeStorage.format(cluster.id(), node.node(), new LocalFileSystem(getDataDirectory(node)), witness);
+        NodeStorage.formatDirectory(cluster.id(), node.node(), new LocalFileSystem(getDataDirectory(node)), witness);
         if (!options.isLocal()) {
             // The node runs elsewhere. A witness left on this host would certify this empty copy as current forever.
             Files.delete(MappedWitness.getPath(witnessDirectory, cluster.id(), node.node()));

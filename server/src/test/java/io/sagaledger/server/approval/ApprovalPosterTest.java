@@ -39,7 +39,7 @@ import org.junit.jupiter.api.Timeout;
 class ApprovalPosterTest {
     private static final TransferId ID = new TransferId(3, 7, 42);
     private static final String APPROVED_LINE =
-            "{\"transfer_id\":\"%s\",\"verdict\":\"approved\"}\n".formatted(ID.format());
+            "{\"transfer_id\":\"%s\",\"verdict\":\"approved\"}\n".formatted(ID.toApiString());
     private static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
 
     private record ReceivedPost(int clientPort, String signature, String body) {}

@@ -31,7 +31,7 @@ final class CheckedConsensusListener implements ConsensusListener {
     @Override
     public void onCommitted(int group, LogEntry entry) {
         context.checker().checkCommittedEntry(node, group, entry);
-        workersByShard.apply(group).enqueue(host -> {
+        workersByShard.apply(group).enqueueInput(host -> {
             host.onCommitted(group, entry);
             context.checker().checkStateHash(node, group, host.getAppliedIndex(group), host.getStateHash(group));
         });
@@ -49,7 +49,7 @@ final class CheckedConsensusListener implements ConsensusListener {
             context.trace().recordEvent(TraceEvent.LEADER_ELECTED, node, "shard", group, "term", status.term());
             node.onTransition();
         }
-        workersByShard.apply(group).enqueue(host -> host.onStatusChanged(group, status));
+        workersByShard.apply(group).enqueueInput(host -> host.onStatusChanged(group, status));
     }
 
     private void updateRecovery(int group, boolean recovering) {
@@ -63,7 +63,7 @@ final class CheckedConsensusListener implements ConsensusListener {
 
     @Override
     public void onReadBarrier(int group, long token) {
-        workersByShard.apply(group).enqueue(host -> host.onReadBarrier(group, token));
+        workersByShard.apply(group).enqueueInput(host -> host.onReadBarrier(group, token));
     }
 
     @Override
@@ -77,14 +77,14 @@ final class CheckedConsensusListener implements ConsensusListener {
                         "source",
                         context.nodes().get(sourceNode));
         node.onTransition();
-        workersByShard.apply(group).enqueue(host -> host.onSnapshotNeeded(group, sourceNode));
+        workersByShard.apply(group).enqueueInput(host -> host.onSnapshotNeeded(group, sourceNode));
     }
 
     @Override
     public void onClusterTime(long offsetMillis) {
         // Shard k runs on worker k while k is below the worker count and the site count.
         for (int shard = 0; shard < context.config().workerCount(); shard++) {
-            workersByShard.apply(shard).enqueue(host -> host.onClusterTime(offsetMillis));
+            workersByShard.apply(shard).enqueueInput(host -> host.onClusterTime(offsetMillis));
         }
     }
 }

@@ -82,8 +82,8 @@ public final class NodeProcess {
 
         node.onStarted(verdict);
         placement.startReplicas(consensus, verdict);
-        placementLoop.start(this::tickPlacement);
-        consensusLoop.start(consensus::flush);
+        placementLoop.startLoop(this::tickPlacement);
+        consensusLoop.startLoop(consensus::flushOutput);
         tickStorage();
     }
 
@@ -113,12 +113,13 @@ public final class NodeProcess {
     /** Resumes the stalled threads, except the one that waits for an fsync of the WAL. */
     public void endCpuStarvation() {
 
-        threads.stream().filter(thread -> !thread.equals(walThread)).forEach(TaskGroup::resume);
+        threads.stream().filter(thread -> !thread.equals(walThread)).forEach(TaskGroup::resumeTasks);
     }
 
     /** Does what the gateway does with a parsed request. */
-    public void submit(Principal principal, Request request, Consumer<Response> callback) {
-        getWorker(context.topology().getShard(request)).enqueue(host -> host.submit(principal, request, callback));
+    public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
+        getWorker(context.topology().getShard(request))
+                .enqueueInput(host -> host.submitRequest(principal, request, callback));
     }
 
     public ClusterMap getClusterMap() {
@@ -130,7 +131,7 @@ public final class NodeProcess {
         placementLoop.execute(() -> {
             var _ = change.apply(placement).whenComplete((_, failure) -> {
                 if (failure != null) {
-                    tasks.schedule(0, () -> checkRefusal(failure));
+                    tasks.scheduleTask(0, () -> checkRefusal(failure));
                 }
             });
         });
@@ -177,7 +178,7 @@ public final class NodeProcess {
                 (destination, frame) -> sendFrame(
                         destination,
                         frame,
-                        peer -> peer.tasks.schedule(0, () -> peer.storage.onFrame(node.getId(), frame))),
+                        peer -> peer.tasks.scheduleTask(0, () -> peer.storage.onFrame(node.getId(), frame))),
                 new StorageEvents());
         return NodeStorage.open(config, ports);
     }
@@ -229,7 +230,7 @@ public final class NodeProcess {
         long nowNanos = node.getClock().getMonotonicNanos();
         if (nowNanos >= placementTickNanos) {
             placementTickNanos = nowNanos + PlacementAgent.TICK_INTERVAL.toNanos();
-            placement.tick();
+            placement.onTick();
         }
         return placementTickNanos;
     }
@@ -252,8 +253,8 @@ public final class NodeProcess {
     }
 
     private void tickStorage() {
-        storage.tick();
-        tasks.schedule(STORAGE_TICK_NANOS, this::tickStorage);
+        storage.onTick();
+        tasks.scheduleTask(STORAGE_TICK_NANOS, this::tickStorage);
     }
 
     private void sendFrame(int destination, byte[] frame, Consumer<NodeProcess> receiver) {
@@ -295,7 +296,7 @@ public final class NodeProcess {
 
         @Override
         public void postToWorker(int worker, Consumer<ShardHost> task) {
-            workers.get(worker).enqueue(host -> {
+            workers.get(worker).enqueueInput(host -> {
                 try {
                     task.accept(host);
                 } catch (MalformedDataException exception) {
@@ -363,7 +364,7 @@ public final class NodeProcess {
             NodeProcess.this.sendFrame(
                     destination,
                     frame,
-                    peer -> peer.workers.get(worker).enqueue(host -> host.onFrame(node.getId(), frame)));
+                    peer -> peer.workers.get(worker).enqueueInput(host -> host.onFrame(node.getId(), frame)));
         }
 
         @Override

@@ -10,8 +10,8 @@ import io.sagaledger.simulator.runtime.TraceEvent;
 record QueuedConsensusCommands(ConsensusNode consensus, EventLoop loop, Trace trace, SimulatedNode node)
         implements ConsensusCommands {
     @Override
-    public void propose(int group, long term, byte[] payload) {
-        loop.execute(() -> consensus.propose(group, term, payload));
+    public void proposeEntry(int group, long term, byte[] payload) {
+        loop.execute(() -> consensus.proposeEntry(group, term, payload));
     }
 
     @Override

@@ -68,7 +68,7 @@ final class ReplicationChecker {
                     && first.timeMillis() == entry.timeMillis()
                     && first.leaderSite() == entry.leaderSite()
                     && Arrays.equals(first.payload(), entry.payload());
-            Invariant.ONE_ENTRY_PER_INDEX.check(
+            Invariant.ONE_ENTRY_PER_INDEX.checkCondition(
                     equal, "node=%s committed %s in shard=%s, expected %s", node, entry, shard, first);
             return;
         }
@@ -76,27 +76,27 @@ final class ReplicationChecker {
                 TraceEvent.ENTRY_COMMITTED, node, "shard", shard, "term", entry.term(), "index", entry.index());
         int syncedSiteCount =
                 Integer.bitCount(siteMasksByPayloadHash.getOrDefault(Arrays.hashCode(entry.payload()), 0));
-        Invariant.SYNCED_BEFORE_COMMIT.check(
+        Invariant.SYNCED_BEFORE_COMMIT.checkCondition(
                 syncedSiteCount >= NodeIds.QUORUM_SIZE,
                 "%s of shard=%s committed with syncedSiteCount=%s",
                 entry,
                 shard,
                 syncedSiteCount);
         LogEntry previous = entries.get(entry.index() - 1);
-        Invariant.ONE_ENTRY_PER_INDEX.check(
+        Invariant.ONE_ENTRY_PER_INDEX.checkCondition(
                 previous == null ? entry.index() == 1 : previous.term() <= entry.term(),
                 "%s follows %s in shard=%s",
                 entry,
                 previous,
                 shard);
-        Invariant.LOG_TIME.check(
+        Invariant.LOG_TIME.checkCondition(
                 previous == null || previous.timeMillis() <= entry.timeMillis(),
                 "%s follows %s in shard=%s",
                 entry,
                 previous,
                 shard);
         long leadMillis = entry.timeMillis() - scheduler.getWallMillis();
-        Invariant.LOG_TIME.check(
+        Invariant.LOG_TIME.checkCondition(
                 leadMillis <= MAX_LOG_TIME_LEAD_MILLIS,
                 "log time is %s ms ahead of the true time at %s in shard=%s",
                 leadMillis,
@@ -106,7 +106,7 @@ final class ReplicationChecker {
 
     void checkStateHash(SimulatedNode node, int shard, long index, long hash) {
         Long first = groups.get(shard).stateHashesByIndex.putIfAbsent(index, hash);
-        Invariant.EQUAL_STATE_HASHES.check(
+        Invariant.EQUAL_STATE_HASHES.checkCondition(
                 first == null || first == hash,
                 "node=%s has hash=%s at index=%s of shard=%s, expected %s",
                 node,
@@ -124,7 +124,7 @@ final class ReplicationChecker {
             return false;
         }
         Integer first = group.leadersByTerm.putIfAbsent(status.term(), node.getId());
-        Invariant.ONE_LEADER_PER_TERM.check(
+        Invariant.ONE_LEADER_PER_TERM.checkCondition(
                 first == null || first == node.getId(),
                 "node=%s and nodeId=%s lead term=%s of shard=%s",
                 node,
@@ -142,7 +142,7 @@ final class ReplicationChecker {
 
     private void checkLease(SimulatedNode node, int shard, long expiryNanos) {
         long contactNanos = network.getLastMajorityContactNanos(node.getId());
-        Invariant.P7_LEASE.check(
+        Invariant.P7_LEASE.checkCondition(
                 expiryNanos <= contactNanos + MAX_LEASE_NANOS,
                 "node=%s holds shard=%s until %s ns but last heard a majority at %s ns",
                 node,
@@ -151,7 +151,7 @@ final class ReplicationChecker {
                 contactNanos);
         groups.get(shard)
                 .leaseExpiriesByNode
-                .forEach((holder, holderExpiryNanos) -> Invariant.P7_LEASE.check(
+                .forEach((holder, holderExpiryNanos) -> Invariant.P7_LEASE.checkCondition(
                         holderExpiryNanos <= scheduler.getNowNanos(),
                         "node=%s got the lease of shard=%s, which nodeId=%s holds until %s ns",
                         node,
@@ -171,7 +171,7 @@ final class ReplicationChecker {
             boolean leased = group.leadersByTerm.getOrDefault(line.epoch(), NodeIds.NONE) == node.getId()
                     && scheduler.getNowNanos() < expiryNanos
                     && expiryNanos <= group.maxLeaseExpiriesByTerm.getOrDefault(line.epoch(), Long.MIN_VALUE);
-            Invariant.P7_LEASE.check(leased, "node=%s posted %s without a lease", node, line);
+            Invariant.P7_LEASE.checkCondition(leased, "node=%s posted %s without a lease", node, line);
         }
     }
 }

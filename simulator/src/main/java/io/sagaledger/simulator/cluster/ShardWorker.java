@@ -12,14 +12,14 @@ final class ShardWorker {
     ShardWorker(ShardHost host, EventLoop loop) {
         this.host = host;
         this.loop = loop;
-        loop.start(host::flush);
+        loop.startLoop(host::flushOutput);
     }
 
     ShardHost getHost() {
         return host;
     }
 
-    void enqueue(Consumer<ShardHost> input) {
+    void enqueueInput(Consumer<ShardHost> input) {
         loop.execute(() -> input.accept(host));
     }
 }

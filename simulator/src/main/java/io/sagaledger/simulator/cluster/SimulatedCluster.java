@@ -54,7 +54,7 @@ public final class SimulatedCluster {
         for (int id = 0; id < config.getNodeCount(); id++) {
             nodes.add(new SimulatedNode(context, id, random.split()));
         }
-        nodes.forEach(SimulatedNode::start);
+        nodes.forEach(SimulatedNode::startProcess);
     }
 
     public Scheduler getScheduler() {
@@ -107,14 +107,14 @@ public final class SimulatedCluster {
     /** Starts, resumes and connects {@code nodes}. */
     public void healNodes(List<SimulatedNode> nodes) {
         getNetwork().connectNodes(getIds(nodes));
-        nodes.forEach(SimulatedNode::heal);
+        nodes.forEach(SimulatedNode::clearFaults);
     }
 
     /** Runs until all moves have finished and every replica of every node serves. */
     public void awaitServing() {
         long deadlineNanos = getScheduler().getNowNanos() + LIVENESS_TIMEOUT_NANOS;
         for (List<Object> unready = listUnready(); !unready.isEmpty(); unready = listUnready()) {
-            Invariant.LIVENESS.check(
+            Invariant.LIVENESS.checkCondition(
                     getScheduler().getNowNanos() < deadlineNanos,
                     "replicas of a healed cluster do not serve: %s",
                     unready);

@@ -48,7 +48,7 @@ public final class SimulatedNode {
         disk = new SimulatedDisk(random.split());
         clock = new NodeClock(context.scheduler(), random.split());
         try {
-            NodeStorage.format(ClusterContext.CLUSTER_ID, id, disk.mount(() -> true), witness);
+            NodeStorage.formatDirectory(ClusterContext.CLUSTER_ID, id, disk.mount(() -> true), witness);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
@@ -91,11 +91,11 @@ public final class SimulatedNode {
     }
 
     /** Starts a process unless one is running. */
-    public void start() {
+    public void startProcess() {
         if (tasks == null) {
             TaskGroup newTasks = new TaskGroup(context.scheduler(), random.split(), toString());
             tasks = newTasks;
-            newTasks.schedule(newTasks.drawDelayNanos(TYPICAL_STARTUP_NANOS), () -> startProcess(newTasks));
+            newTasks.scheduleTask(newTasks.drawDelayNanos(TYPICAL_STARTUP_NANOS), () -> startProcess(newTasks));
         }
     }
 
@@ -111,9 +111,9 @@ public final class SimulatedNode {
     }
 
     /** Kills the process. The page cache and the witness survive. */
-    public void crash() {
+    public void crashProcess() {
         if (tasks != null) {
-            tasks.terminate();
+            tasks.cancelTasks();
             tasks = null;
             process = null;
             context.checker().releaseLeases(this);
@@ -123,7 +123,7 @@ public final class SimulatedNode {
 
     /** Kills the process, and loses the witness and a random part of the unsynced writes. */
     public void losePower() {
-        crash();
+        crashProcess();
         disk.losePower();
         witness = new SimulatedWitness();
         clock.resetOrigin();
@@ -142,7 +142,7 @@ public final class SimulatedNode {
     }
 
     private void beginDataReplacement() {
-        crash();
+        crashProcess();
         recovered = false;
         dataReplaced = true;
         context.trace().recordEvent(TraceEvent.DISK_REPLACED, this);
@@ -162,28 +162,28 @@ public final class SimulatedNode {
         disk.failNextSync();
     }
 
-    public void pause() {
+    public void pauseProcess() {
         if (tasks != null) {
-            tasks.suspend();
+            tasks.suspendTasks();
         }
     }
 
     /** Ends a pause, stalls and overload. */
-    public void resume() {
+    public void resumeProcess() {
         if (tasks != null) {
-            tasks.resume();
+            tasks.resumeTasks();
         }
         if (process != null) {
-            process.getWalThread().resume();
+            process.getWalThread().resumeTasks();
             process.endCpuStarvation();
         }
     }
 
     /** Ends every fault of this host except a wrong wall clock. */
-    public void heal() {
+    public void clearFaults() {
         disk.clearFaults();
-        resume();
-        start();
+        resumeProcess();
+        startProcess();
     }
 
     Witness getWitness() {
@@ -199,7 +199,7 @@ public final class SimulatedNode {
         context.trace().recordEvent(event, this);
         if (verdict != DiskVerdict.INTACT) {
             // A needless recovery would make progress depend on more than three sites.
-            Invariant.DISK_VERDICT.check(
+            Invariant.DISK_VERDICT.checkCondition(
                     isDamaged() || (verdict == DiskVerdict.REBOOTED && !recovered),
                     "node=%s has verdict=%s for an undamaged disk",
                     this,
@@ -224,8 +224,8 @@ public final class SimulatedNode {
             throw exception;
         }
         context.trace().recordEvent(TraceEvent.STORAGE_FAILED, this, exception);
-        crash();
-        context.scheduler().schedule(RESTART_DELAY_NANOS, this::start);
+        crashProcess();
+        context.scheduler().scheduleTask(RESTART_DELAY_NANOS, this::startProcess);
     }
 
     void onStorageFailed(TaskGroup failedTasks, Throwable error) {
@@ -233,12 +233,12 @@ public final class SimulatedNode {
             return;
         }
         context.trace().recordEvent(TraceEvent.STORAGE_FAILED, this, error);
-        crash();
+        crashProcess();
         if (InjectedIoException.isCauseOf(error)) {
-            context.scheduler().schedule(RESTART_DELAY_NANOS, this::start);
+            context.scheduler().scheduleTask(RESTART_DELAY_NANOS, this::startProcess);
         } else {
             // Storage would catch an exception thrown from its listener.
-            context.scheduler().schedule(0, () -> {
+            context.scheduler().scheduleTask(0, () -> {
                 throw new IllegalStateException(
                         "storage of node=%s failed without a device error: %s".formatted(this, error), error);
             });

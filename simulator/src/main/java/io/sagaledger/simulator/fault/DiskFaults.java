@@ -57,7 +57,7 @@ final class DiskFaults {
     private Runnable wipeDisk(SimulatedNode node) {
         stopNode(node);
         node.wipeDisk();
-        return node::start;
+        return node::startProcess;
     }
 
     /** Copies the disk now, and returns the action that restores this or an earlier copy. */
@@ -68,19 +68,19 @@ final class DiskFaults {
             if (selectVictim(node).equals(node)) {
                 stopNode(node);
                 node.restoreDisk(Randoms.drawElement(random, images));
-                node.start();
+                node.startProcess();
             }
         };
     }
 
     private void restartNode(SimulatedNode node) {
         stopNode(node);
-        node.start();
+        node.startProcess();
     }
 
     private void stopNode(SimulatedNode node) {
         if (random.nextBoolean()) {
-            node.crash();
+            node.crashProcess();
         } else {
             node.losePower();
         }

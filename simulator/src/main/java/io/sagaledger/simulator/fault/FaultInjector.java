@@ -53,7 +53,7 @@ public final class FaultInjector {
                 : Randoms.drawLogUniform(random, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
     }
 
-    public void start() {
+    public void startFaults() {
         cluster.getNodes().forEach(node -> node.setTransitionListener(() -> onTransition(node)));
         injectPeriodicFault();
         if (placementChanges != null) {
@@ -67,8 +67,8 @@ public final class FaultInjector {
     }
 
     /** Stops injecting and reverting faults. The active ones stay until the cluster is healed, except for CPU starvation. */
-    public void stop() {
-        timers.terminate();
+    public void stopFaults() {
+        timers.cancelTasks();
         cluster.getNodes().stream()
                 .map(SimulatedNode::findProcess)
                 .filter(Objects::nonNull)
@@ -80,14 +80,14 @@ public final class FaultInjector {
         injectFault(
                 random.nextBoolean() ? cluster.getLastLeader(shard) : Randoms.drawElement(random, cluster.getNodes()));
         secondFaultArmed = random.nextBoolean();
-        timers.schedule(random.nextLong(2 * intervalNanos), this::injectPeriodicFault);
+        timers.scheduleTask(random.nextLong(2 * intervalNanos), this::injectPeriodicFault);
     }
 
     /** Aims a second fault at a node that is taking over or catching up. */
     private void onTransition(SimulatedNode node) {
         if (secondFaultArmed) {
             secondFaultArmed = random.nextInt(3) == 0;
-            timers.schedule(
+            timers.scheduleTask(
                     Randoms.drawLogUniform(random, MILLISECOND, MAX_SECOND_FAULT_DELAY_NANOS), () -> injectFault(node));
         }
     }
@@ -99,7 +99,7 @@ public final class FaultInjector {
         long durationNanos = random.nextBoolean()
                 ? random.nextLong(MAX_DURATION_NANOS)
                 : Randoms.drawLogUniform(random, MIN_DURATION_NANOS, MAX_DURATION_NANOS);
-        timers.schedule(durationNanos, () -> {
+        timers.scheduleTask(durationNanos, () -> {
             cluster.getTrace().recordEvent(TraceEvent.FAULT_REVERTED, fault.name(), node);
             revert.run();
         });

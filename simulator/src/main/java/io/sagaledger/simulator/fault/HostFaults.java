@@ -38,8 +38,8 @@ final class HostFaults {
 
     List<Fault> listFaults() {
         return List.of(
-                new Fault("crash-node", node -> stopNodes(node, List.of(node), SimulatedNode::crash)),
-                new Fault("crash-sites", node -> stopNodes(node, drawSites(node), SimulatedNode::crash)),
+                new Fault("crash-node", node -> stopNodes(node, List.of(node), SimulatedNode::crashProcess)),
+                new Fault("crash-sites", node -> stopNodes(node, drawSites(node), SimulatedNode::crashProcess)),
                 new Fault("crash-at-startup", this::crashAtStartup),
                 new Fault("reboot-node", node -> stopNodes(node, List.of(node), SimulatedNode::losePower)),
                 new Fault("reboot-sites", node -> stopNodes(node, drawSites(node), SimulatedNode::losePower)),
@@ -62,31 +62,32 @@ final class HostFaults {
             }
         };
         target.getDisk().setTrigger(random.nextInt(1 + random.nextInt(MAX_TRIGGER_OPERATION_COUNT)), stopOnce);
-        timers.schedule(random.nextLong(MAX_TRIGGER_WAIT_NANOS), stopOnce);
+        timers.scheduleTask(random.nextLong(MAX_TRIGGER_WAIT_NANOS), stopOnce);
         return () -> {
             stopOnce.run();
-            nodes.forEach(node -> timers.schedule(
-                    Randoms.drawLogUniform(random, MILLISECOND, MAX_RESTART_SPREAD_NANOS), node::start));
+            nodes.forEach(node -> timers.scheduleTask(
+                    Randoms.drawLogUniform(random, MILLISECOND, MAX_RESTART_SPREAD_NANOS), node::startProcess));
         };
     }
 
     private Runnable crashAtStartup(SimulatedNode node) {
-        node.crash();
-        node.start();
-        return stopNodes(node, List.of(node), random.nextBoolean() ? SimulatedNode::crash : SimulatedNode::losePower);
+        node.crashProcess();
+        node.startProcess();
+        return stopNodes(
+                node, List.of(node), random.nextBoolean() ? SimulatedNode::crashProcess : SimulatedNode::losePower);
     }
 
     private static Runnable pauseNodes(List<SimulatedNode> nodes) {
-        nodes.forEach(SimulatedNode::pause);
-        return () -> nodes.forEach(SimulatedNode::resume);
+        nodes.forEach(SimulatedNode::pauseProcess);
+        return () -> nodes.forEach(SimulatedNode::resumeProcess);
     }
 
     private static Runnable stallThread(SimulatedNode node, Function<NodeProcess, TaskGroup> selector) {
         NodeProcess process = node.findProcess();
         if (process != null) {
-            selector.apply(process).suspend();
+            selector.apply(process).suspendTasks();
         }
-        return node::resume;
+        return node::resumeProcess;
     }
 
     private Runnable jumpClocks() {

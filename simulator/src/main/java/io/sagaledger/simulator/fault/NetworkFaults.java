@@ -92,8 +92,9 @@ final class NetworkFaults {
 
     private void flapLinks(List<Link> links, long periodNanos, AtomicBoolean active) {
         if (active.get()) {
-            timers.schedule(periodNanos, interruptLinks(links));
-            timers.schedule(periodNanos + random.nextLong(periodNanos), () -> flapLinks(links, periodNanos, active));
+            timers.scheduleTask(periodNanos, interruptLinks(links));
+            timers.scheduleTask(
+                    periodNanos + random.nextLong(periodNanos), () -> flapLinks(links, periodNanos, active));
         }
     }
 

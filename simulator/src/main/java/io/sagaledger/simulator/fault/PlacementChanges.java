@@ -62,7 +62,7 @@ final class PlacementChanges {
                         || random.nextInt(REQUESTS_PER_INTERRUPTION) == 0)) {
             process.changePlacement(drawChange(process.getClusterMap()));
         }
-        timers.schedule(random.nextLong(MAX_INTERVAL_NANOS), this::requestChanges);
+        timers.scheduleTask(random.nextLong(MAX_INTERVAL_NANOS), this::requestChanges);
     }
 
     private Function<PlacementAgent, CompletableFuture<ClusterMap>> drawChange(ClusterMap map) {

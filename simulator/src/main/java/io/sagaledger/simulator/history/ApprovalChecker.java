@@ -36,7 +36,7 @@ final class ApprovalChecker {
 
     private void checkVerdict(Response.Transfer transfer, Step step) {
         var verdict = new Request.SubmitVerdict(transfer.id(), transfer.reason() != Reason.DECLINED, step.epoch());
-        Invariant.EPOCH_FENCING.check(
+        Invariant.EPOCH_FENCING.checkCondition(
                 endpoint.hasAnswered(verdict) || writes.containsDecision(verdict),
                 "%s needs %s, which nobody gave",
                 transfer,
@@ -46,15 +46,16 @@ final class ApprovalChecker {
     private void checkCall(ApprovalBatch.Line line) {
         Response.Transfer transfer = ledger.getTransfer(line.task().id());
         if (transfer.state() == TransferState.COMPLETED) {
-            Invariant.CANCEL_NOTICE.check(!line.task().cancel(), "the endpoint got a cancel notice for %s", transfer);
-            Invariant.EPOCH_FENCING.check(
+            Invariant.CANCEL_NOTICE.checkCondition(
+                    !line.task().cancel(), "the endpoint got a cancel notice for %s", transfer);
+            Invariant.EPOCH_FENCING.checkCondition(
                     transfer.steps().stream().anyMatch(step -> step.name() == Step.Name.APPROVE),
                     "%s skipped its approval",
                     transfer);
         } else {
             boolean notified = cluster.getScheduler()
                     .runUntil(() -> endpoint.isCancelled(transfer.id()), SimulatedCluster.LIVENESS_TIMEOUT_NANOS);
-            Invariant.CANCEL_NOTICE.check(notified, "the endpoint got no cancel notice for %s", transfer);
+            Invariant.CANCEL_NOTICE.checkCondition(notified, "the endpoint got no cancel notice for %s", transfer);
         }
     }
 }

@@ -28,13 +28,13 @@ final class FinalLedger {
         this.entriesByAccount = entriesByAccount;
         for (Response.Transfer transfer : transfers) {
             Response.Transfer sameId = transfersById.put(transfer.id(), transfer);
-            Invariant.P2_ONE_OUTCOME.check(
+            Invariant.P2_ONE_OUTCOME.checkCondition(
                     sameId == null && transfer.state().isTerminal(),
                     "the event stream has %s after %s",
                     transfer,
                     sameId);
             Response.Transfer sameKey = transfersByKey.put(ScopedKey.of(transfer), transfer);
-            Invariant.P8_IDEMPOTENCY.check(sameKey == null, "%s has the key of %s", transfer, sameKey);
+            Invariant.P8_IDEMPOTENCY.checkCondition(sameKey == null, "%s has the key of %s", transfer, sameKey);
         }
         entriesByAccount.forEach(
                 (account, entries) -> entries.forEach(entry -> addPosting(new Posting(account, entry))));
@@ -43,7 +43,8 @@ final class FinalLedger {
     private void addPosting(Posting posting) {
         TransferId id = posting.entry().transferId();
         if (id != null) {
-            Invariant.P2_ONE_OUTCOME.check(transfersById.containsKey(id), "%s has no terminal transfer", posting);
+            Invariant.P2_ONE_OUTCOME.checkCondition(
+                    transfersById.containsKey(id), "%s has no terminal transfer", posting);
             postingsByTransfer.computeIfAbsent(id, _ -> new ArrayList<>()).add(posting);
         }
     }
@@ -75,7 +76,7 @@ final class FinalLedger {
     /** Returns the entry with {@code sequence}; sequence 0 stands for the empty account. */
     AccountEntry getEntry(long account, long sequence) {
         List<AccountEntry> entries = getEntries(account);
-        Invariant.P1_DURABILITY.check(
+        Invariant.P1_DURABILITY.checkCondition(
                 sequence <= entries.size(),
                 "account=%s had sequence=%s, but ends with %s entries",
                 account,

@@ -40,7 +40,7 @@ final class FinalLedgerReader {
         SiteLedger first = readSite(cluster.getNodes().getFirst());
         for (SimulatedNode node : cluster.getNodes().subList(1, NodeIds.SITE_COUNT)) {
             SiteLedger other = readSite(node);
-            Invariant.P1_DURABILITY.check(
+            Invariant.P1_DURABILITY.checkCondition(
                     other.transfers().equals(first.transfers()),
                     "node=%s has the events %s, expected %s",
                     node,
@@ -48,7 +48,7 @@ final class FinalLedgerReader {
                     first.transfers());
             first.entriesByAccount().forEach((account, expected) -> {
                 List<AccountEntry> actual = other.entriesByAccount().get(account);
-                Invariant.P9_ENTRY_ORDER.check(
+                Invariant.P9_ENTRY_ORDER.checkCondition(
                         expected.equals(actual),
                         "account=%s at node=%s has %s, expected %s",
                         account,

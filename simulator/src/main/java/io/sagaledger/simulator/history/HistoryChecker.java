@@ -32,7 +32,7 @@ public final class HistoryChecker {
         Scheduler scheduler = cluster.getScheduler();
         long deadlineNanos = scheduler.getNowNanos() + SimulatedCluster.LIVENESS_TIMEOUT_NANOS;
         for (Response.Audit audit = readAudit(node); audit.inFlight() > 0; audit = readAudit(node)) {
-            Invariant.P2_ONE_OUTCOME.check(
+            Invariant.P2_ONE_OUTCOME.checkCondition(
                     scheduler.getNowNanos() < deadlineNanos,
                     "sagas are in flight after 30 s with a majority: %s",
                     audit);
@@ -74,7 +74,7 @@ public final class HistoryChecker {
     }
 
     private Response.Audit readAudit(SimulatedNode node) {
-        return client.execute(node, new Request.GetAudit(true), Response.Audit.class);
+        return client.executeRequest(node, new Request.GetAudit(true), Response.Audit.class);
     }
 
     private static List<Long> listAccounts(List<Operation> operations) {

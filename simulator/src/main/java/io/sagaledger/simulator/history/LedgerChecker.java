@@ -41,7 +41,7 @@ final class LedgerChecker {
                 case RELEASE, SETTLE -> -entry.amount();
                 case OPENING, DEPOSIT, CREDIT, WITHDRAWAL -> 0;
             };
-            Invariant.P9_ENTRY_ORDER.check(
+            Invariant.P9_ENTRY_ORDER.checkCondition(
                     entry.sequence() == previous.sequence() + 1 && entry.timeMillis() >= previous.timeMillis(),
                     "%s follows %s in account=%s",
                     entry,
@@ -49,7 +49,7 @@ final class LedgerChecker {
                     account);
             boolean consistent = entry.balance() == previous.balance() + balanceChange
                     && entry.held() == previous.held() + heldChange;
-            Invariant.P5_CONSERVATION.check(
+            Invariant.P5_CONSERVATION.checkCondition(
                     consistent && entry.balance() >= 0 && entry.held() >= 0,
                     "%s follows %s in account=%s",
                     entry,
@@ -74,7 +74,7 @@ final class LedgerChecker {
         List<Effect> expected = listExpectedEffects(transfer, heldAmount).stream()
                 .filter(effect -> effect.amount() != 0)
                 .toList();
-        Invariant.P3_EFFECT_AT_MOST_ONCE.check(
+        Invariant.P3_EFFECT_AT_MOST_ONCE.checkCondition(
                 actual.size() == expected.size() && actual.containsAll(expected),
                 "%s has the effects %s, expected %s",
                 transfer,
@@ -104,7 +104,7 @@ final class LedgerChecker {
             if (refund.refundOf() != null) {
                 Response.Transfer original = ledger.getTransfer(refund.refundOf());
                 long refundedAmount = refundedAmounts.merge(original.id(), refund.capturedAmount(), Long::sum);
-                Invariant.P5_CONSERVATION.check(
+                Invariant.P5_CONSERVATION.checkCondition(
                         refundedAmount <= original.capturedAmount(),
                         "refunds of %s total %s",
                         original,
@@ -124,7 +124,7 @@ final class LedgerChecker {
                 .sum();
         long balances = accounts.stream().mapToLong(Response.Account::balance).sum();
         Response.Audit.Totals totals = audit.currencies().getOrDefault(currency, new Response.Audit.Totals(0, 0, 0));
-        Invariant.P5_CONSERVATION.check(
+        Invariant.P5_CONSERVATION.checkCondition(
                 balances + fees == issued && totals.equals(new Response.Audit.Totals(issued, issued, 0)),
                 "currency=%s has issued=%s, balances=%s, fees=%s and the audit %s",
                 currency,

@@ -78,8 +78,9 @@ public final class Operation {
         return isSuccessful() ? endTime : Long.MAX_VALUE;
     }
 
-    void complete(Response newResponse, long time) {
-        Invariant.ANSWERED_EXACTLY_ONCE.check(response == null, "%s got the second response %s", this, newResponse);
+    void recordResponse(Response newResponse, long time) {
+        Invariant.ANSWERED_EXACTLY_ONCE.checkCondition(
+                response == null, "%s got the second response %s", this, newResponse);
         response = newResponse;
         endTime = time;
     }

@@ -17,14 +17,15 @@ final class OutcomeChecker {
     }
 
     void checkOutcome(Response.Transfer transfer) {
-        Invariant.REFUSAL_HAS_NO_EFFECT.check(
+        Invariant.REFUSAL_HAS_NO_EFFECT.checkCondition(
                 !writes.listCreations(transfer).isEmpty(), "every request for %s was refused", transfer);
         boolean consistent = transfer.state() == TransferState.COMPLETED
                 ? transfer.reason() == null
                         && (transfer.kind() == TransferKind.HOLD || transfer.capturedAmount() == transfer.amount())
                 : transfer.reason() != null && transfer.capturedAmount() == 0 && transfer.fee() == 0;
-        Invariant.P2_ONE_OUTCOME.check(consistent, "%s is neither fully completed nor fully compensated", transfer);
-        Invariant.REFUSAL_HAS_NO_EFFECT.check(
+        Invariant.P2_ONE_OUTCOME.checkCondition(
+                consistent, "%s is neither fully completed nor fully compensated", transfer);
+        Invariant.REFUSAL_HAS_NO_EFFECT.checkCondition(
                 hasRequiredDecision(transfer), "every request for the decision of %s was refused", transfer);
         transfer.steps().forEach(step -> checkDeadline(transfer, step));
     }
@@ -45,6 +46,7 @@ final class OutcomeChecker {
             case RELEASE -> overdue || transfer.reason() != Reason.EXPIRED;
             case HOLD, CHECK, CREDIT, SETTLE -> true;
         };
-        Invariant.P4_HOLD_DEADLINE.check(valid, "%s is on the wrong side of the deadline of %s", step, transfer);
+        Invariant.P4_HOLD_DEADLINE.checkCondition(
+                valid, "%s is on the wrong side of the deadline of %s", step, transfer);
     }
 }

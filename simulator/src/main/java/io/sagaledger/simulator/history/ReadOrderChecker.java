@@ -47,7 +47,7 @@ final class ReadOrderChecker {
 
     private void checkVersion(Operation read, Version version) {
         Observation latest = latestBySubject.get(version.subject());
-        Invariant.P6_CONFIRMED_READ.check(
+        Invariant.P6_CONFIRMED_READ.checkCondition(
                 latest == null || latest.number() <= version.number(), "%s shows %s after %s", read, version, latest);
     }
 

@@ -35,27 +35,28 @@ public final class RecordingClient {
     }
 
     /** Starts one attempt. {@code onResponse} does not run if the node is down or crashes first. */
-    public Operation submit(SimulatedNode node, Principal principal, Request request, Consumer<Operation> onResponse) {
+    public Operation submitRequest(
+            SimulatedNode node, Principal principal, Request request, Consumer<Operation> onResponse) {
         Operation operation = new Operation(principal, request, node, ++logicalTime);
         operations.add(operation);
         NodeProcess process = node.findProcess();
         if (process != null) {
             trace.recordEvent(TraceEvent.REQUEST_SUBMITTED, operation);
-            process.submit(principal, request, response -> {
-                operation.complete(response, ++logicalTime);
+            process.submitRequest(principal, request, response -> {
+                operation.recordResponse(response, ++logicalTime);
                 trace.recordEvent(classifyResponse(operation), operation);
-                scheduler.schedule(0, () -> onResponse.accept(operation));
+                scheduler.scheduleTask(0, () -> onResponse.accept(operation));
             });
         }
         return operation;
     }
 
     /** Starts one attempt as the operator. */
-    public Operation submit(SimulatedNode node, Request request) {
-        return submit(node, Principal.OPERATOR, request, _ -> {});
+    public Operation submitRequest(SimulatedNode node, Request request) {
+        return submitRequest(node, Principal.OPERATOR, request, _ -> {});
     }
 
-    public <R extends Response> R execute(SimulatedNode node, Request request, Class<R> responseType) {
+    public <R extends Response> R executeRequest(SimulatedNode node, Request request, Class<R> responseType) {
         return executeAll(node, List.of(request), responseType).getFirst();
     }
 
@@ -64,13 +65,13 @@ public final class RecordingClient {
             SimulatedNode node, List<? extends Request> requests, Class<R> responseType) {
         long deadlineNanos = scheduler.getNowNanos() + SimulatedCluster.LIVENESS_TIMEOUT_NANOS;
         List<Operation> attempts = new ArrayList<>();
-        requests.forEach(request -> attempts.add(submit(node, request)));
+        requests.forEach(request -> attempts.add(submitRequest(node, request)));
         while (!awaitResults(attempts, deadlineNanos)) {
             scheduler.runFor(RETRY_DELAY_NANOS);
-            attempts.replaceAll(attempt -> attempt.hasResult() ? attempt : submit(node, attempt.getRequest()));
+            attempts.replaceAll(attempt -> attempt.hasResult() ? attempt : submitRequest(node, attempt.getRequest()));
         }
         for (Operation attempt : attempts) {
-            Invariant.VALID_RESPONSE.check(
+            Invariant.VALID_RESPONSE.checkCondition(
                     responseType.isInstance(attempt.getResponse()), "%s, expected a %s", attempt, responseType);
         }
         return attempts.stream()
@@ -88,7 +89,7 @@ public final class RecordingClient {
     private boolean awaitResults(List<Operation> attempts, long deadlineNanos) {
         for (Operation attempt : attempts) {
             scheduler.runUntil(attempt::isDone, deadlineNanos - scheduler.getNowNanos());
-            Invariant.LIVENESS.check(
+            Invariant.LIVENESS.checkCondition(
                     attempt.hasResult() || scheduler.getNowNanos() < deadlineNanos,
                     "no result within 30 s; the last attempt was %s",
                     attempt);
@@ -99,7 +100,7 @@ public final class RecordingClient {
     /** Runs the cluster until every attempt at a live process is answered, and returns all attempts. */
     List<Operation> awaitAllResponses() {
         for (Operation operation : List.copyOf(operations)) {
-            Invariant.ANSWERED_EXACTLY_ONCE.check(
+            Invariant.ANSWERED_EXACTLY_ONCE.checkCondition(
                     scheduler.runUntil(operation::isDone, RESPONSE_TIMEOUT_NANOS), "%s got no response", operation);
         }
         return List.copyOf(operations);

@@ -23,7 +23,7 @@ final class ResponseChecker {
         switch (operation.getResponse()) {
             case null -> {}
             case Response.Problem problem ->
-                Invariant.VALID_RESPONSE.check(
+                Invariant.VALID_RESPONSE.checkCondition(
                         isPossibleError(operation, problem.code()), "unexpected error in %s", operation);
             case Response.Transfer transfer -> {
                 checkTransfer(operation, transfer);
@@ -64,7 +64,7 @@ final class ResponseChecker {
         boolean consistent = transfer.state().isTerminal()
                 ? transfer.equals(last)
                 : Collections.indexOfSubList(last.steps(), transfer.steps()) == 0;
-        Invariant.P2_ONE_OUTCOME.check(consistent, "%s contradicts the outcome %s", operation, last);
+        Invariant.P2_ONE_OUTCOME.checkCondition(consistent, "%s contradicts the outcome %s", operation, last);
     }
 
     private static void checkAnswersRequest(Operation operation, Response.Transfer transfer) {
@@ -74,20 +74,20 @@ final class ResponseChecker {
             case Request.ForTransfer request -> request.id().equals(transfer.id());
             default -> false;
         };
-        Invariant.P8_IDEMPOTENCY.check(matches, "%s answers another request", operation);
+        Invariant.P8_IDEMPOTENCY.checkCondition(matches, "%s answers another request", operation);
         boolean mayBeInFlight = switch (operation.getRequest()) {
             case Request.CreateTransfer request ->
                 !request.waitForOutcome() || (request.hold() && transfer.state() != TransferState.APPROVING);
             case Request.SubmitVerdict _, Request.Read _ -> true;
             default -> false;
         };
-        Invariant.VALID_RESPONSE.check(
+        Invariant.VALID_RESPONSE.checkCondition(
                 mayBeInFlight || transfer.state().isTerminal(), "%s did not wait for the outcome", operation);
     }
 
     private void checkAccount(Operation operation, Response.Account account, long creditedAmount) {
         AccountEntry entry = ledger.getEntry(account.id(), account.sequence());
-        Invariant.P5_CONSERVATION.check(
+        Invariant.P5_CONSERVATION.checkCondition(
                 account.balance() == entry.balance() && account.held() == entry.held() - creditedAmount,
                 "%s contradicts %s of account=%s with creditedAmount=%s",
                 operation,
@@ -102,7 +102,7 @@ final class ResponseChecker {
             boolean held = cut.includesStep(transfer, AccountEntry.Type.HOLD);
             boolean credited = cut.includesStep(transfer, AccountEntry.Type.CREDIT);
             boolean settled = cut.includesStep(transfer, AccountEntry.Type.SETTLE);
-            Invariant.P5_CONSERVATION.check(
+            Invariant.P5_CONSERVATION.checkCondition(
                     (held || !credited) && (credited || !settled),
                     "%s includes a step of %s without the previous step",
                     operation,
@@ -128,13 +128,13 @@ final class ResponseChecker {
         long account = ((Request.ListEntries) operation.getRequest()).account();
         for (int index = 0; index < entries.size(); index++) {
             AccountEntry expected = ledger.getEntry(account, entries.getFirst().sequence() - index);
-            Invariant.P9_ENTRY_ORDER.check(
+            Invariant.P9_ENTRY_ORDER.checkCondition(
                     entries.get(index).equals(expected), "%s contradicts %s", operation, expected);
         }
     }
 
     private static void checkTotals(Operation operation, Response.Audit.Totals totals) {
-        Invariant.P5_CONSERVATION.check(
+        Invariant.P5_CONSERVATION.checkCondition(
                 totals.issued() == totals.balances() + totals.openHolds() && totals.openHolds() >= 0,
                 "%s does not balance",
                 operation);

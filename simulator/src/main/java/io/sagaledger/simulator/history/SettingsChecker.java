@@ -56,9 +56,9 @@ final class SettingsChecker {
                 operation.getEndTime());
         boolean revoked =
                 revocations.stream().anyMatch(revocation -> revocation.getEffectDeadline() < operation.getStartTime());
-        Invariant.SETTINGS_ENFORCED.check(
+        Invariant.SETTINGS_ENFORCED.checkCondition(
                 !revoked || !operation.isSuccessful(), "%s succeeded after %s", operation, revocations);
-        Invariant.SETTINGS_ENFORCED.check(
+        Invariant.SETTINGS_ENFORCED.checkCondition(
                 !revocations.isEmpty() || !operation.hasError(ErrorCode.UNAUTHORIZED),
                 "%s used a valid token",
                 operation);
@@ -74,7 +74,7 @@ final class SettingsChecker {
                         && update.status() != null);
         boolean possible =
                 candidates.stream().anyMatch(request -> ((Request.UpdateAccount) request).status() == status);
-        Invariant.SETTINGS_ENFORCED.check(
+        Invariant.SETTINGS_ENFORCED.checkCondition(
                 possible, "%s needs status=%s, but ran under one of %s", transfer, status, candidates);
     }
 
@@ -88,7 +88,8 @@ final class SettingsChecker {
         boolean possible = candidates.stream()
                 .anyMatch(request -> calculateFee(((Request.PutFee) request).schedule(), transfer.capturedAmount())
                         == transfer.fee());
-        Invariant.SETTINGS_ENFORCED.check(possible, "the fee of %s follows from none of %s", transfer, candidates);
+        Invariant.SETTINGS_ENFORCED.checkCondition(
+                possible, "the fee of %s follows from none of %s", transfer, candidates);
     }
 
     private static long calculateFee(Settings.FeeSchedule schedule, long amount) {

@@ -126,7 +126,7 @@ public final class SimulatedNetwork {
             arrivalNanos = Math.max(arrivalNanos, link.lastArrivalNanos);
             link.lastArrivalNanos = arrivalNanos;
         }
-        scheduler.schedule(arrivalNanos - nowNanos, () -> deliverFrame(link, delivery));
+        scheduler.scheduleTask(arrivalNanos - nowNanos, () -> deliverFrame(link, delivery));
     }
 
     private void deliverFrame(LinkState link, Runnable delivery) {

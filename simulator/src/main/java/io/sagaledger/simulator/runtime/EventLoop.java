@@ -21,7 +21,7 @@ public final class EventLoop implements Executor {
     }
 
     /** Starts the loop. {@code flush} returns the monotonic time at which it must run again. */
-    public void start(LongSupplier flush) {
+    public void startLoop(LongSupplier flush) {
         this.flush = flush;
         scheduleWakeUp(monotonicNanos.getAsLong());
     }
@@ -40,7 +40,7 @@ public final class EventLoop implements Executor {
         if (timeNanos < wakeUpNanos) {
             wakeUpNanos = timeNanos;
             long generation = ++wakeUpGeneration;
-            thread.schedule(timeNanos - nowNanos, () -> {
+            thread.scheduleTask(timeNanos - nowNanos, () -> {
                 if (generation == wakeUpGeneration) {
                     runBatch();
                 }

@@ -29,7 +29,7 @@ public enum Invariant {
     NON_VACUOUS_RUN;
 
     /** Throws unless {@code condition} holds. {@code template} has one {@code %s} for each of {@code values}. */
-    public void check(boolean condition, String template, @Nullable Object... values) {
+    public void checkCondition(boolean condition, String template, @Nullable Object... values) {
         if (!condition) {
             throw createViolation(template, values);
         }

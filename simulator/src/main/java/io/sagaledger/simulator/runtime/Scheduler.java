@@ -36,7 +36,7 @@ public final class Scheduler {
         return eventCount;
     }
 
-    public void schedule(long delayNanos, Runnable task) {
+    public void scheduleTask(long delayNanos, Runnable task) {
         events.add(new Event(nowNanos + delayNanos, eventCount++, task));
     }
 

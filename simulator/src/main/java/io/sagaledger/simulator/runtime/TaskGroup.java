@@ -38,32 +38,32 @@ public final class TaskGroup {
 
     /** Returns a thread pool that runs tasks in any order. */
     public Executor createExecutor(long typicalDelayNanos) {
-        return task -> schedule(drawDelayNanos(typicalDelayNanos), task);
+        return task -> scheduleTask(drawDelayNanos(typicalDelayNanos), task);
     }
 
     public long drawDelayNanos(long typicalNanos) {
         return Randoms.drawDelayNanos(random, typicalNanos);
     }
 
-    public void schedule(long delayNanos, Runnable task) {
-        scheduler.schedule(delayNanos, () -> runTask(task));
+    public void scheduleTask(long delayNanos, Runnable task) {
+        scheduler.scheduleTask(delayNanos, () -> runTask(task));
     }
 
     public boolean isAlive() {
         return !terminated && (parent == null || !parent.terminated);
     }
 
-    public void terminate() {
+    public void cancelTasks() {
         terminated = true;
     }
 
-    public void suspend() {
+    public void suspendTasks() {
         suspended = true;
     }
 
-    public void resume() {
+    public void resumeTasks() {
         suspended = false;
-        deferredTasks.forEach(task -> scheduler.schedule(drawDelayNanos(RESUME_DELAY_NANOS), task));
+        deferredTasks.forEach(task -> scheduler.scheduleTask(drawDelayNanos(RESUME_DELAY_NANOS), task));
         deferredTasks.clear();
     }
 

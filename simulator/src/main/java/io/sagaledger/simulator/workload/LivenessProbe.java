@@ -63,7 +63,8 @@ public final class LivenessProbe {
                     true));
         }
         for (Response.Transfer transfer : client.executeAll(node, requests, Response.Transfer.class)) {
-            Invariant.LIVENESS.check(transfer.state() == TransferState.COMPLETED, "%s could have completed", transfer);
+            Invariant.LIVENESS.checkCondition(
+                    transfer.state() == TransferState.COMPLETED, "%s could have completed", transfer);
         }
     }
 }

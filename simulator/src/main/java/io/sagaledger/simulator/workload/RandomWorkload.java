@@ -54,7 +54,7 @@ public final class RandomWorkload {
     }
 
     /** Creates the participants and accounts, and starts the clients. */
-    public void start() {
+    public void startClients() {
         population.createInCluster(client, drawNode());
         cluster.getApprovalEndpoint().setPolicy(this::decideApproval);
         running = true;
@@ -72,7 +72,7 @@ public final class RandomWorkload {
     }
 
     private void submitNextRequest() {
-        cluster.getScheduler().schedule(random.nextLong(2 * intervalNanos), this::submitNextRequest);
+        cluster.getScheduler().scheduleTask(random.nextLong(2 * intervalNanos), this::submitNextRequest);
         if (!running) {
             return;
         }
@@ -85,7 +85,7 @@ public final class RandomWorkload {
     }
 
     private void scheduleRequest(long delayNanos, Request request) {
-        cluster.getScheduler().schedule(Math.max(0, delayNanos), () -> {
+        cluster.getScheduler().scheduleTask(Math.max(0, delayNanos), () -> {
             if (running) {
                 submitRequest(drawNode(), request);
             }
@@ -98,7 +98,7 @@ public final class RandomWorkload {
             case Request.ForAccount forAccount -> population.drawPrincipal(forAccount.account());
             default -> Principal.OPERATOR;
         };
-        client.submit(node, principal, request, this::onResponse);
+        client.submitRequest(node, principal, request, this::onResponse);
     }
 
     private void onResponse(Operation operation) {

@@ -107,7 +107,7 @@ record BatchHeader(
         int foundCount = 0;
         try {
             while (records.hasRemaining()) {
-                records.skip(records.readVarInt());
+                records.skipBytes(records.readVarInt());
                 foundCount++;
             }
         } catch (MalformedDataException _) {

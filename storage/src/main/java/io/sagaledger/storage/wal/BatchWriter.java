@@ -73,7 +73,7 @@ final class BatchWriter {
         while (canReleaseSegment(releasePosition)) {
             releasedFiles.add(segments.removeFirst().file());
         }
-        WalSegment segment = placeBatch();
+        WalSegment segment = assignBatchSegment();
         BatchHeader header = segment.lastBatch();
         System.arraycopy(header.toBytes(segment.file().salt()), 0, buffer.getArray(), 0, BatchHeader.BYTES);
         StorageFile file = segment.file().file();
@@ -88,7 +88,7 @@ final class BatchWriter {
     }
 
     /** Pads the batch and records it as the last of the current segment, or of a new one if it does not fit. */
-    private WalSegment placeBatch() throws IOException {
+    private WalSegment assignBatchSegment() throws IOException {
         int payloadBytes = buffer.size() - BatchHeader.BYTES;
         int payloadChecksum = Checksums.computeChecksum(0, buffer.getArray(), BatchHeader.BYTES, payloadBytes);
         // With padding, a torn write cannot damage a block that holds an earlier batch.

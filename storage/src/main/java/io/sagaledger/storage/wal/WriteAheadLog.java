@@ -74,7 +74,7 @@ public final class WriteAheadLog implements WalWriter, Closeable {
     }
 
     /** Writes and witnesses the empty batch that distinguishes a new member's WAL from a lost one. */
-    public static void format(String clusterId, int node, StorageFileSystem fileSystem, Witness witness)
+    public static void createEmptyLog(String clusterId, int node, StorageFileSystem fileSystem, Witness witness)
             throws IOException {
         try (Directory directory = openDirectory(fileSystem, clusterId, node)) {
             WalFilePool pool = new WalFilePool(directory, 0, StorageSizes.SMALL, _ -> {});

@@ -90,9 +90,9 @@ public final class KeyIndexBenchmark {
                     Arrays.stream(keyHashes).filter(store::mightContain).boxed().toList(),
                     0);
             for (long keyHash : keyHashes) {
-                store.append(entry);
-                store.append(entry);
-                store.append(entry);
+                store.appendRecord(entry);
+                store.appendRecord(entry);
+                store.appendRecord(entry);
                 store.appendIndexed(keyHash, transfer);
             }
             node.runCallbacksUntil(() -> !store.isBacklogged());

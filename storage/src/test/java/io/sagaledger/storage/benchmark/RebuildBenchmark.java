@@ -90,7 +90,7 @@ public final class RebuildBenchmark {
             wal.requestSync();
             source.walSyncs.acquire();
             latenciesMillis.add((System.nanoTime() - startNanos) / 1e6);
-            receiver.storage.tick();
+            receiver.storage.onTick();
             receiver.runCallbacksUntil(() -> true);
             Thread.sleep(2);
         }
