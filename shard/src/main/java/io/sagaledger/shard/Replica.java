@@ -24,15 +24,6 @@ import org.slf4j.LoggerFactory;
 /** One replica of a shard: applies the committed log and connects it to clients, channels and ownership. */
 final class Replica {
     private static final Logger LOGGER = LoggerFactory.getLogger(Replica.class);
-    private static final Refusal[] REFUSALS = Refusal.values();
-    /** A replica that applies entries older than this is still replaying its log. */
-    private static final long MAX_CAUGHT_UP_AGE_MILLIS = 500;
-    /** A replica stops serving at this apply lag, which exceeds the age of the entries that a takeover commits. */
-    private static final long MAX_SERVING_AGE_MILLIS = 4_000;
-    /** A replay has ended when no old entry arrives for this long. */
-    private static final long REPLAY_END_TIMEOUT_NANOS = 700_000_000;
-    /** Exceeds a change of owner, including a repeated election. */
-    private static final long LEADERLESS_TIMEOUT_NANOS = 2_500_000_000L;
 
     private final HostContext context;
     private final int shard;
@@ -51,13 +42,12 @@ final class Replica {
     private final ChannelReceiver receiver;
     private final Checkpointer checkpointer;
     private final StateHashComparator hashes;
+    private final ServingPolicy servingPolicy;
 
     private ShardState state;
     private GroupStatus status = new GroupStatus(0, NodeIds.NONE, Long.MIN_VALUE, false, true, 0, true);
     private long publishedSettingsVersion = -1;
-    private long leaderLostNanos;
     private boolean serving;
-    private long replayingUntilNanos = Long.MIN_VALUE;
     private boolean installing;
     private boolean closed;
 
@@ -79,6 +69,7 @@ final class Replica {
         receiver = new ChannelReceiver(context, this);
         checkpointer = new Checkpointer(context, this);
         hashes = new StateHashComparator(context, shard);
+        servingPolicy = new ServingPolicy(context);
         ShardState restored = store.loadCheckpoint(this::restoreState);
         state = restored != null
                 ? restored
@@ -181,19 +172,13 @@ final class Replica {
     }
 
     void refuseWrite(ForwardedWrite forwarded, Refusal refusal) {
-        if (forwarded.originNode() == context.getConfig().node()) {
-            writes.onRefusal(forwarded.requestId(), refusal);
-            return;
-        }
-        ByteWriter message = context.beginMessage(forwarded.originNode(), MessageType.REFUSAL, shard);
-        message.writeLong(forwarded.requestId());
-        message.writeEnum(refusal);
+        writes.sendRefusal(forwarded, refusal);
     }
 
     void onMessage(PeerLink link, MessageType type, ByteReader message) {
         switch (type) {
             case FORWARD -> ownership.admitWrite(ForwardedWrite.readFrom(link.getNode(), message));
-            case REFUSAL -> writes.onRefusal(message.readLong(), message.readEnum(REFUSALS));
+            case REFUSAL -> writes.onRefusal(message);
             case PROPOSE_CUT -> {
                 Owner owner = getOwner();
                 if (owner != null) {
@@ -230,7 +215,9 @@ final class Replica {
             ownership.updateOwner();
             writes.onEpochStarted(entry.term());
         }
-        recordEntryAge(context.getClusterTimeMillis() - entry.timeMillis());
+        if (!servingPolicy.recordAppliedEntry(entry) && serving) {
+            stopServing();
+        }
         publishSettings();
         waiters.onEntryApplied(getMachine());
         checkpointer.onEntryApplied(entry);
@@ -239,37 +226,16 @@ final class Replica {
     }
 
     void onStatusChanged(GroupStatus newStatus) {
-        if (status.leaderNode() != NodeIds.NONE && newStatus.leaderNode() == NodeIds.NONE) {
-            leaderLostNanos = context.getNowNanos();
-        }
+        boolean mayServe = servingPolicy.recordStatus(status, newStatus);
         status = newStatus;
         ownership.updateOwner();
-        if (serving && !isAvailable()) {
+        if (serving && !mayServe) {
             stopServing();
         }
     }
 
     void onReadBarrier(long token) {
         reads.onBarrier(token);
-    }
-
-    private boolean isAvailable() {
-        return status.hasQuorum() && !status.recovering() && !status.lagging() && !installing;
-    }
-
-    private void recordEntryAge(long ageMillis) {
-        replayingUntilNanos = ageMillis > MAX_CAUGHT_UP_AGE_MILLIS
-                ? context.getNowNanos() + REPLAY_END_TIMEOUT_NANOS
-                : Long.MIN_VALUE;
-        if (serving && ageMillis > MAX_SERVING_AGE_MILLIS) {
-            stopServing();
-        }
-    }
-
-    /** Detects a partition that leaves this replica a majority but cuts it off from the owner, so that its log stalls. */
-    private boolean isLeaderOverdue() {
-        return status.leaderNode() == NodeIds.NONE
-                && context.getNowNanos() - leaderLostNanos > LEADERLESS_TIMEOUT_NANOS;
     }
 
     /** Returns every waiting call to its router, which tries another replica. */
@@ -334,14 +300,9 @@ final class Replica {
     }
 
     void onTick() {
-        if (!serving
-                && isAvailable()
-                && context.getNowNanos() >= replayingUntilNanos
-                && state.getPosition().index() >= status.commitIndex()
-                && state.getPosition().term() == status.term()
-                && status.leaderNode() != NodeIds.NONE) {
+        if (!serving && !installing && servingPolicy.canStartServing(status, state.getPosition())) {
             serving = true;
-        } else if (serving && isLeaderOverdue()) {
+        } else if (serving && servingPolicy.isLeaderOverdue(status)) {
             stopServing();
         }
 

@@ -1,5 +1,7 @@
 package io.sagaledger.shard;
 
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.protocol.ErrorCode;
@@ -15,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Forwards a replica's client writes to the owner and recognizes them in the replica's own log. */
 final class WriteForwarder {
     private static final long COMMIT_TIMEOUT_NANOS = 8_000_000_000L;
+    private static final Refusal[] REFUSALS = Refusal.values();
     private static final Reply OVERLOADED =
             Reply.createProblem(ErrorCode.OVERLOADED, "The shard is at its capacity. The request had no effect.");
 
@@ -77,7 +80,22 @@ final class WriteForwarder {
         }
     }
 
-    void onRefusal(long requestId, Refusal refusal) {
+    /** Tells the origin of {@code forwarded}, which may be this replica, that it was not appended. */
+    void sendRefusal(ForwardedWrite forwarded, Refusal refusal) {
+        if (forwarded.originNode() == context.getConfig().node()) {
+            handleRefusal(forwarded.requestId(), refusal);
+            return;
+        }
+        ByteWriter message = context.beginMessage(forwarded.originNode(), MessageType.REFUSAL, replica.getShard());
+        message.writeLong(forwarded.requestId());
+        message.writeEnum(refusal);
+    }
+
+    void onRefusal(ByteReader message) {
+        handleRefusal(message.readLong(), message.readEnum(REFUSALS));
+    }
+
+    private void handleRefusal(long requestId, Refusal refusal) {
         PendingWrite pending = forwardedWrites.remove(requestId);
         if (pending != null) {
             switch (refusal) {
