@@ -106,7 +106,10 @@ final class DevCommand {
             @Parameters(paramLabel = "ACTION", index = "0") String action,
             @Parameters(paramLabel = "TARGET", index = "1..*", arity = "0..*") @Nullable List<String> targets)
             throws IOException, InterruptedException {
-        LocalCluster.open(directory).enableDetaching().injectFault(action, targets == null ? List.of() : targets);
+        LocalCluster.open(directory)
+                .enableDetaching()
+                .getFaults()
+                .injectFault(action, targets == null ? List.of() : targets);
     }
 
     @Command(name = "add-node", description = "Register and start new nodes, such as s1n4, without shards.")

@@ -107,7 +107,7 @@ class BackupTest {
                 new ClusterOptions(1, SHARD_COUNT, NetworkProfile.NONE),
                 backupDirectory);
         // Node directories that are moved to their own hosts start without a witness.
-        restored.deleteWitnesses(List.of("s1", "s2", "s3", "s4", "s5"));
+        restored.getFaults().deleteWitnesses(List.of("s1", "s2", "s3", "s4", "s5"));
         verdict = "approved";
         startCluster(restored);
         waitUntil(() -> client.getAudit(false).get().inFlight() == 1);

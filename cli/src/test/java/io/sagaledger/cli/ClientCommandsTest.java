@@ -170,9 +170,9 @@ class ClientCommandsTest {
         String create = "account create 2030 --currency ISK --retry-timeout-s 0 --url "
                 + cluster.getNodes().getLast().url();
 
-        cluster.pauseNodes(List.of("s5"));
+        cluster.getFaults().pauseNodes(List.of("s5"));
         assertThat(runJson(OUTCOME_UNKNOWN, create).get("code").asText()).isEqualTo("outcome_unknown");
-        cluster.killNodes(List.of("s5"));
+        cluster.getFaults().killNodes(List.of("s5"));
         assertThat(runJson(REFUSED, create).get("code").asText()).isEqualTo("unreachable");
 
         await().atMost(STATUS_TIMEOUT)

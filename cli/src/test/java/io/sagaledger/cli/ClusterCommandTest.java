@@ -68,7 +68,7 @@ class ClusterCommandTest {
         waitUntil(() -> listShardDirectories("s1n1").equals(List.of("shard-0", "shard-2")));
         checkTransfer();
 
-        cluster.killNodes(List.of("s1n2"));
+        cluster.getFaults().killNodes(List.of("s1n2"));
         assertThat(runCommand("remove-node", "s1n2")).isZero();
         assertThat(listShardDirectories("s1n1")).hasSize(5);
         waitUntil(() -> runCommand("status") == 0);
@@ -79,8 +79,8 @@ class ClusterCommandTest {
         assertThat(runCommand("drain", "s2")).isZero();
         assertThat(sendRequest("s2n1", "GET", "/v1/cluster/local", "").body()).contains("\"owned_shards\":[]");
 
-        cluster.injectFault("stop", List.of("s2"));
-        cluster.restartNodes(List.of("s2"));
+        cluster.getFaults().injectFault("stop", List.of("s2"));
+        cluster.getFaults().restartNodes(List.of("s2"));
         waitUntil(() -> runCommand("status") == 0);
         waitUntil(() -> !sendRequest("s2n1", "GET", "/v1/status", "").body().contains("\"serving\":false"));
         assertThat(sendRequest("s2n1", "GET", "/readyz", "").statusCode()).isEqualTo(503);
@@ -102,9 +102,9 @@ class ClusterCommandTest {
         for (String survivor : List.of("s1n1", "s2n1")) {
             waitUntil(() -> sendRequest(survivor, "GET", "/v1/audit", "").statusCode() == 200);
         }
-        cluster.killNodes(lostNodes);
-        cluster.wipeNodes(lostNodes);
-        cluster.restartNodes(lostNodes);
+        cluster.getFaults().killNodes(lostNodes);
+        cluster.getFaults().wipeNodes(lostNodes);
+        cluster.getFaults().restartNodes(lostNodes);
         for (String node : lostNodes) {
             waitUntil(() -> Files.readString(cluster.getLogFile(node)).contains("is blocked"));
         }

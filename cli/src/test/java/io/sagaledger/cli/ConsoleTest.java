@@ -106,13 +106,13 @@ class ConsoleTest {
         browser.waitForText("#health", "Healthy");
         browser.waitForText(".site.s2 .shards", "epoch \\d");
 
-        cluster.killNodes(List.of("s2"));
+        cluster.getFaults().killNodes(List.of("s2"));
 
         browser.waitForText(".site.s2", "unreachable.*Owned shards0");
         browser.waitForText("#takeover", "complete.*s\\d → s\\d");
         browser.waitForText("#health", "1 of 5 nodes unreachable");
 
-        cluster.killNodes(List.of("s5"));
+        cluster.getFaults().killNodes(List.of("s5"));
         browser.waitForText("#health", "stale");
     }
 

@@ -35,7 +35,7 @@ class JavaClientTest {
                 NewTransfer transfer = new NewTransfer("key-" + index, payer, payee, 1);
                 if (index == TRANSFER_COUNT / 2) {
                     client.startTransfer(transfer).join();
-                    cluster.injectFault(fault, List.of("s1"));
+                    cluster.getFaults().injectFault(fault, List.of("s1"));
                 }
                 results.add(client.createTransfer(transfer));
             }

@@ -4,14 +4,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.URI;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -20,7 +18,7 @@ import java.util.stream.Stream;
 
 /** A five-site cluster on this host: one JVM per node and a link proxy. A target is a site ({@code s2}) or a node ({@code s2n1}). */
 public final class LocalCluster implements AutoCloseable {
-    private static final String PROXY_NAME = "link-proxy";
+    static final String PROXY_NAME = "link-proxy";
 
     private final Path directory;
     private ClusterOptions options;
@@ -135,6 +133,10 @@ public final class LocalCluster implements AutoCloseable {
         return this;
     }
 
+    public ClusterFaults getFaults() {
+        return new ClusterFaults(this);
+    }
+
     public Path getDirectory() {
         return directory;
     }
@@ -197,11 +199,11 @@ public final class LocalCluster implements AutoCloseable {
                             List.of(directory.toString()))
                     .pid());
         }
-        setCutLinks(Set.of());
+        getFaults().setCutLinks(Set.of());
         List<String> nodeIds =
                 file.getNodes().stream().map(ClusterFile.Node::id).toList();
-        resumeNodes(nodeIds);
-        startNodes(nodeIds);
+        getFaults().resumeNodes(nodeIds);
+        launchStoppedNodes(nodeIds);
         waitUntilReady(nodeIds);
     }
 
@@ -215,59 +217,7 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    /** Applies an action of {@code dev fault}. */
-    public void injectFault(String action, List<String> targets) throws IOException, InterruptedException {
-        switch (action) {
-            case "kill" -> killNodes(targets);
-            case "stop" -> JavaProcesses.stopGracefully(findProcesses(targets));
-            case "restart" -> restartNodes(targets);
-            case "pause" -> pauseNodes(targets);
-            case "resume" -> resumeNodes(targets);
-            case "wipe" -> wipeNodes(targets);
-            case "partition" -> partitionNodes(targets);
-            case "heal" -> setCutLinks(Set.of());
-            default ->
-                throw new IllegalArgumentException(
-                        "action=%s is not one of kill, stop, restart, pause, resume, wipe, partition, heal"
-                                .formatted(action));
-        }
-    }
-
-    public void killNodes(List<String> targets) throws IOException, InterruptedException {
-        JavaProcesses.killProcesses(findProcesses(targets));
-    }
-
-    /** Kills the targets that run and starts all of them, without waiting for their recovery. */
-    public void restartNodes(List<String> targets) throws IOException, InterruptedException {
-        killNodes(targets);
-        startNodes(targets);
-    }
-
-    public void pauseNodes(List<String> targets) throws IOException, InterruptedException {
-        JavaProcesses.sendSignal("STOP", findProcesses(targets));
-    }
-
-    public void resumeNodes(List<String> targets) throws IOException, InterruptedException {
-        JavaProcesses.sendSignal("CONT", findProcesses(targets));
-    }
-
-    /** Empties the data directories of stopped targets. */
-    public void wipeNodes(List<String> targets) throws IOException {
-        if (!findProcesses(targets).isEmpty()) {
-            throw new IllegalArgumentException("targets=%s must be killed before they are wiped".formatted(targets));
-        }
-        for (ClusterFile.Node node : resolveTargets(targets)) {
-            FileTrees.deleteTree(node.dataDirectory());
-            Files.createDirectories(node.dataDirectory());
-        }
-    }
-
-    /** Deletes the witnesses of stopped targets, as a reboot of their hosts would. */
-    public void deleteWitnesses(List<String> targets) throws IOException {
-        deleteWitnessFiles(resolveTargets(targets));
-    }
-
-    private void deleteWitnessFiles(List<ClusterFile.Node> nodes) throws IOException {
+    void deleteWitnessFiles(List<ClusterFile.Node> nodes) throws IOException {
         JsonNode config = new YAMLMapper().readTree(getConfigFile().toFile());
         Path witnessDirectory =
                 directory.resolve(config.path("witness_directory").asText("/dev/shm"));
@@ -275,31 +225,6 @@ public final class LocalCluster implements AutoCloseable {
             Files.deleteIfExists(witnessDirectory.resolve("sagaledger-%s-%s.witness"
                     .formatted(config.path("cluster_id").asText(), node.id())));
         }
-    }
-
-    /** Cuts the targets off from all other nodes, replacing any earlier partition. */
-    public void partitionNodes(List<String> targets) throws IOException, InterruptedException {
-        List<ClusterFile.Node> isolated = resolveTargets(targets);
-        List<ClusterFile.Node> nodes = getNodes();
-        Set<Link> links = new HashSet<>();
-        for (ClusterFile.Node from : nodes) {
-            nodes.stream()
-                    .filter(to -> isolated.contains(from) != isolated.contains(to))
-                    .forEach(to -> links.add(new Link(from.id(), to.id())));
-        }
-        setCutLinks(links);
-    }
-
-    /** Replaces the set of directions in which no byte passes. */
-    public void setCutLinks(Set<Link> links) throws IOException, InterruptedException {
-        URI url = URI.create("http://127.0.0.1:%d/cut-links".formatted(options.getProxyPort()));
-        createPoller()
-                .repeatUntilSuccess(
-                        PROXY_NAME,
-                        readClusterFile().getLinkProxyPid(),
-                        HttpRequest.newBuilder(url)
-                                .PUT(HttpRequest.BodyPublishers.ofString(
-                                        ClusterFile.MAPPER.writeValueAsString(links))));
     }
 
     /** Stops every process and keeps the data. */
@@ -341,7 +266,7 @@ public final class LocalCluster implements AutoCloseable {
                 .toList();
     }
 
-    private synchronized void startNodes(List<String> targets) throws IOException {
+    synchronized void launchStoppedNodes(List<String> targets) throws IOException {
         ClusterFile file = readClusterFile();
         for (ClusterFile.Node node : resolveTargets(targets)) {
             if (!isRunning(node)) {
@@ -364,7 +289,7 @@ public final class LocalCluster implements AutoCloseable {
                 .toList();
     }
 
-    private StartupPoller createPoller() throws IOException {
+    StartupPoller createPoller() throws IOException {
         return new StartupPoller(
                 processes, readClusterFile().createClientConfig().createHttpClientBuilder());
     }

@@ -12,7 +12,7 @@ public record LocalMembership(LocalCluster cluster) {
         for (String nodeId : nodeIds) {
             registerNode("add-node", nodeId);
         }
-        cluster.restartNodes(nodeIds);
+        cluster.getFaults().restartNodes(nodeIds);
         cluster.waitUntilReady(nodeIds);
     }
 
@@ -22,11 +22,11 @@ public record LocalMembership(LocalCluster cluster) {
             throw new IllegalArgumentException("node=%s is not in the cluster".formatted(nodeId));
         }
         List<String> targets = List.of(nodeId);
-        cluster.killNodes(targets);
-        cluster.wipeNodes(targets);
-        cluster.deleteWitnesses(targets);
+        cluster.getFaults().killNodes(targets);
+        cluster.getFaults().wipeNodes(targets);
+        cluster.getFaults().deleteWitnesses(targets);
         registerNode("replace-node", nodeId);
-        cluster.restartNodes(targets);
+        cluster.getFaults().restartNodes(targets);
         cluster.waitUntilReady(targets);
     }
 

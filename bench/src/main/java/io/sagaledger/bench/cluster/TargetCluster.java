@@ -70,7 +70,7 @@ public final class TargetCluster implements AutoCloseable {
     }
 
     void injectFault(Fault fault) throws IOException, InterruptedException {
-        Objects.requireNonNull(localCluster).injectFault(fault.action(), fault.targets());
+        Objects.requireNonNull(localCluster).getFaults().injectFault(fault.action(), fault.targets());
     }
 
     /** Returns the nodes on this host. Their process ids change at a restart. */

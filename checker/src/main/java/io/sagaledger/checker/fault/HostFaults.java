@@ -39,9 +39,9 @@ final class HostFaults {
     }
 
     void pauseSite() throws IOException, InterruptedException {
-        cluster.pauseNodes(context.getSite(0));
+        cluster.getFaults().pauseNodes(context.getSite(0));
         context.sustainFault(FaultContext.LONG_FAULT, context.getSite(0));
-        cluster.resumeNodes(context.getSite(0));
+        cluster.getFaults().resumeNodes(context.getSite(0));
     }
 
     void killDuringTakeover() throws IOException, InterruptedException {
@@ -80,7 +80,7 @@ final class HostFaults {
         long startMicros = Micros.readClock();
         supervisor.killNodes(sites);
         if (context.random().nextBoolean()) {
-            cluster.deleteWitnesses(sites);
+            cluster.getFaults().deleteWitnesses(sites);
         }
         supervisor.startNodes(sites);
         context.recordOutage(startMicros);
@@ -98,19 +98,19 @@ final class HostFaults {
         }
         supervisor.startNodes(target);
         supervisor.waitUntilRecovered(target);
-        cluster.partitionNodes(sites.subList(3, 5));
+        cluster.getFaults().partitionNodes(sites.subList(3, 5));
         context.sustainFault(FaultContext.SHORT_FAULT, sites.subList(3, 5));
 
         long startMicros = Micros.readClock();
         supervisor.killNodes(target);
-        cluster.partitionNodes(sites.subList(1, 3));
+        cluster.getFaults().partitionNodes(sites.subList(1, 3));
         for (ClusterFile.Node node : cluster.resolveTargets(target)) {
             FileTrees.deleteTree(node.dataDirectory());
             Files.move(getCopyDirectory(node), node.dataDirectory());
         }
         supervisor.startNodes(target);
         Thread.sleep(FaultContext.SHORT_FAULT.multipliedBy(2));
-        cluster.setCutLinks(Set.of());
+        cluster.getFaults().setCutLinks(Set.of());
         context.recordOutage(startMicros);
     }
 

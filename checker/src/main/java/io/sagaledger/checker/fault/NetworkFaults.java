@@ -23,7 +23,7 @@ final class NetworkFaults {
 
     void isolateSites(int siteCount) throws IOException, InterruptedException {
         List<String> minority = sites.subList(0, siteCount);
-        context.cluster().partitionNodes(minority);
+        context.cluster().getFaults().partitionNodes(minority);
         sustainAndHeal(FaultContext.LONG_FAULT, minority);
     }
 
@@ -31,6 +31,7 @@ final class NetworkFaults {
         List<String> minority = context.getSite(0);
         List<String> majority = sites.subList(1, sites.size());
         context.cluster()
+                .getFaults()
                 .setCutLinks(
                         context.random().nextBoolean() ? listLinks(minority, majority) : listLinks(majority, minority));
         sustainAndHeal(PARTITION_DURATION, minority);
@@ -40,7 +41,7 @@ final class NetworkFaults {
     void createBridge() throws IOException, InterruptedException {
         Set<Link> links = listLinks(sites.subList(0, 2), sites.subList(2, 4));
         links.addAll(listLinks(sites.subList(2, 4), sites.subList(0, 2)));
-        context.cluster().setCutLinks(links);
+        context.cluster().getFaults().setCutLinks(links);
         sustainAndHeal(PARTITION_DURATION, List.of());
     }
 
@@ -48,7 +49,7 @@ final class NetworkFaults {
     void flapLinks() throws IOException, InterruptedException {
         for (int flap = 0; flap < FLAP_COUNT; flap++) {
             List<String> minority = sites.subList(0, context.random().nextInt(1, 3));
-            context.cluster().partitionNodes(minority);
+            context.cluster().getFaults().partitionNodes(minority);
             sustainAndHeal(context.drawDuration(200, 1_500), minority);
             Thread.sleep(context.drawDuration(100, 800));
         }
@@ -56,7 +57,7 @@ final class NetworkFaults {
 
     private void sustainAndHeal(Duration duration, List<String> minority) throws IOException, InterruptedException {
         context.sustainFault(duration, minority);
-        context.cluster().setCutLinks(Set.of());
+        context.cluster().getFaults().setCutLinks(Set.of());
     }
 
     private Set<Link> listLinks(List<String> fromSites, List<String> toSites) throws IOException {

@@ -39,19 +39,19 @@ final class NodeSupervisor {
 
     void killNodes(List<String> targets) throws IOException, InterruptedException {
         checkProcesses();
-        cluster.killNodes(targets);
+        cluster.getFaults().killNodes(targets);
         cluster.resolveTargets(targets).forEach(node -> stoppedNodeIds.add(node.id()));
     }
 
     /** Kills the targets and removes their data directories and witnesses, as the loss of their machines would. */
     void destroyNodes(List<String> targets) throws IOException, InterruptedException {
         killNodes(targets);
-        cluster.wipeNodes(targets);
-        cluster.deleteWitnesses(targets);
+        cluster.getFaults().wipeNodes(targets);
+        cluster.getFaults().deleteWitnesses(targets);
     }
 
     void startNodes(List<String> targets) throws IOException, InterruptedException {
-        cluster.restartNodes(targets);
+        cluster.getFaults().restartNodes(targets);
         cluster.resolveTargets(targets).forEach(node -> stoppedNodeIds.remove(node.id()));
     }
 

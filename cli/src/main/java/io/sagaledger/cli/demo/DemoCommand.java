@@ -43,7 +43,7 @@ public final class DemoCommand implements Callable<Integer> {
             load.createAccounts();
             printSection(ResultTables.formatSites(clients.getFirst().getStatus().join()));
             runPhase(load);
-            cluster.killNodes(List.of(KILLED_SITE));
+            cluster.getFaults().killNodes(List.of(KILLED_SITE));
             printSection("Killed site %s with transfers in flight.".formatted(KILLED_SITE));
             runPhase(load);
             return checkResults(load, clients.getFirst()) ? 0 : 1;

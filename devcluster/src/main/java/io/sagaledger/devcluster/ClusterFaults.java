@@ -1,0 +1,96 @@
+package io.sagaledger.devcluster;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.nio.file.Files;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Injects and reverts process, disk and network faults of a {@link LocalCluster}. */
+public final class ClusterFaults {
+    private final LocalCluster cluster;
+
+    ClusterFaults(LocalCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** Applies an action of {@code dev fault}. */
+    public void injectFault(String action, List<String> targets) throws IOException, InterruptedException {
+        switch (action) {
+            case "kill" -> killNodes(targets);
+            case "stop" -> JavaProcesses.stopGracefully(cluster.findProcesses(targets));
+            case "restart" -> restartNodes(targets);
+            case "pause" -> pauseNodes(targets);
+            case "resume" -> resumeNodes(targets);
+            case "wipe" -> wipeNodes(targets);
+            case "partition" -> partitionNodes(targets);
+            case "heal" -> setCutLinks(Set.of());
+            default ->
+                throw new IllegalArgumentException(
+                        "action=%s is not one of kill, stop, restart, pause, resume, wipe, partition, heal"
+                                .formatted(action));
+        }
+    }
+
+    public void killNodes(List<String> targets) throws IOException, InterruptedException {
+        JavaProcesses.killProcesses(cluster.findProcesses(targets));
+    }
+
+    /** Kills the targets that run and starts all of them, without waiting for their recovery. */
+    public void restartNodes(List<String> targets) throws IOException, InterruptedException {
+        killNodes(targets);
+        cluster.launchStoppedNodes(targets);
+    }
+
+    public void pauseNodes(List<String> targets) throws IOException, InterruptedException {
+        JavaProcesses.sendSignal("STOP", cluster.findProcesses(targets));
+    }
+
+    public void resumeNodes(List<String> targets) throws IOException, InterruptedException {
+        JavaProcesses.sendSignal("CONT", cluster.findProcesses(targets));
+    }
+
+    /** Empties the data directories of stopped targets. */
+    public void wipeNodes(List<String> targets) throws IOException {
+        if (!cluster.findProcesses(targets).isEmpty()) {
+            throw new IllegalArgumentException("targets=%s must be killed before they are wiped".formatted(targets));
+        }
+        for (ClusterFile.Node node : cluster.resolveTargets(targets)) {
+            FileTrees.deleteTree(node.dataDirectory());
+            Files.createDirectories(node.dataDirectory());
+        }
+    }
+
+    /** Deletes the witnesses of stopped targets, as a reboot of their hosts would. */
+    public void deleteWitnesses(List<String> targets) throws IOException {
+        cluster.deleteWitnessFiles(cluster.resolveTargets(targets));
+    }
+
+    /** Cuts the targets off from all other nodes, replacing any earlier partition. */
+    public void partitionNodes(List<String> targets) throws IOException, InterruptedException {
+        List<ClusterFile.Node> isolated = cluster.resolveTargets(targets);
+        List<ClusterFile.Node> nodes = cluster.getNodes();
+        Set<Link> links = new HashSet<>();
+        for (ClusterFile.Node from : nodes) {
+            nodes.stream()
+                    .filter(to -> isolated.contains(from) != isolated.contains(to))
+                    .forEach(to -> links.add(new Link(from.id(), to.id())));
+        }
+        setCutLinks(links);
+    }
+
+    /** Replaces the set of directions in which no byte passes. */
+    public void setCutLinks(Set<Link> links) throws IOException, InterruptedException {
+        URI url = URI.create(
+                "http://127.0.0.1:%d/cut-links".formatted(cluster.getOptions().getProxyPort()));
+        cluster.createPoller()
+                .repeatUntilSuccess(
+                        LocalCluster.PROXY_NAME,
+                        cluster.readClusterFile().getLinkProxyPid(),
+                        HttpRequest.newBuilder(url)
+                                .PUT(HttpRequest.BodyPublishers.ofString(
+                                        ClusterFile.MAPPER.writeValueAsString(links))));
+    }
+}
