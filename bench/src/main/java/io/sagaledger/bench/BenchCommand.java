@@ -3,6 +3,7 @@ package io.sagaledger.bench;
 import io.sagaledger.bench.client.HistoryFile;
 import io.sagaledger.bench.cluster.TargetCluster;
 import io.sagaledger.bench.report.Report;
+import io.sagaledger.bench.report.ReportMerger;
 import io.sagaledger.bench.report.ReportWriter;
 import io.sagaledger.bench.report.SummaryPrinter;
 import io.sagaledger.devcluster.ClusterOptions;
@@ -44,6 +45,10 @@ public final class BenchCommand implements Callable<Integer> {
         PrintWriter output = spec.commandLine().getOut();
         PrintWriter progress = spec.commandLine().getErr();
         try {
+            if (!options.mergedReportFiles.isEmpty()) {
+                output.println(ReportWriter.formatJson(ReportMerger.mergeReports(options.mergedReportFiles)));
+                return 0;
+            }
             Files.createDirectories(options.outputFile.toAbsolutePath().resolveSibling(""));
             Report report = runScenario(options.createScenario(), progress);
             new SummaryPrinter(output).printSummary(report);

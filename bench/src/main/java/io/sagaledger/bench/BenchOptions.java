@@ -28,6 +28,9 @@ final class BenchOptions {
     private static final int MAX_PARTICIPANT_COUNT = 64;
     private static final int MAX_RATE = 100_000_000;
     private static final int MAX_SECONDS = 86_400;
+    /** The generator keeps four bytes per key, so this needs 4.6 GB of its heap. */
+    private static final int MAX_PRELOAD_KEY_COUNT = 1_000_000_000;
+
     private static final long BASE_HEAP_MEBIBYTES = 704;
     private static final long HEAP_BYTES_PER_ACCOUNT = 96;
     private static final long HEAP_BYTES_PER_SAGA_PER_SECOND = 16 << 10;
@@ -49,6 +52,14 @@ final class BenchOptions {
             description = "Replays trace.csv, faults.json and expected.json instead of a workload.")
     @Nullable
     Path traceDirectory;
+
+    @Option(
+            names = "--merge",
+            arity = "1..*",
+            paramLabel = "REPORT",
+            description =
+                    "Prints the combined rates and percentiles of several generators' reports, and sends nothing.")
+    List<Path> mergedReportFiles = List.of();
 
     @Option(
             names = "--output",
@@ -111,6 +122,12 @@ final class BenchOptions {
 
     @Option(names = "--follow-events", description = "Follows /v1/events, and checks that it omits no transfer.")
     boolean followEvents;
+
+    @Option(
+            names = "--preload-keys",
+            paramLabel = "N",
+            description = "Runs the load, adds N transfers at the maximum rate, and runs the load again.")
+    long preloadKeyCount;
 
     @Option(names = "--history", paramLabel = "FILE", description = "Writes every request and response as NDJSON.")
     @Nullable
@@ -223,10 +240,15 @@ final class BenchOptions {
     }
 
     private void validateCombinations(CommandLine.ParseResult parsed) {
-        if (workload == null && traceDirectory == null) {
+        if (workload == null && traceDirectory == null && mergedReportFiles.isEmpty()) {
             throw new IllegalArgumentException("--workload or --trace is required");
         }
         checkExclusive(parsed, "--trace", WORKLOAD_ONLY_OPTIONS);
+        checkExclusive(parsed, "--merge", List.of("--workload", "--trace", "--output"));
+        checkExclusive(parsed, "--preload-keys", List.of("--follow-events"));
+        if (preloadKeyCount != 0 && workload != Workload.TRANSFERS) {
+            throw new IllegalArgumentException("--preload-keys requires --workload transfers");
+        }
         checkExclusive(parsed, "--no-faults", List.of("--fault"));
         checkExclusive(parsed, "--cluster", LOCAL_CLUSTER_OPTIONS);
         if (!currency.matches("[A-Z]{3}")) {
@@ -246,6 +268,7 @@ final class BenchOptions {
         // The upper half of the id range is reserved for the payees that must not exist.
         checkRange("--first-account", firstAccountId, 1, AccountRange.MAX_ID / 2);
         checkRange("--retry-storm", overloadRetryCount, 0, Integer.MAX_VALUE);
+        checkRange("--preload-keys", preloadKeyCount, 0, MAX_PRELOAD_KEY_COUNT);
         checkRange("--check-fraction", checkFraction, 0, 1);
         checkRange("--approval-port", approvalPort, 0, MAX_PORT - participantCount);
     }

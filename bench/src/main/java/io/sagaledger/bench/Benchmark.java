@@ -22,6 +22,8 @@ import io.sagaledger.bench.load.WorkerPool;
 import io.sagaledger.bench.metrics.Findings;
 import io.sagaledger.bench.report.DiskReport;
 import io.sagaledger.bench.report.LoadReport;
+import io.sagaledger.bench.report.PreloadReport;
+import io.sagaledger.bench.report.RateReport;
 import io.sagaledger.bench.report.Report;
 import io.sagaledger.bench.report.RunSettings;
 import java.io.IOException;
@@ -138,6 +140,13 @@ final class Benchmark {
             List<Fault> faults,
             @Nullable EventFollower events)
             throws IOException, InterruptedException {
+        List<RateReport> ratesBeforePreload = List.of();
+        PreloadReport preload = null;
+        if (options.preloadKeyCount > 0) {
+            ratesBeforePreload = runLoadBeforePreload(environment, driver);
+            stages.startStage("preload", String.format(Locale.ROOT, "Preloading %,d keys", options.preloadKeyCount));
+            preload = driver.preloadKeys(options.preloadKeyCount, progress::println);
+        }
         RunSettings settings = createSettings();
         var resources = new ResourceMonitor(cluster);
         Map<String, Long> diskBytesBefore = resources.measureDiskUsage();
@@ -165,9 +174,19 @@ final class Benchmark {
                 load.faults(),
                 disk,
                 eventSummary,
+                preload,
+                ratesBeforePreload,
                 stages.finishStage(),
                 load.rates(),
                 load.timeline());
+    }
+
+    private List<RateReport> runLoadBeforePreload(Scenario.Environment environment, Scenario.Driver driver)
+            throws IOException, InterruptedException {
+        stages.startStage("load_before_preload", "Running " + scenario.getName() + " before the preload");
+        return new LoadRun(cluster, environment, scenario.getPhases(), progress)
+                .runLoad(driver, List.of(), new ResourceMonitor(cluster))
+                .rates();
     }
 
     private FinalCheck.Summary runFinalCheck(

@@ -14,8 +14,10 @@ import io.sagaledger.bench.load.Recorder;
 import io.sagaledger.bench.load.WorkerPool;
 import io.sagaledger.bench.metrics.Findings;
 import io.sagaledger.bench.metrics.RunClock;
+import io.sagaledger.bench.report.PreloadReport;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A source of traffic: a generated workload or a recorded trace. */
@@ -34,6 +36,11 @@ public interface Scenario {
         default void prepareLoad() throws IOException, InterruptedException {}
 
         Activity createActivity(int workerIndex, Run run);
+
+        /** Adds at least {@code keyCount} keys at the cluster's maximum rate. The load then runs a second time. */
+        default PreloadReport preloadKeys(long keyCount, Consumer<String> progress) throws IOException {
+            throw new UnsupportedOperationException("only a generated workload can preload keys");
+        }
 
         /** Removes what a cluster that outlives the run should not keep. */
         default void cleanUp() throws IOException, InterruptedException {}

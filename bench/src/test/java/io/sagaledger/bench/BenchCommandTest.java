@@ -25,6 +25,7 @@ class BenchCommandTest {
     private static final String LOAD_OPTIONS =
             " --accounts 1000 --rate 400 --duration-s 1 --warmup-s 0 --participants 2";
     private static final String TRANSFERS = "--workload transfers" + LOAD_OPTIONS;
+    private static final String PRELOAD = TRANSFERS + " --preload-keys 2000";
     private static final String PEAK = "--workload peak" + LOAD_OPTIONS.replace("--duration-s 1", "--duration-s 2");
 
     @TempDir
@@ -68,6 +69,48 @@ class BenchCommandTest {
                 .as("%s", console)
                 .isEqualTo(1);
         assertThat(readReport().path("violations").toString()).contains(expectedMessage);
+    }
+
+    @Test
+    void measuresBeforeAndAfterPreloadAndChecksPreloadedKeys() throws IOException {
+        assertThat(runOnCluster(new FakeLedger(Defect.NONE), SiteBehaviour.HEALTHY, PRELOAD))
+                .as("%s", console)
+                .isZero();
+
+        JsonNode report = readReport();
+        assertThat(report.at("/rates_before_preload/0/latency_ms/count").asInt())
+                .isEqualTo(400);
+        assertThat(report.at("/rates/0/latency_ms/count").asInt()).isEqualTo(400);
+        assertThat(report.at("/preload/segment_rates")).hasSize(23);
+        assertThat(report.at("/preload/full_per_s").asLong()).isPositive();
+        assertThat(report.at("/preload/retried_key_count").asInt()).isEqualTo(2_000);
+        assertThat(report.at("/checks/key_count").asInt()).isEqualTo(400 + 2_310 + 400);
+    }
+
+    @Test
+    void failsWhenPreloadEvictsEarliestKey() throws IOException {
+        assertThat(runOnCluster(new FakeLedger(Defect.EVICTS_OLDEST_KEY), SiteBehaviour.HEALTHY, PRELOAD))
+                .as("%s", console)
+                .isEqualTo(1);
+
+        assertThat(readReport().path("violations").toString()).contains("after the preload: expected Outcome");
+    }
+
+    @Test
+    void mergesItsOwnReports() throws IOException {
+        runOnCluster(new FakeLedger(Defect.NONE), SiteBehaviour.HEALTHY, TRANSFERS);
+        String reportFile = directory.resolve("report.json").toString();
+        var output = new StringWriter();
+
+        int exitCode = new CommandLine(new BenchCommand())
+                .setOut(new PrintWriter(output, true))
+                .execute("--merge", reportFile, reportFile);
+
+        assertThat(exitCode).isZero();
+        JsonNode latency = AdminClient.JSON.readTree(output.toString()).at("/0/latency_ms");
+        assertThat(latency.path("count").asInt()).isEqualTo(800);
+        assertThat(latency.path("p99").asDouble())
+                .isGreaterThanOrEqualTo(readReport().at("/latency_ms/p99").asDouble());
     }
 
     @ParameterizedTest
@@ -129,6 +172,8 @@ class BenchCommandTest {
         "--workload hot-payee --accounts 3, --accounts=3",
         "--workload peak --fault 5:stop:s1, action=stop",
         "--workload peak --fault 5:kill, requires a target",
+        "--workload peak --preload-keys 5, requires --workload transfers",
+        "--workload transfers --preload-keys -1, --preload-keys=-1",
         "--trace absent --rate 5, cannot be combined",
         "--trace absent, has no file trace.csv"
     })

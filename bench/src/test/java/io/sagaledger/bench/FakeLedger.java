@@ -18,6 +18,7 @@ final class FakeLedger {
         IGNORES_LIMIT,
         APPLIES_REFUSED_TRANSFER,
         IGNORES_KEYS,
+        EVICTS_OLDEST_KEY,
         CREATES_MONEY,
         /** Not a wrong answer, only a miss. */
         REFUSES_TRANSFER,
@@ -26,6 +27,7 @@ final class FakeLedger {
     }
 
     private static final int DEFECTIVE_TRANSFER_NUMBER = 20;
+    private static final int EVICTING_TRANSFER_NUMBER = 2_000;
     private static final long PER_TRANSFER_LIMIT = 100_000;
 
     private final Defect defect;
@@ -91,6 +93,9 @@ final class FakeLedger {
         Defect activeDefect = ++plainTransferCount == DEFECTIVE_TRANSFER_NUMBER ? defect : Defect.NONE;
         if (activeDefect == Defect.REFUSES_TRANSFER) {
             return createError(429, "overloaded");
+        }
+        if (defect == Defect.EVICTS_OLDEST_KEY && plainTransferCount == EVICTING_TRANSFER_NUMBER) {
+            transfersByKey.remove(transfers.getFirst().path("key").asText());
         }
         ObjectNode transfer = activeDefect == Defect.EXPIRES_TRANSFER
                 ? releaseHold(openHold(line), "expired")

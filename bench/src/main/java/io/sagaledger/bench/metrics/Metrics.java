@@ -1,6 +1,9 @@
 package io.sagaledger.bench.metrics;
 
 import java.util.Arrays;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.HdrHistogram.HistogramIterationValue;
 import org.HdrHistogram.IntCountsHistogram;
 import org.jspecify.annotations.Nullable;
 
@@ -20,11 +23,19 @@ public final class Metrics {
     }
 
     public void recordLatency(LatencyKind kind, long nanos) {
-        getHistogram(kind.ordinal()).recordValue(Math.ceilDiv(Math.max(0, nanos), NANOS_PER_UNIT));
+        recordLatencies(kind, nanos, 1);
+    }
+
+    public void recordLatencies(LatencyKind kind, long nanos, long count) {
+        getHistogram(kind.ordinal()).recordValueWithCount(Math.ceilDiv(Math.max(0, nanos), NANOS_PER_UNIT), count);
     }
 
     public void recordMiss(LatencyKind kind) {
-        missCounts[kind.ordinal()]++;
+        recordMisses(kind, 1);
+    }
+
+    public void recordMisses(LatencyKind kind, long count) {
+        missCounts[kind.ordinal()] += count;
     }
 
     public void addMetrics(Metrics other) {
@@ -59,6 +70,16 @@ public final class Metrics {
                 getQuantile(kind, 0.99),
                 getQuantile(kind, 0.999),
                 getQuantile(kind, 1));
+    }
+
+    /** Returns the number of answers by latency, which is rounded up to milliseconds. */
+    public SortedMap<Long, Long> countAnswersByMillis(LatencyKind kind) {
+        var countsByMillis = new TreeMap<Long, Long>();
+        for (HistogramIterationValue bucket : getHistogram(kind.ordinal()).recordedValues()) {
+            long millis = (long) Math.ceil(bucket.getValueIteratedTo() / UNITS_PER_MILLISECOND);
+            countsByMillis.merge(millis, bucket.getCountAtValueIteratedTo(), Long::sum);
+        }
+        return countsByMillis;
     }
 
     /** Returns the quantile in milliseconds, with every miss ranked above every answer. */

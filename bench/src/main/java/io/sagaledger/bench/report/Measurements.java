@@ -67,7 +67,8 @@ public record Measurements(RunClock clock, List<Metrics> seconds, StatusMonitor 
                 computeRatio(
                         totalCpuNanos, (double) RunClock.NANOS_PER_SECOND * (countEndSecond - phase.measureSecond())),
                 findPeakMemory(phase),
-                findSlowSeconds(phase));
+                findSlowSeconds(phase),
+                scheduled.countAnswersByMillis(LatencyKind.TRANSFER));
     }
 
     public FaultReport createFaultReport(

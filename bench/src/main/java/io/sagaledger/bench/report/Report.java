@@ -18,6 +18,8 @@ public record Report(
         @JsonUnwrapped FaultReport faultReport,
         @Nullable DiskReport disk,
         EventFollower.@Nullable Summary events,
+        @Nullable PreloadReport preload,
+        List<RateReport> ratesBeforePreload,
         Map<String, Double> stageSeconds,
         List<RateReport> rates,
         List<TimelinePoint> timeline) {}

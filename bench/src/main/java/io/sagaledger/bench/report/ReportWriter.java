@@ -16,11 +16,14 @@ public final class ReportWriter {
 
     /** Returns the path of the HTML file, which is beside {@code jsonFile}. */
     public static Path writeReport(Report report, Path jsonFile) throws IOException {
-        Files.writeString(
-                jsonFile, AdminClient.JSON.writerWithDefaultPrettyPrinter().writeValueAsString(report) + "\n");
+        Files.writeString(jsonFile, formatJson(report) + "\n");
         Path htmlFile = Path.of(jsonFile.toString().replaceFirst("\\.json$", "") + ".html");
         Files.writeString(htmlFile, renderHtml(AdminClient.JSON.writeValueAsString(report)));
         return htmlFile;
+    }
+
+    public static String formatJson(Object value) throws IOException {
+        return AdminClient.JSON.writerWithDefaultPrettyPrinter().writeValueAsString(value);
     }
 
     static String renderHtml(String reportJson) throws IOException {

@@ -19,6 +19,10 @@ public final class SummaryPrinter {
     }
 
     public void printSummary(Report report) {
+        report.ratesBeforePreload().forEach(rate -> printRate(report.settings(), rate));
+        if (report.preload() != null) {
+            printPreload(report.preload());
+        }
         report.rates().forEach(rate -> printRate(report.settings(), rate));
         printFaults(report.faultReport());
         if (report.disk() != null) {
@@ -66,6 +70,13 @@ public final class SummaryPrinter {
                 .max(Long::compare)
                 .ifPresent(bytes ->
                         printLine("  Memory: %.2f GiB resident in the largest site", bytes / BYTES_PER_GIBIBYTE));
+    }
+
+    private void printPreload(PreloadReport preload) {
+        printLine(
+                "%nMaximum rate: %,d/s at the start, %,d/s after %,d keys (%d%%)",
+                preload.emptyPerS(), preload.fullPerS(), preload.keyCount(), preload.computeFullSpeedPercent());
+        printLine("Retried the earliest %,d keys", preload.retriedKeyCount());
     }
 
     private void printLatency(String name, LatencySummary latency) {

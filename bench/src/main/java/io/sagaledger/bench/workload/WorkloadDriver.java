@@ -15,12 +15,14 @@ import io.sagaledger.bench.load.Activity;
 import io.sagaledger.bench.load.ArrivalSchedule;
 import io.sagaledger.bench.load.Phase;
 import io.sagaledger.bench.metrics.RunClock;
+import io.sagaledger.bench.report.PreloadReport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -101,6 +103,12 @@ final class WorkloadDriver implements Scenario.Driver {
             pagers.forEach(pager -> pager.submitPage(nowNanos));
             return traffic.advanceTo(nowNanos);
         };
+    }
+
+    @Override
+    public PreloadReport preloadKeys(long keyCount, Consumer<String> progress) throws IOException {
+        List<SagaRegistry> sagas = participants.stream().map(Participant::sagas).toList();
+        return new KeyPreloader(environment, sagas).preloadKeys(keyCount, progress);
     }
 
     @Override
