@@ -17,7 +17,10 @@ final class ScriptedReplica implements ConsensusListener, ConsensusClock {
     TestDisk disk = new TestDisk();
     ConsensusNode consensus;
     GroupStatus status;
-
+    /** The error of the cluster time, because every wall clock here equals the monotonic clock. */
+    long clusterTimeOffsetMillis;
+    /** While set, no frame of the replica reaches a peer, so the peers keep echoing an earlier one. */
+    boolean outboundDelayed;
     /** The vector that the scripted peers attach to their messages. */
     Incarnations peerIncarnations = Incarnations.INITIAL;
 
@@ -42,7 +45,9 @@ final class ScriptedReplica implements ConsensusListener, ConsensusClock {
 
     private void recordFrame(int destination, byte[] bytes) {
         Frame frame = Frame.decode(bytes);
-        stamps[destination] = frame.stamp();
+        if (!outboundDelayed) {
+            stamps[destination] = frame.stamp();
+        }
         sent.addAll(frame.envelopes());
     }
 
@@ -127,7 +132,9 @@ final class ScriptedReplica implements ConsensusListener, ConsensusClock {
     }
 
     @Override
-    public void onClusterTime(long offsetMillis) {}
+    public void onClusterTime(long offsetMillis) {
+        clusterTimeOffsetMillis = offsetMillis;
+    }
 
     @Override
     public long getMonotonicNanos() {

@@ -61,4 +61,24 @@ class ReadScenarioTest {
                 .allMatch(totals -> totals.balances() + totals.openHolds() == 2 * Scenario.OPENING_BALANCE)
                 .anyMatch(totals -> totals.openHolds() > 0);
     }
+
+    @Test
+    void repeatsLostCutProposalWhenMonotonicClockIsNegative() {
+        // Each host's clock has a random origin. Site 1 is excluded, because it owns shard 0 and proposes that cut
+        // locally.
+        String gateway = scenario.getNodes("s2n1", "s3n1", "s4n1", "s5n1").stream()
+                .filter(node -> node.getClock().getMonotonicNanos() < -Scenario.TIMEOUT_NANOS)
+                .findFirst()
+                .orElseThrow()
+                .toString();
+        Runnable reconnect = scenario.cutOneWay(gateway, "s1n1");
+        Operation read = scenario.submitRequest(gateway, new Request.GetAccounts(new long[] {payer}));
+        scenario.runFor(400 * MILLISECOND);
+        assertThat(read.isDone()).isFalse();
+
+        reconnect.run();
+
+        scenario.runUntil(read::isDone, 1_000 * MILLISECOND);
+        assertThat(read.getResponse()).isInstanceOf(Response.Accounts.class);
+    }
 }

@@ -114,8 +114,9 @@ final class Scenario implements AutoCloseable {
         return cluster.getNetwork().cutLinks(cluster.listBoundaryLinks(getNodes(names)));
     }
 
-    void cutOneWay(String source, String... destinations) {
-        cluster.getNetwork()
+    /** Drops the frames from {@code source}, and returns the action that ends this. */
+    Runnable cutOneWay(String source, String... destinations) {
+        return cluster.getNetwork()
                 .cutLinks(Link.listOneWay(
                         List.of(NodeIds.parse(source)), SimulatedCluster.getIds(getNodes(destinations))));
     }
