@@ -45,6 +45,12 @@ public record ClusterMap(
         return new ClusterMap(0, topology, nodes, Map.of(), Set.of(), Map.of());
     }
 
+    ClusterMap withWorkerCount(int workerCount) {
+        var changed =
+                new Topology(topology.sharding(), topology.initialNodesPerSite(), workerCount, topology.members());
+        return new ClusterMap(version, changed, nodes, addresses, drainedNodes, moves);
+    }
+
     public boolean hasReplica(int shard, int node) {
         return topology.getNode(shard, NodeIds.getSite(node)) == node;
     }

@@ -34,6 +34,9 @@ public final class PlacementAgent {
     public record Config(String clusterId, int node, ClusterMap initialMap) {}
 
     private final int node;
+    /** From the configuration. A stored or received map has the count that applied when it was written. */
+    private final int workerCount;
+
     private final PlacementEnvironment environment;
     private final ClusterMapFile file;
     private final ReplicaSet replicas;
@@ -47,9 +50,10 @@ public final class PlacementAgent {
             Config config, StorageFileSystem fileSystem, NodeStorage storage, PlacementEnvironment environment)
             throws IOException {
         node = config.node();
+        workerCount = config.initialMap().topology().workerCount();
         this.environment = environment;
         file = new ClusterMapFile(fileSystem);
-        map = Objects.requireNonNullElse(file.readMap(), config.initialMap());
+        map = Objects.requireNonNullElse(file.readMap(), config.initialMap()).withWorkerCount(workerCount);
         replicas = new ReplicaSet(node, storage, environment, this::getMap);
         control = new ControlClient(config.clusterId(), environment, this::getMap);
         moves = new MoveDriver(node, control);
@@ -136,7 +140,7 @@ public final class PlacementAgent {
         try {
             // Stored first: a restart with the previous map would discard the replicas that this one adds.
             file.writeMap(candidate);
-            map = candidate;
+            map = candidate.withWorkerCount(workerCount);
             LOG.info(
                     "Applying cluster map version={}: moving shards={} drained={}",
                     candidate.version(),
