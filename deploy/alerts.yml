@@ -63,6 +63,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "WAL syncs on {{ $labels.instance }} average more than 20 ms"
+      - alert: SagaledgerDiskFilling
+        expr: sagaledger_volume_free_bytes / sagaledger_volume_bytes < 0.15
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Less than 15% of the data volume of {{ $labels.instance }} is free"
       - alert: SagaledgerApprovalPostsFailing
         expr: sum(rate(sagaledger_approval_post_failures_total[5m])) / sum(rate(sagaledger_approval_posts_total[5m])) > 0.05
         for: 5m

@@ -15,6 +15,7 @@ import io.sagaledger.server.approval.ApprovalPoster;
 import io.sagaledger.storage.StorageMetrics;
 import io.sagaledger.transport.PeerTransport;
 import java.io.ByteArrayOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -131,6 +132,11 @@ final class NodeMetrics {
                 "index_memory_bytes",
                 "Memory of the key index",
                 () -> storage.get().indexMemoryBytes());
+    }
+
+    void registerVolume(File dataDirectory) {
+        addGauge("volume_bytes", "Size of the data directory's file system", dataDirectory::getTotalSpace);
+        addGauge("volume_free_bytes", "Space that the node can still use there", dataDirectory::getUsableSpace);
     }
 
     void registerPeerTraffic(PeerTransport transport, FrameDispatcher frames) {
