@@ -16,6 +16,7 @@ import io.sagaledger.placement.PlacementAgent;
 import io.sagaledger.protocol.Settings;
 import io.sagaledger.server.approval.ApprovalPoster;
 import io.sagaledger.server.backup.BackupRoutes;
+import io.sagaledger.server.config.FixedSettingsFile;
 import io.sagaledger.server.config.NodeAddress;
 import io.sagaledger.server.config.NodeConfig;
 import io.sagaledger.server.config.Tuning;
@@ -189,6 +190,7 @@ public final class Node implements AutoCloseable {
                 new QueuedStorageListener(threads.consensus, onFatalError));
         openedStorage = NodeStorage.open(
                 new StorageConfig(clusterId, node, bootNonce, config.retentionMillis(), StorageSizes.DEFAULT), ports);
+        new FixedSettingsFile(ports.fileSystem()).checkSettings(config.cluster());
         divergenceMarkers.deleteMarkedReplicas(openedStorage);
         return openedStorage;
     }
@@ -225,6 +227,7 @@ public final class Node implements AutoCloseable {
         placement.startThread(agent);
         threads.scheduleTask(STORAGE_TICK_INTERVAL, storage::onTick);
         metrics.registerStorage(storage::getMetrics);
+        metrics.registerVolume(config.dataDirectory().toFile());
         metrics.registerPeerTraffic(transport, frames);
     }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sagaledger.consensus.NodeIds;
-import io.sagaledger.server.config.ClusterInitializer;
 import io.sagaledger.server.config.NodeConfig;
 import io.sagaledger.storage.file.MappedWitness;
 import java.io.IOException;
@@ -25,6 +24,9 @@ class FormatFixtureTest {
         try (InProcessCluster cluster = new InProcessCluster(directory)) {
             removeInitialData(cluster);
             extractFixture("/format-1.zip", directory);
+            for (String line : Files.readAllLines(directory.resolve(FormatFixtureGenerator.IDENTITY_ENTRY))) {
+                cluster.replaceConfigLine(line);
+            }
             cluster.startAllNodes();
 
             // Both holds were open when the fixture was written, and their deadlines have passed since.
@@ -86,11 +88,6 @@ class FormatFixtureTest {
                 Files.createDirectories(file.getParent());
                 Files.copy(input, file);
             }
-        }
-        Path configFile = directory.resolve(ClusterInitializer.CONFIG_FILE);
-        for (String line : Files.readAllLines(directory.resolve(FormatFixtureGenerator.IDENTITY_ENTRY))) {
-            String key = line.substring(0, line.indexOf(':'));
-            Files.writeString(configFile, Files.readString(configFile).replaceFirst(key + ":.*", line));
         }
     }
 }

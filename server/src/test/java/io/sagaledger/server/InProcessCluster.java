@@ -64,6 +64,13 @@ final class InProcessCluster implements AutoCloseable {
         return ConfigLoader.loadConfig(directory.resolve(ClusterInitializer.CONFIG_FILE), node, null);
     }
 
+    /** Replaces the line of the configuration file that has the same key as {@code line}. */
+    void replaceConfigLine(String line) throws IOException {
+        Path file = directory.resolve(ClusterInitializer.CONFIG_FILE);
+        String key = line.substring(0, line.indexOf(':'));
+        Files.writeString(file, Files.readString(file).replaceFirst(key + ":.*", line));
+    }
+
     void startNode(int node) throws IOException {
         nodes.put(node, Node.start(getConfig(node), fatalErrors::add));
     }

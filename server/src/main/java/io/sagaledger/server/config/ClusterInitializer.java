@@ -111,7 +111,9 @@ public final class ClusterInitializer {
     private void formatDataDirectory(NodeAddress node) throws IOException {
         Path witnessDirectory = options.isLocal() ? MappedWitness.DEFAULT_DIRECTORY : getNodeDirectory(node);
         Witness witness = MappedWitness.open(witnessDirectory, cluster.id(), node.node());
-        NodeStorage.formatDirectory(cluster.id(), node.node(), new LocalFileSystem(getDataDirectory(node)), witness);
+        LocalFileSystem fileSystem = new LocalFileSystem(getDataDirectory(node));
+        NodeStorage.formatDirectory(cluster.id(), node.node(), fileSystem, witness);
+        new FixedSettingsFile(fileSystem).writeSettings(cluster);
         if (!options.isLocal()) {
             // The node runs elsewhere. A witness left on this host would certify this empty copy as current forever.
             Files.delete(MappedWitness.getPath(witnessDirectory, cluster.id(), node.node()));
@@ -121,7 +123,7 @@ public final class ClusterInitializer {
     private void writeCertificates() throws IOException, GeneralSecurityException {
         CertificateAuthority authority = new CertificateAuthority("sagaledger " + cluster.id());
         String caCertificate = authority.getCredentials().certificate();
-        Files.writeString(directory.resolve(TlsFiles.CA_CERTIFICATE_FILE), caCertificate);
+        writeCertificate(directory.resolve(TlsFiles.CA_CERTIFICATE_FILE), caCertificate);
         writePrivateFile(
                 directory.resolve(CA_KEY_FILE), authority.getCredentials().privateKey());
         for (NodeAddress node : nodes) {
@@ -132,11 +134,17 @@ public final class ClusterInitializer {
     static void writeNodeCertificate(CertificateAuthority authority, NodeAddress node, Path nodeDirectory)
             throws IOException, GeneralSecurityException {
         CertificateAuthority.Credentials issued = authority.issueCredentials(NodeIds.format(node.node()), node.host());
-        Files.writeString(
+        writeCertificate(
                 nodeDirectory.resolve(TlsFiles.CA_CERTIFICATE_FILE),
                 authority.getCredentials().certificate());
-        Files.writeString(nodeDirectory.resolve(TlsFiles.CERTIFICATE_FILE), issued.certificate());
+        writeCertificate(nodeDirectory.resolve(TlsFiles.CERTIFICATE_FILE), issued.certificate());
         writePrivateFile(nodeDirectory.resolve(TlsFiles.PRIVATE_KEY_FILE), issued.privateKey());
+    }
+
+    /** The private key that is written next syncs the directory. */
+    private static void writeCertificate(Path file, String pem) throws IOException {
+        Files.writeString(
+                file, pem, StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.SYNC);
     }
 
     private String formatConfig() {
@@ -202,10 +210,11 @@ public final class ClusterInitializer {
         return getNodeDirectory(node).resolve(ConfigLoader.DATA_DIRECTORY);
     }
 
-    /** Creates or atomically replaces {@code file}, readable only by its owner. */
+    /** Durably creates or atomically replaces {@code file}, readable only by its owner. */
     static void writePrivateFile(Path file, String content) throws IOException {
         Path temporaryFile = Files.createTempFile(file.resolveSibling("."), "sagaledger", ".tmp", OwnerOnly.FILE);
         Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        LocalFileSystem.syncEntries(file.resolveSibling("."));
     }
 }

@@ -25,4 +25,12 @@ public record NodeConfig(
         ApprovalHosts approvalHosts,
         @Nullable TlsFiles tls,
         GatewayLimits limits,
-        Tuning tuning) {}
+        Tuning tuning) {
+    public NodeConfig {
+        if (witnessDirectory.normalize().startsWith(dataDirectory.normalize())) {
+            throw new ConfigException(
+                    "witness_directory=%s is inside data_directory=%s, so it cannot reveal an old copy of it"
+                            .formatted(witnessDirectory, dataDirectory));
+        }
+    }
+}

@@ -88,7 +88,8 @@ public final class LocalFileSystem implements StorageFileSystem {
         syncEntries(root.resolve(path));
     }
 
-    static void syncEntries(Path path) throws IOException {
+    /** Makes the creations, renames and deletions in the directory at {@code path} durable. */
+    public static void syncEntries(Path path) throws IOException {
         try (FileChannel directory = FileChannel.open(path, READ)) {
             directory.force(true);
         }
