@@ -30,7 +30,7 @@ final class NodeConnection {
     private final HttpClient http;
     private final URI baseUrl;
     private final String authorization;
-    /** The threads in {@link #exchange}, with their start times. */
+    /** The threads in {@link #sendRequest}, with their start times. */
     private final Map<Thread, Long> openExchanges = new ConcurrentHashMap<>();
 
     private volatile boolean ready = true;

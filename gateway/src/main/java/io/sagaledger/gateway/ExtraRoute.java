@@ -13,6 +13,6 @@ public record ExtraRoute(String method, String pathPattern, Access access, Handl
     @FunctionalInterface
     public interface Handler {
         /** Receives the percent-decoded path and query parameters by name, and the request body. */
-        CompletionStage<HttpReply> handle(Map<String, String> parameters, byte[] body);
+        CompletionStage<HttpReply> handleRequest(Map<String, String> parameters, byte[] body);
     }
 }

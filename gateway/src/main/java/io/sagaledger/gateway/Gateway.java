@@ -16,7 +16,7 @@ import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.GlobalEventExecutor;
-import io.sagaledger.gateway.api.RequestDispatcher;
+import io.sagaledger.gateway.api.HttpRouter;
 import io.sagaledger.gateway.http.ConnectionInitializer;
 import io.sagaledger.gateway.http.FlushQueue;
 import io.sagaledger.gateway.operation.GatewayContext;
@@ -58,7 +58,7 @@ public final class Gateway implements AutoCloseable {
         Map<EventExecutor, ConnectionInitializer.LoopServices> services = new HashMap<>();
         for (EventExecutor eventLoop : eventLoops) {
             FlushQueue flushQueue = new FlushQueue(eventLoop);
-            RequestDispatcher dispatcher = new RequestDispatcher(context, eventLoop, flushQueue, extraRoutes);
+            HttpRouter dispatcher = new HttpRouter(context, eventLoop, flushQueue, extraRoutes);
             services.put(eventLoop, new ConnectionInitializer.LoopServices(flushQueue, dispatcher));
         }
         boolean nio = eventLoops instanceof IoEventLoopGroup group && group.isIoType(NioIoHandler.class);

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
 
-/** Runs a gateway on a loopback socket. Every JSON response that {@link #send} receives is checked against the OpenAPI file. */
+/** Runs a gateway on a loopback socket. Every JSON response that {@link #sendRequest} receives is checked against the OpenAPI file. */
 @Timeout(120)
 abstract class GatewayTestBase {
     static final ObjectMapper MAPPER = new ObjectMapper();

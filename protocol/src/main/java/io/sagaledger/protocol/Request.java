@@ -114,8 +114,15 @@ public sealed interface Request {
 
     record FindTransfer(long account, String key, boolean confirmed) implements Read, ForAccount {}
 
-    /** Lists terminal transfers in log order from the untrusted history {@code offset}; 0 is the oldest retained and -1 the end. */
-    record ListEvents(int shard, long offset, int limit, boolean confirmed) implements Read, ForShard {}
+    /** Lists terminal transfers in log order from the untrusted history {@code offset}; 0 is the oldest retained. */
+    record ListEvents(int shard, long offset, int limit, boolean confirmed) implements Read, ForShard {
+        public static final long END_OF_HISTORY = -1;
+
+        /** Returns a confirmed read whose page is empty, with the end of the history as its next offset. */
+        public static ListEvents createEndQuery(int shard) {
+            return new ListEvents(shard, END_OF_HISTORY, 1, true);
+        }
+    }
 
     /** Reads the account of {@code shard} from which a refund of {@code original} was requested. For the operator only. */
     record FindRefundPayer(int shard, TransferId original, boolean confirmed) implements Read, ForShard {}

@@ -12,8 +12,6 @@ import java.util.function.Function;
 
 /** Answers authorized reads, retries and audits. It changes no replicated state. */
 final class ShardQueries {
-    private static final long END_OF_HISTORY = -1;
-
     private final ShardState state;
     private final HistoryAppender appender;
     private final int shard;
@@ -77,7 +75,7 @@ final class ShardQueries {
 
     private Answer listEvents(Request.ListEvents request) {
         long endOffset = appender.getNextOffset();
-        if (request.offset() == END_OF_HISTORY || request.offset() >= endOffset) {
+        if (request.offset() == Request.ListEvents.END_OF_HISTORY || request.offset() >= endOffset) {
             // A cursor from a replica that is further ahead must not move backwards.
             return new Answer.Ready(new Response.EventPage(List.of(), Math.max(request.offset(), endOffset)));
         }

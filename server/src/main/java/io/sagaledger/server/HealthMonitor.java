@@ -23,8 +23,6 @@ import java.util.stream.Stream;
 final class HealthMonitor {
     static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
-    private static final long END_OF_HISTORY = -1;
-
     private final NodeConfig config;
     private final NodeThreads threads;
     private final PeerTransport transport;
@@ -136,8 +134,7 @@ final class HealthMonitor {
         unservedShards.set(0, config.cluster().shardCount());
         siteStatuses.stream().filter(HealthMonitor::isServing).forEach(status -> unservedShards.clear(status.shard()));
         return collectResults(unservedShards.stream()
-                        .mapToObj(shard ->
-                                requests.executeRequest(new Request.ListEvents(shard, END_OF_HISTORY, 1, true))))
+                        .mapToObj(shard -> requests.executeRequest(Request.ListEvents.createEndQuery(shard))))
                 .thenApply(responses -> responses.allMatch(HealthMonitor::isAnswered));
     }
 

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class EventStreamOpener {
     private static final String CURSOR_NOW = "now";
-    private static final long END_OFFSET = -1;
 
     private final LoopContext context;
     private final ApiRequest request;
@@ -62,7 +61,7 @@ final class EventStreamOpener {
                         context.gateway().settings().recordSettings(((Response.CurrentSettings) response).settings()));
         IntStream.range(0, endOffsets.length).forEach(shard -> {
             sendProbe(
-                    new Request.ListEvents(shard, END_OFFSET, 1, true),
+                    Request.ListEvents.createEndQuery(shard),
                     response -> endOffsets[shard] = ((Response.EventPage) response).nextOffset());
             if (startOffsets[shard] != 0) {
                 sendProbe(new Request.ListEvents(shard, startOffsets[shard], 1, false), _ -> {});

@@ -72,7 +72,7 @@ final class NodeEndpoints {
         BodyAggregator.readBody(
                 context,
                 request.exchange(),
-                body -> handler.handle(parameters, body).whenCompleteAsync(sendOutcome, context.eventLoop()));
+                body -> handler.handleRequest(parameters, body).whenCompleteAsync(sendOutcome, context.eventLoop()));
     }
 
     private static byte[] readOpenApiFile() {

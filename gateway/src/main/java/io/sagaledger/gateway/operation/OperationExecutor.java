@@ -48,7 +48,7 @@ public final class OperationExecutor {
         Execution execution = new Execution(operation, principal, listener, index);
         execution.quota.acquireOperation(execution.startNanos);
         try {
-            execution.start(fields);
+            execution.startOperation(fields);
         } catch (RuntimeException exception) {
             execution.quota.releaseOperation();
             throw exception;
@@ -93,22 +93,22 @@ public final class OperationExecutor {
             this.quota = gateway.admission().getQuota(principal);
         }
 
-        void start(Fields fields) {
+        void startOperation(Fields fields) {
             switch (operation) {
-                case CREATE_TRANSFER -> submit(RequestFactory.createTransfer(fields, false));
-                case CREATE_HOLD -> submit(RequestFactory.createTransfer(fields, true));
-                case GET_ACCOUNT -> submit(RequestFactory.getAccount(fields));
-                case FIND_TRANSFER -> submit(RequestFactory.findTransfer(fields));
+                case CREATE_TRANSFER -> submitRequest(RequestFactory.createTransfer(fields, false));
+                case CREATE_HOLD -> submitRequest(RequestFactory.createTransfer(fields, true));
+                case GET_ACCOUNT -> submitRequest(RequestFactory.getAccount(fields));
+                case FIND_TRANSFER -> submitRequest(RequestFactory.findTransfer(fields));
                 case SUBMIT_VERDICT ->
                     authorizer.submitVerdict(principal, RequestFactory.submitVerdict(fields, shardCount), this);
-                case CREATE_ACCOUNT -> submit(RequestFactory.createAccount(fields, principal));
-                case UPDATE_ACCOUNT -> submit(RequestFactory.updateAccount(fields));
-                case DEPOSIT -> submit(RequestFactory.depositFunds(fields));
-                case WITHDRAW -> submit(RequestFactory.withdrawFunds(fields));
-                case LIST_ENTRIES -> submit(RequestFactory.listEntries(fields));
-                case GET_ACCOUNTS -> submit(RequestFactory.getAccounts(fields));
-                case GET_AUDIT -> submit(RequestFactory.getAudit(fields));
-                case GET_STATUS -> submit(new Request.GetStatus());
+                case CREATE_ACCOUNT -> submitRequest(RequestFactory.createAccount(fields, principal));
+                case UPDATE_ACCOUNT -> submitRequest(RequestFactory.updateAccount(fields));
+                case DEPOSIT -> submitRequest(RequestFactory.depositFunds(fields));
+                case WITHDRAW -> submitRequest(RequestFactory.withdrawFunds(fields));
+                case LIST_ENTRIES -> submitRequest(RequestFactory.listEntries(fields));
+                case GET_ACCOUNTS -> submitRequest(RequestFactory.getAccounts(fields));
+                case GET_AUDIT -> submitRequest(RequestFactory.getAudit(fields));
+                case GET_STATUS -> submitRequest(new Request.GetStatus());
                 case GET_TRANSFER ->
                     authorizer.readTransfer(principal, RequestFactory.getTransfer(fields, shardCount), this);
                 case ACCEPT_TRANSFER ->
@@ -117,16 +117,16 @@ public final class OperationExecutor {
                     authorizer.decideHold(principal, RequestFactory.rejectHold(fields, shardCount), this);
                 case CREATE_REFUND ->
                     authorizer.refundTransfer(principal, RequestFactory.createRefund(fields, shardCount), this);
-                case LIST_PARTICIPANTS -> settingsOperations.listParticipants(fields, this::complete);
-                case PUT_PARTICIPANT -> settingsOperations.putParticipant(fields, this::complete);
-                case CREATE_TOKEN -> settingsOperations.createToken(fields, this::complete);
-                case REVOKE_TOKEN -> settingsOperations.revokeToken(fields, this::complete);
-                case LIST_FEES -> settingsOperations.listFees(fields, this::complete);
-                case PUT_FEE -> settingsOperations.putFee(fields, this::complete);
+                case LIST_PARTICIPANTS -> settingsOperations.listParticipants(fields, this::completeOperation);
+                case PUT_PARTICIPANT -> settingsOperations.putParticipant(fields, this::completeOperation);
+                case CREATE_TOKEN -> settingsOperations.createToken(fields, this::completeOperation);
+                case REVOKE_TOKEN -> settingsOperations.revokeToken(fields, this::completeOperation);
+                case LIST_FEES -> settingsOperations.listFees(fields, this::completeOperation);
+                case PUT_FEE -> settingsOperations.putFee(fields, this::completeOperation);
             }
         }
 
-        private void submit(Request request) {
+        private void submitRequest(Request request) {
             client.submitRequest(principal, request, this);
         }
 
@@ -137,10 +137,10 @@ public final class OperationExecutor {
                     && transfer.state().isTerminal()) {
                 gateway.metrics().recordTransferDuration(System.nanoTime() - startNanos);
             }
-            complete(toResult(response));
+            completeOperation(toResult(response));
         }
 
-        private void complete(Result result) {
+        private void completeOperation(Result result) {
             quota.releaseOperation();
             listener.onResult(index, result);
         }

@@ -91,10 +91,10 @@ public final class WriteAheadLog implements WalWriter, Closeable {
     /** Makes the surviving records durable and passes each, with its position, to {@code consumer}. */
     public DiskVerdict replayRecords(ObjLongConsumer<byte[]> consumer) throws IOException {
         Witness.Mark mark = ports.witness().readMark();
-        WalReplay replay = WalReplay.scanDirectory(directory);
-        DiskVerdict verdict = recordVerdict(replay, mark);
-        replay.discardUnverified(mark);
-        List<WalSegment> segments = replay.getSegments();
+        WalScan scan = WalScan.scanDirectory(directory);
+        DiskVerdict verdict = recordVerdict(scan, mark);
+        scan.discardUnverified(mark);
+        List<WalSegment> segments = scan.getSegments();
         if (verdict == DiskVerdict.INTACT) {
             // Consensus may acknowledge a replayed batch that the previous run synced but did not witness.
             ports.witness().writeMark(segments.getLast().lastBatch().getMark());
@@ -102,14 +102,14 @@ public final class WriteAheadLog implements WalWriter, Closeable {
         appendedPosition = writer.resumeAfter(segments);
         pool.preallocateFile(sizes.walInitialSegmentBytes());
         counters.walDiskBytes().set(directory.getOpenFileBytes());
-        replay.replayRecords(consumer);
+        scan.replayRecords(consumer);
         return verdict;
     }
 
-    private DiskVerdict recordVerdict(WalReplay replay, Witness.@Nullable Mark mark) throws IOException {
+    private DiskVerdict recordVerdict(WalScan scan, Witness.@Nullable Mark mark) throws IOException {
         String loss = directory.listFiles().contains(LOST_MARKER)
                 ? "an earlier start found the WAL incomplete"
-                : replay.findLoss(mark);
+                : scan.findLoss(mark);
         if (loss == null) {
             return mark == null ? DiskVerdict.REBOOTED : DiskVerdict.INTACT;
         }

@@ -15,7 +15,7 @@ import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Replays the longest verified prefix of the log, and distinguishes a torn last batch from damage to synced batches. */
-final class WalReplay {
+final class WalScan {
     private record Batch(WalFile file, BatchHeader header, boolean complete) {}
 
     private final Directory directory;
@@ -23,25 +23,25 @@ final class WalReplay {
     private final List<Batch> verifiedBatches = new ArrayList<>();
     private @Nullable String damage;
 
-    private WalReplay(Directory directory) {
+    private WalScan(Directory directory) {
         this.directory = directory;
     }
 
     /** Reads and verifies the log without changing it. */
-    static WalReplay scanDirectory(Directory directory) throws IOException {
-        WalReplay replay = new WalReplay(directory);
+    static WalScan scanDirectory(Directory directory) throws IOException {
+        WalScan scan = new WalScan(directory);
         List<Batch> batches = new ArrayList<>();
         for (String name : directory.listFiles()) {
             if (name.endsWith(WalFilePool.FILE_SUFFIX)) {
                 WalFile file = WalFile.open(directory, name);
-                replay.files.add(file);
+                scan.files.add(file);
                 findBatches(file, batches);
             }
         }
         // The sort is stable, so the batches of a segment stay in offset order.
         batches.sort(Comparator.comparingLong(batch -> batch.header().sequence()));
-        replay.verifyChain(batches);
-        return replay;
+        scan.verifyChain(batches);
+        return scan;
     }
 
     /** Tries every aligned offset, so that batches after a damaged one are found too. */

@@ -19,12 +19,12 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Routes and authenticates the requests of one event loop. */
-public final class RequestDispatcher implements RequestHandler {
+public final class HttpRouter implements RequestHandler {
     private final LoopContext context;
     private final Responder responder;
     private final List<Route> routes = new ArrayList<>();
 
-    public RequestDispatcher(
+    public HttpRouter(
             GatewayContext gateway, EventExecutor eventLoop, FlushQueue flushQueue, List<ExtraRoute> extraRoutes) {
         context = LoopContext.create(gateway, eventLoop, flushQueue);
         responder = context.responder();
