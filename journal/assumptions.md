@@ -17,6 +17,13 @@ sources named. None was tested with a real power failure.
 | A mapped witness can always be written | Firebird issue 8048, Camunda issue 6504 | Wrong: extending a file allocates nothing, and a full tmpfs then raises SIGBUS. **Fixed** by writing the file before mapping it. |
 | `/dev/shm` lasts until a reboot | PostgreSQL manual, "systemd RemoveIPC" | Only for system users: logind can remove another user's shared memory at logout. The node then starts as `REBOOTED`, which is safe. |
 | The directory lock lasts until its channel is closed | `FileLock` Javadoc | Wrong: closing any channel of the file can release it, and a refused second attempt in the same JVM did close one. **Fixed** by not opening the file again. |
+| The lock lasts although nothing keeps its `FileLock` | `FileLockTable` of JDK 25 | Holds: the channel's table has a strong reference. |
+| A signal does not fail or skip a sync | `FileChannelImpl` of JDK 25 | Holds: it repeats the call after `EINTR`. `LocalFile` repeats short reads and writes. |
+| No interrupt closes a data file | Every `interrupt`, `shutdownNow` and `cancel(true)` in this project | Holds: none reaches a node's threads. It must stay so, because a failed read counts as damage, and a damaged checkpoint is deleted. |
+| `ATOMIC_MOVE` replaces its target | `UnixFileSystem` of JDK 25 | Holds: it is one `rename`, with no fallback to a copy. The Javadoc leaves replacement open. |
+| A failed sync of the witness stops the node | `MappedMemoryUtils` of JDK 25 | Holds: it throws `UncheckedIOException`, which `TaskScope` treats as fatal. |
+| `Files.getFileStore` names the file system of a path | `LinuxFileStore` of JDK 25 | Not for stacked mounts: it returns the lowest. A disk mounted exactly over a tmpfs mount point would get an unsynced witness. Not fixed. |
+| The files of `init` are durable when it exits | fsync(2), as above | Wrong: certificates and the renames of `cluster.json` and the configuration were not synced. **Fixed**, without a test. |
 
 One assumption is not needed: that a torn write spares the rest of its block. WAL batches are padded to 4 KiB. History pages are 1 KiB,
 so a torn append can damage synced pages next to it; these fail their checksums and are copied from a peer.

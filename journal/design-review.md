@@ -2,10 +2,12 @@
 
 ## Method
 
-The review read the manual for caveats and defaults, followed one transfer through the gateway, `shard` and `saga`, and read the
+There were two reviews. The first read the manual for caveats and defaults, followed one transfer through the gateway, `shard` and `saga`, and read the
 configuration, restore, approval and transport code. It also searched for repeated code, unreferenced members, and names in the manual
 that the code lacks. It did not reread the consensus algorithm, the WAL or the key index, and it measured no speed.
-[assumptions.md](assumptions.md) has the checks against Netty.
+The second read all of `consensus`, `storage`, `shard`, `saga`, `ledger`, `placement`, `server` and `gateway`, most of `transport`, and the
+retry and backup code of the client and the commands. It followed the runbook's full-disk, approval, 429 and audit procedures on five
+local nodes. Neither read `bench`, `checker` or `simulator` in full. [assumptions.md](assumptions.md) has the checks against the platform.
 
 ## Unsafe defaults
 
@@ -17,6 +19,10 @@ that the code lacks. It did not reread the consensus algorithm, the WAL or the k
 | Paths were decoded before they were split | `/v1/accounts/1%2Fentries` reached another route, past a proxy's path rules | Split first |
 | Data files followed the umask | In a data directory outside the node's own, other users could read balances and signing secrets | Modes 0600 and 0700 |
 | YAML syntax errors quoted the file; three records printed their secrets | `key_hash_seed` could reach a log. No message that prints those records was found. | Errors give the line number; `toString` omits the secret |
+| Only peers compared the fixed configuration keys | With `key_hash_seed` changed on all nodes, a retry paid a second time (reproduced). By reading, another `initial_nodes_per_site` would delete replicas at all sites. | The data directory records the keys |
+| The cluster map stored the worker count | After any drain or move, the documented change of `worker_threads` halted the nodes (reproduced) | The configured count overrides the map's |
+| A witness inside the data directory was accepted | A restored copy would pass as current | The node refuses to start |
+| Nothing reported a filling disk | All sites store the same history, so they would fill together | Two gauges and an alert |
 
 The simplest cursor fix was to refuse every cursor of the old cluster. Each consumer would then have read up to a day of events again
 just after a disaster. Keeping the restore point in the replicated state would have changed the snapshot format, so it is in the
@@ -36,6 +42,8 @@ configuration file.
 |---|---|
 | `CallExecutor` and `Ownership` out of `Replica` | It applied the log, executed calls and tracked ownership. It is still about 400 lines, much of it wiring. |
 | `NodeLauncher` and `StartupPoller` out of `LocalCluster` | It also built JVM options and polled HTTP. |
+| `ServingPolicy` out of `Replica`; `ClusterFaults` out of `LocalCluster` | Each still had a second job. |
+| `HttpRouter`, `WalScan` | Each shared its earlier name with another class on a transfer's path. |
 | `ChecksummedFile` | The identity and the cluster map each had their own sync and rename sequence. |
 | `TlsTrust`, `ClientConfig.createHttpClientBuilder` | Two trust store loaders and five copies of the client setup |
 | `ErrorCode.getApiName` | Three copies |
@@ -49,7 +57,27 @@ merges came from reading. These repetitions stay:
 - The gateway derives its socket type from the event loops that it is given, in one line, and needs nothing else from `transport`.
 - `bin/sagaledger` and `JavaProcesses` both list JVM options: one for a node that has its host, one for nodes that share it.
 
-Many methods whose receiver supplies the noun keep a single verb, such as `cluster.kill` and `EventCursor.decode`.
+Single verbs remain where Java has the convention: collections, files, static factories, and `encode`, `decode` and `parse` on the
+value's own type.
+
+## Suspicions that proved wrong
+
+Reading consensus, the WAL, checkpoints, history and the key index found no safety bug. These were traced by reading, not by new tests.
+
+| Suspicion | Why it is safe |
+|---|---|
+| A voter's log extension lets a non-leader change a log | It only appends after an equal last entry, so the log remains a prefix of some leader's. |
+| Releasing WAL segments drops the witnessed batch, and a crash then looks like a loss | The last segment is never released in the batch that follows it. |
+| A recycled WAL file's old batches are replayed | Their sequence is below the newest batch's first live sequence. |
+| A torn tail becomes damage in the middle after the next start | The start truncates it, deletes unverified files and begins a new segment. |
+| A replaced replica that still runs confirms a stale read | One of the other two replies carries the new incarnation, which discards its reply. |
+| An index run that was written ahead of the checkpoint returns offsets of truncated history | It is renamed to the shorter range, and lookups and merges filter by range. |
+| A key is missed while it moves between the owner's reservation, the saga table and the index | The reservation ends after apply, and each later move happens within one task of the worker. |
+| Pages of a failed snapshot installation corrupt the history | History is identical on all replicas, and a start truncates it to the checkpoint. |
+| A disk that fills damages the node | On a 12 MiB tmpfs the node halted, was restarted twice while full, and rejoined as `INTACT` once there was space. |
+
+One delay remains, found by reading. Replicas drop expired history at their own checkpoints. If a key beyond the retention period is
+reused while the owner still has it and the answering replica does not, that replica repeats the write for 8 s before the next is tried.
 
 ## Changed checks
 

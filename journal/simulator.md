@@ -35,6 +35,10 @@ simulated seconds, 116,000 events, 25 faults and 760 requests.
 The seeds of bug 3 began to pass after an unrelated routing fix, which made the failover rare. Reverting that fix in a
 copy showed that the cause was still there, and a scripted scenario then reproduced it.
 
+`ClusterClockTest` fails without the fix of bug 7. The test written for bug 4 passed without its fix: a cut's first proposal sets the
+timer before the timer matters, so the initial value had no effect. It stays as the scripted test of a lost cut proposal, and fails if the retry
+assumes a positive clock.
+
 Four kinds of failure were errors in the checks:
 
 - The final ledger was read while a write that had got `outcome_unknown` was still in a delayed frame (2 of 12,000).
