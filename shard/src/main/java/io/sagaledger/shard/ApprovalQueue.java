@@ -10,6 +10,11 @@ import java.util.Map;
 /** Batches, paces and retries the calls to one participant's approval endpoint. */
 final class ApprovalQueue {
     private static final long POST_INTERVAL_NANOS = 10_000_000;
+
+    /** A post costs both sides as much CPU as dozens of its lines, so a short queue waits longer after the previous post. */
+    private static final long SMALL_POST_DELAY_NANOS = 40_000_000;
+
+    private static final int MAX_SMALL_POST_CALLS = 64;
     private static final int MAX_NEW_CALLS_PER_POST = 1024;
     /** The resumption budget, which leaves room for new traffic after a takeover. */
     private static final int MAX_RESUMED_CALLS_PER_POST = 256;
@@ -52,7 +57,7 @@ final class ApprovalQueue {
         if (getQueuedCount() == 0 || openPostCount >= MAX_CONCURRENT_POSTS) {
             return Long.MAX_VALUE;
         }
-        if (context.getNowNanos() >= nextPostNanos) {
+        if (context.getNowNanos() >= getPostDueNanos()) {
             nextPostNanos = context.getNowNanos() + POST_INTERVAL_NANOS;
             List<ApprovalCall> calls = new ArrayList<>();
             takeCalls(resumedCalls, MAX_RESUMED_CALLS_PER_POST, calls);
@@ -61,7 +66,11 @@ final class ApprovalQueue {
                 postCalls(calls);
             }
         }
-        return nextPostNanos;
+        return getPostDueNanos();
+    }
+
+    private long getPostDueNanos() {
+        return getQueuedCount() > MAX_SMALL_POST_CALLS ? nextPostNanos : nextPostNanos + SMALL_POST_DELAY_NANOS;
     }
 
     private int getQueuedCount() {
