@@ -5,13 +5,21 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.IntPredicate;
 
-/** Requests the groups that this node should lead, one at a time and only after all of its replicas have caught up. */
+/**
+ * Requests the groups that this node should lead, one at a time and only after all of its replicas have caught up.
+ *
+ * <p>A transfer delays the requests of its group, so the nodes of a site take turns. They need no messages for that: cluster time is
+ * divided into slots, and a group is requested only at the start of its own slot.
+ */
 final class LeadershipBalancer {
-    /** Longer than one transfer takes, so at most one group moves to this node at a time. */
-    private static final long REQUEST_INTERVAL_NANOS = 700 * Timeouts.MILLISECOND_NANOS;
+    /** Longer than one transfer takes. */
+    private static final long SLOT_MILLIS = 1_000;
+
+    /** The default number of nodes per site. A larger site has more groups, and moves proportionally more of them per slot. */
+    private static final int SLOTS_PER_CYCLE = 3;
 
     private final NodeContext node;
-    private long requestNanos;
+    private long previousSlot;
     private int requestCount;
 
     LeadershipBalancer(NodeContext node) {
@@ -19,15 +27,26 @@ final class LeadershipBalancer {
     }
 
     void onTick(Collection<Replica> replicas) {
-        if (!node.time.hasElapsed(Math.max(requestNanos, node.time.getResumedNanos()), REQUEST_INTERVAL_NANOS)) {
-            return;
+        long slot = Math.floorDiv(node.clusterClock.getTimeMillis(), SLOT_MILLIS);
+        if (slot != previousSlot && node.time.hasElapsed(node.time.getResumedNanos(), Timeouts.FAILURE_NANOS)) {
+            requestGroup(replicas, Math.floorMod(slot, SLOTS_PER_CYCLE));
         }
+        previousSlot = slot;
+    }
+
+    /** Consecutive runs of five groups start on different nodes. */
+    private static int getSlotIndex(int group) {
+        return group / NodeIds.SITE_COUNT % SLOTS_PER_CYCLE;
+    }
+
+    private void requestGroup(Collection<Replica> replicas, int slotIndex) {
         List<Replica> candidates = new ArrayList<>();
         for (Replica replica : replicas) {
             if (replica.isCatchingUp()) {
                 return;
             }
-            if (shouldLead(replica.getState(), replica.getRemoteLeaderSite())) {
+            if (getSlotIndex(replica.getState().group) == slotIndex
+                    && shouldLead(replica.getState(), replica.getRemoteLeaderSite())) {
                 candidates.add(replica);
             }
         }
@@ -35,7 +54,6 @@ final class LeadershipBalancer {
             // The choice rotates, so that a leader that refuses does not block the other groups.
             Replica replica = candidates.get(Math.floorMod(requestCount++, candidates.size()));
             replica.getState().sendMessage(replica.getRemoteLeaderSite(), new Message.TransferRequest());
-            requestNanos = node.time.getNanos();
         }
     }
 
