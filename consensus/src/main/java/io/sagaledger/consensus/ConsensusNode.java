@@ -192,6 +192,12 @@ public final class ConsensusNode implements ConsensusCommands {
         node.setDrained(nodes);
     }
 
+    /** Keeps this node from requesting its groups back for a second. Repeated calls extend that to at most two minutes. */
+    public void deferLeadershipRequests() {
+        node.time.readClock();
+        balancer.deferRequests();
+    }
+
     /** Drains this node until it stops, whatever {@link #setDrained} is given. */
     public void prepareShutdown() {
         node.markStopping();

@@ -18,7 +18,15 @@ final class LeadershipBalancer {
     /** The default number of nodes per site. A larger site has more groups, and moves proportionally more of them per slot. */
     private static final int SLOTS_PER_CYCLE = 3;
 
+    /** Exceeds the interval at which the caller repeats a deferral. */
+    private static final long DEFERRAL_NANOS = 1_000 * Timeouts.MILLISECOND_NANOS;
+
+    /** A replica that never catches up must not keep its whole site from leading. */
+    private static final long MAX_DEFERRAL_NANOS = 120_000 * Timeouts.MILLISECOND_NANOS;
+
     private final NodeContext node;
+    private long firstDeferralNanos;
+    private long lastDeferralNanos;
     private long previousSlot;
     private int requestCount;
 
@@ -26,9 +34,22 @@ final class LeadershipBalancer {
         this.node = node;
     }
 
+    void deferRequests() {
+        if (node.time.hasElapsed(lastDeferralNanos, DEFERRAL_NANOS)) {
+            firstDeferralNanos = node.time.getNanos();
+        }
+        lastDeferralNanos = node.time.getNanos();
+    }
+
+    private boolean isDeferred() {
+        return !node.time.hasElapsed(node.time.getResumedNanos(), DEFERRAL_NANOS)
+                || !(node.time.hasElapsed(lastDeferralNanos, DEFERRAL_NANOS)
+                        || node.time.hasElapsed(firstDeferralNanos, MAX_DEFERRAL_NANOS));
+    }
+
     void onTick(Collection<Replica> replicas) {
         long slot = Math.floorDiv(node.clusterClock.getTimeMillis(), SLOT_MILLIS);
-        if (slot != previousSlot && node.time.hasElapsed(node.time.getResumedNanos(), Timeouts.FAILURE_NANOS)) {
+        if (slot != previousSlot && !isDeferred()) {
             requestGroup(replicas, Math.floorMod(slot, SLOTS_PER_CYCLE));
         }
         previousSlot = slot;

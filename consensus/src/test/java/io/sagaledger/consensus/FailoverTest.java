@@ -69,6 +69,28 @@ class FailoverTest {
     }
 
     @Test
+    void requestsNoGroupWhileDeferredButForAtMostTwoMinutes() {
+        var cluster = TestCluster.startBalanced(2, 1);
+        TestNode preferred = cluster.getNode(0);
+        preferred.crashProcess();
+        awaitOwnersOtherThan(cluster, 0);
+        preferred.startProcess();
+
+        deferRequestsFor(cluster, preferred, 119_000);
+        assertThat(cluster.countOwnedGroups(0)).isZero();
+
+        deferRequestsFor(cluster, preferred, 5_000);
+        assertThat(cluster.countOwnedGroups(0)).isOne();
+    }
+
+    private static void deferRequestsFor(TestCluster cluster, TestNode node, long durationMillis) {
+        for (long elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 200) {
+            node.consensus.deferLeadershipRequests();
+            cluster.runFor(200);
+        }
+    }
+
+    @Test
     void keepsLeadersDuringShortPausesAndSlowSyncs() {
         var cluster = TestCluster.startBalanced(3, 5);
         cluster.startLoad(20, 60_000);

@@ -36,6 +36,9 @@ final class HealthMonitor {
     private final Poller<Boolean> settingsCurrent = new Poller<>(false, this::refreshSettings);
     private final Readiness readiness = new Readiness(System.nanoTime());
 
+    /** Whether a reachable replica in this site does not serve yet. */
+    private volatile boolean siteCatchingUp;
+
     HealthMonitor(
             NodeConfig config,
             NodeThreads threads,
@@ -53,6 +56,10 @@ final class HealthMonitor {
         List.of(clusterView, replicas, allShardsReachable, settingsCurrent, blockedShards)
                 .forEach(Poller::refreshResult);
         readiness.recordSample(getClusterView().hasQuorum(), servesAllShards(), System.nanoTime());
+        // An owner takes channel messages from the replicas in its own site, so one that is behind would delay it.
+        if (siteCatchingUp || !isReady()) {
+            threads.consensus.postTask(ConsensusNode::deferLeadershipRequests);
+        }
     }
 
     ClusterView getClusterView() {
@@ -130,6 +137,7 @@ final class HealthMonitor {
 
     /** Sends an empty confirmed read to each shard that this site does not serve. */
     private CompletableFuture<Boolean> probeOtherSites(List<ShardStatus> siteStatuses) {
+        siteCatchingUp = !siteStatuses.stream().allMatch(ShardStatus::serving);
         BitSet unservedShards = new BitSet();
         unservedShards.set(0, config.cluster().shardCount());
         siteStatuses.stream().filter(HealthMonitor::isServing).forEach(status -> unservedShards.clear(status.shard()));
