@@ -193,6 +193,15 @@ final class BenchOptions {
     @Nullable
     String site;
 
+    /**
+     * Saves two hops inside a site, about 25 ms of p99 with ten nodes per site (journal/separate-machines.md). It is off because a client
+     * behind a load balancer cannot do this. Turn it on to model clients that follow "Routing by shard" in docs/api.md.
+     */
+    @Option(
+            names = "--route-by-shard",
+            description = "Sends each request to the node that hosts its account, instead of to any node of a site.")
+    boolean routeByShard;
+
     @Option(
             names = "--start-at",
             paramLabel = "TIME",

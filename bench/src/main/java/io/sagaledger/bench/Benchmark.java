@@ -16,6 +16,7 @@ import io.sagaledger.bench.cluster.FaultRunner;
 import io.sagaledger.bench.cluster.Node;
 import io.sagaledger.bench.cluster.NodeHealth;
 import io.sagaledger.bench.cluster.ResourceMonitor;
+import io.sagaledger.bench.cluster.ShardDirectory;
 import io.sagaledger.bench.cluster.TargetCluster;
 import io.sagaledger.bench.load.Phase;
 import io.sagaledger.bench.load.WorkerPool;
@@ -63,7 +64,8 @@ final class Benchmark {
         try (var admin = new AdminClient(access);
                 var health = new NodeHealth(access, admin);
                 var workers = new WorkerPool(
-                        options.participantCount, new ClientContext(access, health, homeSiteIndex, history));
+                        options.participantCount,
+                        new ClientContext(access, health, homeSiteIndex, readShardDirectory(admin), history));
                 EventFollower events = options.followEvents ? new EventFollower(access, health, findings) : null) {
             admin.checkReachable();
             var environment = new Scenario.Environment(access, admin, workers, findings);
@@ -78,6 +80,10 @@ final class Benchmark {
             }
             return report;
         }
+    }
+
+    private @Nullable ShardDirectory readShardDirectory(AdminClient admin) throws IOException, InterruptedException {
+        return options.routeByShard ? ShardDirectory.readDirectory(cluster.getAccess(), admin) : null;
     }
 
     private void cleanUp(Scenario.Driver driver) throws InterruptedException {

@@ -97,6 +97,28 @@ class BenchCommandTest {
     }
 
     @Test
+    void routesEachPayerToTheNodeThatHostsItsShard() throws IOException {
+        try (var cluster =
+                new FakeCluster(new FakeLedger(Defect.NONE), 2, SiteBehaviour.HEALTHY, SiteBehaviour.HEALTHY)) {
+            assertThat(runCommand(TRANSFERS.replace("--accounts 1000", "--accounts 4") + " --route-by-shard --cluster "
+                            + cluster.writeClusterFile(directory)))
+                    .as("%s", console)
+                    .isZero();
+
+            // Of two shards, the server gives shard 0 to account 3, and shard 1 to accounts 2 and 4.
+            assertThat(cluster.getPayers(0)).containsExactlyInAnyOrder(2L, 4L);
+            assertThat(cluster.getPayers(1)).containsExactly(3L);
+        }
+    }
+
+    @Test
+    void refusesRoutingToNodesOutsideTheClusterFile() throws IOException {
+        assertThat(runOnCluster(new FakeLedger(Defect.NONE), SiteBehaviour.HEALTHY, TRANSFERS + " --route-by-shard"))
+                .isEqualTo(2);
+        assertThat(console.toString()).contains("needs every shard of site=s1");
+    }
+
+    @Test
     void mergesItsOwnReports() throws IOException {
         runOnCluster(new FakeLedger(Defect.NONE), SiteBehaviour.HEALTHY, TRANSFERS);
         String reportFile = directory.resolve("report.json").toString();

@@ -16,10 +16,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
-/** Serves a {@link FakeLedger} from several single-node sites on loopback ports. */
+/** Serves a {@link FakeLedger} from several nodes on loopback ports. */
 final class FakeCluster implements AutoCloseable {
     /** How a site treats participants' requests. It always serves the operator. */
     enum SiteBehaviour {
@@ -30,21 +32,33 @@ final class FakeCluster implements AutoCloseable {
         DISCONNECTS
     }
 
+    private static final String STATUS = """
+            {"sites": [], "shards": [{"id": 0, "replica": "s1n2"}, {"id": 1, "replica": "s1n1"}]}""";
+
     private final FakeLedger ledger;
+    private final int nodesPerSite;
+    private final List<Set<Long>> payersByNode = new ArrayList<>();
     private final List<HttpServer> servers = new ArrayList<>();
     private final ExecutorService executor = Executors.newCachedThreadPool();
 
     FakeCluster(FakeLedger ledger, SiteBehaviour... sites) throws IOException {
+        this(ledger, 1, sites);
+    }
+
+    FakeCluster(FakeLedger ledger, int nodesPerSite, SiteBehaviour... behavioursByNode) throws IOException {
+        this.nodesPerSite = nodesPerSite;
         this.ledger = ledger;
-        for (SiteBehaviour behaviour : sites) {
+        for (SiteBehaviour behaviour : behavioursByNode) {
+            Set<Long> payers = ConcurrentHashMap.newKeySet();
+            payersByNode.add(payers);
             HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-            server.createContext(
-                    "/", exchange -> sendBody(exchange, "{\"token\":\"participant\",\"sites\":[],\"shards\":[]}"));
+            server.createContext("/", exchange -> sendBody(exchange, "{\"token\":\"participant\"}"));
+            server.createContext("/v1/status", exchange -> sendBody(exchange, STATUS));
             server.createContext("/v1/audit", exchange -> sendBody(exchange, ledger.getAudit()));
             server.createContext("/v1/batch", exchange -> {
                 boolean operator =
                         exchange.getRequestHeaders().getFirst("Authorization").equals("Bearer operator");
-                serveBatch(exchange, operator ? SiteBehaviour.HEALTHY : behaviour);
+                serveBatch(exchange, operator ? SiteBehaviour.HEALTHY : behaviour, payers);
             });
             server.setExecutor(executor);
             server.start();
@@ -52,13 +66,19 @@ final class FakeCluster implements AutoCloseable {
         }
     }
 
+    /** Returns the payers that the requests to a node have named. */
+    Set<Long> getPayers(int nodeIndex) {
+        return payersByNode.get(nodeIndex);
+    }
+
     Path writeClusterFile(Path directory) throws IOException {
         ObjectNode file = AdminClient.JSON.createObjectNode().put("operator_token", "operator");
         ArrayNode nodes = file.putArray("nodes");
         for (HttpServer server : servers) {
-            String site = "s" + (nodes.size() + 1);
+            String site = "s" + (nodes.size() / nodesPerSite + 1);
+            String nodeId = site + "n" + (nodes.size() % nodesPerSite + 1);
             nodes.addObject()
-                    .put("id", site + "n1")
+                    .put("id", nodeId)
                     .put("site", site)
                     .put("url", "http://127.0.0.1:" + server.getAddress().getPort());
         }
@@ -71,14 +91,16 @@ final class FakeCluster implements AutoCloseable {
         executor.shutdownNow();
     }
 
-    private void serveBatch(HttpExchange exchange, SiteBehaviour behaviour) throws IOException {
+    private void serveBatch(HttpExchange exchange, SiteBehaviour behaviour, Set<Long> payers) throws IOException {
         exchange.sendResponseHeaders(200, 0);
         var reader = new BufferedReader(new InputStreamReader(exchange.getRequestBody(), StandardCharsets.UTF_8));
         int index = 0;
         for (String line = reader.readLine(); line != null; line = reader.readLine()) {
+            JsonNode operation = AdminClient.JSON.readTree(line);
+            operation.optional("payer").ifPresent(payer -> payers.add(payer.asLong()));
             JsonNode body = behaviour == SiteBehaviour.NO_QUORUM
                     ? FakeLedger.createError(503, "no_quorum")
-                    : ledger.applyOperation(AdminClient.JSON.readTree(line));
+                    : ledger.applyOperation(operation);
             switch (behaviour) {
                 case HEALTHY, NO_QUORUM -> writeResult(exchange, index++, body);
                 case APPLIES_WITH_UNKNOWN_OUTCOME ->

@@ -6,8 +6,14 @@ import org.jspecify.annotations.Nullable;
 public sealed interface ApiRequest {
     String ACCOUNTS_PATH = "/v1/accounts";
     String TRANSFERS_PATH = "/v1/transfers";
+    long NO_ACCOUNT = 0;
 
     void writeTo(RequestEncoder encoder);
+
+    /** Returns the account whose shard executes the request, or {@link #NO_ACCOUNT} if the request names none. */
+    default long getRoutingAccount() {
+        return NO_ACCOUNT;
+    }
 
     /** A limit of 0 is omitted. */
     record CreateAccount(
@@ -18,6 +24,11 @@ public sealed interface ApiRequest {
             long perTransferLimit,
             long dailyLimit)
             implements ApiRequest {
+        @Override
+        public long getRoutingAccount() {
+            return id;
+        }
+
         @Override
         public void writeTo(RequestEncoder encoder) {
             JsonBuffer body = encoder.startPost("create_account", ACCOUNTS_PATH);
@@ -44,6 +55,11 @@ public sealed interface ApiRequest {
     /** Creates a transfer or a hold. A {@code timeoutMillis} of 0 selects the server's default. */
     record CreateSaga(SagaMode mode, String key, long payer, long payee, long amount, long timeoutMillis)
             implements ApiRequest {
+        @Override
+        public long getRoutingAccount() {
+            return payer;
+        }
+
         @Override
         public void writeTo(RequestEncoder encoder) {
             JsonBuffer body = mode == SagaMode.HOLD
@@ -83,6 +99,11 @@ public sealed interface ApiRequest {
 
     record GetTransfer(long payer, String key) implements ApiRequest {
         @Override
+        public long getRoutingAccount() {
+            return payer;
+        }
+
+        @Override
         public void writeTo(RequestEncoder encoder) {
             encoder.startGet("get_transfer", TRANSFERS_PATH);
             encoder.addParameter("payer", payer);
@@ -92,6 +113,11 @@ public sealed interface ApiRequest {
 
     record GetAccount(long id) implements ApiRequest {
         @Override
+        public long getRoutingAccount() {
+            return id;
+        }
+
+        @Override
         public void writeTo(RequestEncoder encoder) {
             encoder.startGet("get_account", ACCOUNTS_PATH);
             encoder.setResource(id, "");
@@ -99,6 +125,11 @@ public sealed interface ApiRequest {
     }
 
     record ListEntries(long id, int limit, @Nullable String cursor) implements ApiRequest {
+        @Override
+        public long getRoutingAccount() {
+            return id;
+        }
+
         @Override
         public void writeTo(RequestEncoder encoder) {
             encoder.startGet("list_entries", ACCOUNTS_PATH);

@@ -23,6 +23,9 @@ public final class FailoverClient {
     /** After a longer gap between flushes, answers may be waiting unread in the sockets. */
     private static final long MAX_FLUSH_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** Routing by shard gives every node of a site requests in each flush. In a larger site they wait for a later flush. */
+    private static final int MAX_ROUTED_WRITES_PER_FLUSH = 3;
+
     private record Retry(long dueNanos, Operation operation) {}
 
     private final EventLoop eventLoop;
@@ -33,16 +36,20 @@ public final class FailoverClient {
     private final @Nullable SslContext sslContext;
     private final HistoryFile.@Nullable Recorder history;
     private final @Nullable Connection[] connections;
+    private final int flushesPerWrite;
     private final Queue<Retry> retries = new PriorityQueue<>(Comparator.comparingLong(Retry::dueNanos));
     private long lastFlushNanos = System.nanoTime();
     private int outstandingCount;
+    private long flushCount;
 
     public FailoverClient(EventLoop eventLoop, ClientContext context, ClientConfig config) {
         this.eventLoop = eventLoop;
         this.config = config;
         operationTimeoutNanos = config.operationTimeout().toNanos();
         health = context.health();
-        selector = new NodeSelector(context.cluster().getSites(), health, context.homeSiteIndex());
+        selector = new NodeSelector(context.cluster().getSites(), health, context.homeSiteIndex(), context.shards());
+        int nodesPerSite = context.cluster().getSites().getFirst().size();
+        flushesPerWrite = context.shards() == null ? 1 : Math.ceilDiv(nodesPerSite, MAX_ROUTED_WRITES_PER_FLUSH);
         sslContext = context.cluster()
                 .createSslContext(
                         config.protocol() == Protocol.HTTP2
@@ -73,10 +80,12 @@ public final class FailoverClient {
                 ? operationTimeoutNanos
                 : config.silenceTimeout().toNanos();
         lastFlushNanos = nowNanos;
-        for (Connection connection : connections) {
+        flushCount++;
+        for (int nodeIndex = 0; nodeIndex < connections.length; nodeIndex++) {
+            Connection connection = connections[nodeIndex];
             if (connection != null && connection.hasTimedOut(nowNanos, silenceTimeoutNanos, operationTimeoutNanos)) {
                 connection.close();
-            } else if (connection != null) {
+            } else if (connection != null && (flushCount + nodeIndex) % flushesPerWrite == 0) {
                 connection.flushRequests();
             }
         }
@@ -92,9 +101,10 @@ public final class FailoverClient {
 
     private void startAttempt(Operation operation, long nowNanos) {
         int pinnedSiteIndex = operation.getPinnedSiteIndex();
-        Node node = pinnedSiteIndex == Operation.ANY_SITE
+        Node selected = pinnedSiteIndex == Operation.ANY_SITE
                 ? selector.selectNode(operation.lastSiteIndex)
                 : selector.selectNodeInSite(pinnedSiteIndex);
+        Node node = selector.preferReplica(selected, operation.getRequest());
         operation.attemptStartNanos = nowNanos;
         operation.lastSiteIndex = node.siteIndex();
         getConnection(node).writeOperation(operation);

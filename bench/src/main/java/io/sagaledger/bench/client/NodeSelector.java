@@ -2,6 +2,7 @@ package io.sagaledger.bench.client;
 
 import io.sagaledger.bench.cluster.Node;
 import io.sagaledger.bench.cluster.NodeHealth;
+import io.sagaledger.bench.cluster.ShardDirectory;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -18,6 +19,7 @@ final class NodeSelector {
     private final List<List<Node>> sites;
     private final NodeHealth health;
     private final int homeSiteIndex;
+    private final @Nullable ShardDirectory shards;
     private final int[] nextNodeIndexBySite;
     private final @Nullable Node[] currentNodeBySite;
     private int nextSiteIndex;
@@ -25,10 +27,11 @@ final class NodeSelector {
     private int consecutiveCount;
 
     /** A {@code homeSiteIndex} other than {@link Operation#ANY_SITE} gets all traffic while it is healthy. */
-    NodeSelector(List<List<Node>> sites, NodeHealth health, int homeSiteIndex) {
+    NodeSelector(List<List<Node>> sites, NodeHealth health, int homeSiteIndex, @Nullable ShardDirectory shards) {
         this.sites = sites;
         this.health = health;
         this.homeSiteIndex = homeSiteIndex;
+        this.shards = shards;
         nextNodeIndexBySite = new int[sites.size()];
         currentNodeBySite = new Node[sites.size()];
         // Otherwise all workers would send to the same site in the same tick.
@@ -63,6 +66,15 @@ final class NodeSelector {
             currentNodeBySite[siteIndex] = best;
         }
         return best;
+    }
+
+    /** Returns the node in the site of {@code selected} that hosts the shard of {@code request}, if it is known and ready. */
+    Node preferReplica(Node selected, ApiRequest request) {
+        if (shards == null || request.getRoutingAccount() == ApiRequest.NO_ACCOUNT) {
+            return selected;
+        }
+        Node replica = shards.getReplica(selected.siteIndex(), request.getRoutingAccount());
+        return health.isReady(replica) ? replica : selected;
     }
 
     private Node selectNodeInNextSite(int excludedSiteIndex) {

@@ -27,6 +27,9 @@ public final class AdminClient implements AutoCloseable {
             .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
             .build();
 
+    /** Allows for a node that serves its first request. */
+    static final Duration SETUP_TIMEOUT = Duration.ofSeconds(5);
+
     private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(2);
@@ -88,8 +91,13 @@ public final class AdminClient implements AutoCloseable {
     /** Returns null if the node does not answer. */
     @Nullable
     ClusterStatus getStatus(Node node) throws InterruptedException {
+        return getStatus(node, PROBE_TIMEOUT);
+    }
+
+    @Nullable
+    ClusterStatus getStatus(Node node, Duration timeout) throws InterruptedException {
         try {
-            HttpResponse<String> response = sendRequest(node, "GET", "/v1/status", null, PROBE_TIMEOUT);
+            HttpResponse<String> response = sendRequest(node, "GET", "/v1/status", null, timeout);
             return response.statusCode() == HttpURLConnection.HTTP_OK
                     ? JSON.readValue(response.body(), ClusterStatus.class)
                     : null;
@@ -113,8 +121,7 @@ public final class AdminClient implements AutoCloseable {
         var errors = new ArrayList<String>();
         for (Node node : cluster.getNodes()) {
             try {
-                HttpResponse<String> response =
-                        sendRequest(node, "GET", "/v1/status", null, PROBE_TIMEOUT.multipliedBy(5));
+                HttpResponse<String> response = sendRequest(node, "GET", "/v1/status", null, SETUP_TIMEOUT);
                 if (response.statusCode() == HttpURLConnection.HTTP_OK) {
                     return;
                 }

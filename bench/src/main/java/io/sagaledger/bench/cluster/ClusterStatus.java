@@ -10,6 +10,7 @@ record ClusterStatus(String site, boolean hasQuorum, List<Site> sites, List<Shar
 
     record Shard(
             int id,
+            String replica,
             @Nullable String owner,
             long epoch,
             boolean recovering,

@@ -55,6 +55,6 @@ class TakeoverTrackerTest {
     }
 
     private static ClusterStatus.Shard createShard(String owner, long epoch, long inherited, long completed) {
-        return new ClusterStatus.Shard(0, owner, epoch, false, 500, 400, inherited, completed, 0);
+        return new ClusterStatus.Shard(0, "s1n1", owner, epoch, false, 500, 400, inherited, completed, 0);
     }
 }
