@@ -1,5 +1,6 @@
 package io.sagaledger.ledger;
 
+import com.carrotsearch.hppc.LongArrayList;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.ChunkReader;
@@ -35,9 +36,9 @@ public final class Ledger {
         return row == null ? null : new Account(row, profiles);
     }
 
-    /** See {@link RowMap#prefetchRow}. */
-    public long prefetchAccount(long id) {
-        return accounts.prefetchRow(id);
+    /** See {@link RowMap#prefetchRows}. */
+    public long prefetchAccounts(LongArrayList ids) {
+        return accounts.prefetchRows(ids);
     }
 
     /** Returns an account that is known to exist. Accounts are never deleted. */

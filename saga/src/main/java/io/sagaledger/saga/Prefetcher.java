@@ -15,7 +15,7 @@ final class Prefetcher {
     private final ShardState state;
     private final LongArrayList accountIds = new LongArrayList();
     private final LongArrayList keyHashes = new LongArrayList();
-    private final LongArrayList decidedKeyHashes = new LongArrayList();
+    private final LongArrayList existingKeyHashes = new LongArrayList();
     private final IntArrayList sagaSlots = new IntArrayList();
     /** Keeps the compiler from eliminating the reads. */
     @SuppressWarnings("unused")
@@ -25,26 +25,32 @@ final class Prefetcher {
         this.state = state;
     }
 
-    void prefetchCommands(List<Request.Write> writes, List<ByteReader> messages) {
+    void prefetchCommands(List<? extends Request> requests, List<ByteReader> messages) {
         accountIds.clear();
         keyHashes.clear();
-        decidedKeyHashes.clear();
+        existingKeyHashes.clear();
         sagaSlots.clear();
-        for (Request.Write write : writes) {
-            if (write instanceof Request.ForAccount request) {
-                accountIds.add(request.account());
-            }
-            if (write instanceof Request.CreateTransfer transfer) {
-                keyHashes.add(state.context.hashKey(transfer.account(), transfer.key()));
-            } else if (write instanceof Request.ForTransfer decision) {
-                keyHashes.add(decision.id().keyHash());
-                decidedKeyHashes.add(decision.id().keyHash());
-            }
+        for (Request request : requests) {
+            collectRequest(request);
         }
         for (ByteReader message : messages) {
             collectMessage(new ByteReader(message.getArray(), message.getPosition(), message.getRemaining()));
         }
         sink = readRows();
+    }
+
+    private void collectRequest(Request request) {
+        if (request instanceof Request.ForAccount forAccount) {
+            accountIds.add(forAccount.account());
+        }
+        if (request instanceof Request.CreateTransfer transfer) {
+            keyHashes.add(state.context.hashKey(transfer.account(), transfer.key()));
+        } else if (request instanceof Request.FindTransfer lookup) {
+            keyHashes.add(state.context.hashKey(lookup.account(), lookup.key()));
+        } else if (request instanceof Request.ForTransfer forTransfer) {
+            keyHashes.add(forTransfer.id().keyHash());
+            existingKeyHashes.add(forTransfer.id().keyHash());
+        }
     }
 
     private void collectMessage(ByteReader message) {
@@ -58,25 +64,13 @@ final class Prefetcher {
     }
 
     private long readRows() {
-        long sum = 0;
-        for (int index = 0; index < keyHashes.size(); index++) {
-            sum += state.sagas.prefetchKey(keyHashes.get(index));
-        }
-        for (int index = 0; index < decidedKeyHashes.size(); index++) {
-            int slot = state.sagas.getFirstSlot(decidedKeyHashes.get(index));
+        long sum = state.ledger.prefetchAccounts(accountIds) + state.sagas.prefetchKeys(keyHashes);
+        for (int index = 0; index < existingKeyHashes.size(); index++) {
+            int slot = state.sagas.getFirstSlot(existingKeyHashes.get(index));
             if (slot != SlotTable.NO_SLOT) {
                 sagaSlots.add(slot);
             }
         }
-        for (int index = 0; index < sagaSlots.size(); index++) {
-            sum += state.sagas.prefetchRow(sagaSlots.get(index));
-        }
-        for (int index = 0; index < accountIds.size(); index++) {
-            sum += state.ledger.prefetchAccount(accountIds.get(index));
-        }
-        for (int index = 0; index < sagaSlots.size(); index++) {
-            sum += state.sagas.prefetchReferences(sagaSlots.get(index));
-        }
-        return sum;
+        return sagaSlots.isEmpty() ? sum : sum + state.sagas.prefetchSagas(sagaSlots);
     }
 }

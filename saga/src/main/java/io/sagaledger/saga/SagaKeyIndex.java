@@ -1,5 +1,6 @@
 package io.sagaledger.saga;
 
+import com.carrotsearch.hppc.LongArrayList;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.SnapshotPart;
 import io.sagaledger.ledger.table.Row;
@@ -24,8 +25,12 @@ final class SagaKeyIndex {
         return chain == null ? SlotTable.NO_SLOT : chain.getInt(FIRST_SLOT);
     }
 
-    long prefetchChain(long keyHash) {
-        return chains.prefetchRow(toNonZeroKey(keyHash));
+    long prefetchChains(LongArrayList keyHashes) {
+        LongArrayList keys = new LongArrayList(keyHashes.size());
+        for (int index = 0; index < keyHashes.size(); index++) {
+            keys.add(toNonZeroKey(keyHashes.get(index)));
+        }
+        return chains.prefetchRows(keys);
     }
 
     int getNextSlot(int slot) {

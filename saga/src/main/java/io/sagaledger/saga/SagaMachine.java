@@ -20,10 +20,10 @@ public interface SagaMachine {
     void beginEntry(long timeMillis, int ownerSite, long epoch);
 
     /**
-     * Loads into the CPU cache what applying the next few dozen commands will access, with overlapping cache misses. It is
+     * Loads into the CPU cache what executing about a hundred requests and messages will access, with overlapping cache misses. It is
      * optional, changes no state and does not advance the readers.
      */
-    void prefetchCommands(List<Request.Write> writes, List<ByteReader> messages);
+    void prefetchCommands(List<? extends Request> requests, List<ByteReader> messages);
 
     /** Applies a write, and returns its answer if {@code respond}. The leader has checked that the key of a keyed write is unused. */
     @Nullable

@@ -1,5 +1,7 @@
 package io.sagaledger.saga;
 
+import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongArrayList;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.SnapshotPart;
@@ -93,23 +95,35 @@ final class SagaTable {
         }
     }
 
-    long prefetchRow(int slot) {
-        return rows.prefetchRow(slot);
-    }
-
     int getFirstSlot(long keyHash) {
         return keyIndex.getFirstSlot(keyHash);
     }
 
-    long prefetchKey(long keyHash) {
-        return keyIndex.prefetchChain(keyHash);
+    long prefetchKeys(LongArrayList keyHashes) {
+        return keyIndex.prefetchChains(keyHashes);
     }
 
-    /** Prefetches what the row in {@code slot} points to. */
-    long prefetchReferences(int slot) {
-        Row row = rows.get(slot);
-        return keyIndex.prefetchChain(row.get(SagaRow.KEY_HASH))
-                + details.prefetchBlob(row.getInt(SagaRow.DETAILS_HANDLE));
+    /** Prefetches the rows in {@code slots}, and then what they point to. */
+    long prefetchSagas(IntArrayList slots) {
+        long sum = rows.prefetchRows(slots);
+        LongArrayList keyHashes = new LongArrayList(slots.size());
+        IntArrayList detailHandles = new IntArrayList(slots.size());
+        IntArrayList adjacentSlots = new IntArrayList(2 * slots.size());
+        IntArrayList expiringSlots = new IntArrayList();
+        for (int index = 0; index < slots.size(); index++) {
+            Row row = rows.get(slots.get(index));
+            keyHashes.add(row.get(SagaRow.KEY_HASH));
+            detailHandles.add(row.getInt(SagaRow.DETAILS_HANDLE));
+            adjacentSlots.add(row.getInt(SagaRow.PREVIOUS_ACTIVE), row.getInt(SagaRow.NEXT_ACTIVE));
+            if (canExpire(SagaRow.getState(row))) {
+                expiringSlots.add(slots.get(index));
+            }
+        }
+        return sum
+                + details.prefetchBlobs(detailHandles)
+                + rows.prefetchColumn(adjacentSlots, SagaRow.NEXT_ACTIVE)
+                + deadlines.prefetchNodes(expiringSlots)
+                + prefetchKeys(keyHashes);
     }
 
     void onNewEpoch() {

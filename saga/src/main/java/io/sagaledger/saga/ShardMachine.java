@@ -47,8 +47,8 @@ final class ShardMachine implements SagaMachine {
     }
 
     @Override
-    public void prefetchCommands(List<Request.Write> writes, List<ByteReader> messages) {
-        prefetcher.prefetchCommands(writes, messages);
+    public void prefetchCommands(List<? extends Request> requests, List<ByteReader> messages) {
+        prefetcher.prefetchCommands(requests, messages);
     }
 
     @Override

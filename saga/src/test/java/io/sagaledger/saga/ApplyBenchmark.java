@@ -33,7 +33,7 @@ final class ApplyBenchmark implements HistoryWriter, SagaEffects {
     /** Keeps 20,000 sagas in flight, as 100,000 transfers/s at 200 ms do. */
     private static final int MESSAGE_DELAY_ROUNDS = 5;
 
-    private static final int PREFETCH_BATCH_SIZE = 32;
+    private static final int PREFETCH_BATCH_SIZE = 128;
     private static final int HOLD_COUNT = 1_000_000;
 
     private final SagaMachine[] machines = new SagaMachine[SHARDING.shardCount()];

@@ -55,7 +55,7 @@ final class CallExecutor {
     }
 
     private void executeConfirmedRead(Principal principal, Request.Read read, Consumer<Reply> callback) {
-        reads.add(() -> sendAnswer(replica.getMachine().executeRead(principal, read), callback), callback);
+        reads.add(read, () -> sendAnswer(replica.getMachine().executeRead(principal, read), callback), callback);
     }
 
     /** A stale replica may not have applied the creation of the token, so only a confirmed read may reject it. */

@@ -60,7 +60,7 @@ final class Replica {
         answers = new AnswerResolver(store);
         waiters = new OutcomeWaiters(context);
         writes = new WriteForwarder(context, this, waiters);
-        reads = new ReadBarrierQueue(context, shard);
+        reads = new ReadBarrierQueue(context, this);
         cuts = new CutParticipant(context, this);
         calls = new CallExecutor(this, writes, reads, cuts);
         ownership = new Ownership(context, this, approvals);

@@ -15,7 +15,7 @@ import java.util.List;
 /** The replicated state of a shard: a function of its committed log alone. */
 final class ShardState {
     private static final CommandType[] COMMAND_TYPES = CommandType.values();
-    private static final int PREFETCH_BATCH_SIZE = 32;
+    static final int PREFETCH_BATCH_SIZE = 128;
 
     private final ChannelState channels;
     private final SagaMachine machine;

@@ -1,5 +1,6 @@
 package io.sagaledger.ledger.table;
 
+import com.carrotsearch.hppc.IntArrayList;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.LittleEndian;
 import io.sagaledger.codec.SnapshotPart;
@@ -46,9 +47,9 @@ public final class BlobTable {
         return Arrays.copyOf(padded, length);
     }
 
-    /** See {@link RowMap#prefetchRow}. */
-    public long prefetchBlob(int handle) {
-        return rows.prefetchRow(handle);
+    /** See {@link RowMap#prefetchRows}. */
+    public long prefetchBlobs(IntArrayList handles) {
+        return rows.prefetchRows(handles);
     }
 
     public void remove(int handle) {

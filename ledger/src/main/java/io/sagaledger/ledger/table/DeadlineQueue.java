@@ -1,5 +1,6 @@
 package io.sagaledger.ledger.table;
 
+import com.carrotsearch.hppc.IntArrayList;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.SnapshotPart;
 
@@ -38,6 +39,15 @@ public final class DeadlineQueue {
         if (lastSlot != slot) {
             setNode(siftDown(siftUp(index, lastDeadline), lastDeadline), lastDeadline, lastSlot);
         }
+    }
+
+    /** Prefetches the nodes of {@code slots}, which are in the queue. See {@link RowMap#prefetchRows}. */
+    public long prefetchNodes(IntArrayList slots) {
+        IntArrayList indexes = new IntArrayList(slots.size());
+        for (int position = 0; position < slots.size(); position++) {
+            indexes.add(heapIndexesBySlot.get(slots.get(position)).getInt(HEAP_INDEX));
+        }
+        return heap.prefetchColumn(indexes, DEADLINE);
     }
 
     public SnapshotPart takeSnapshot() {

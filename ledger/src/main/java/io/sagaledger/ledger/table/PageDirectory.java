@@ -27,12 +27,16 @@ final class PageDirectory {
         return pages[index];
     }
 
+    /** Reads what {@link #getPage} needs to find a page. */
+    long prefetchEntry(int index) {
+        return (versions[index] == null ? 0L : 1L) + (pages[index] == null ? 0 : 1);
+    }
+
     /** Reads every cache line that accessing the elements {@code first} to {@code last} needs, five at most. */
     long prefetchRange(int index, int first, int last) {
         long[] page = pages[index];
         // Unrolled, because a loop with a variable trip count ends in a mispredicted branch.
-        return (versions[index] == null ? 0 : 1)
-                + page[first]
+        return page[first]
                 + page[Math.min(last, first + LONGS_PER_CACHE_LINE)]
                 + page[Math.min(last, first + 2 * LONGS_PER_CACHE_LINE)]
                 + page[Math.min(last, first + 3 * LONGS_PER_CACHE_LINE)]

@@ -1,19 +1,28 @@
 package io.sagaledger.ledger.table;
 
+import com.carrotsearch.hppc.IntArrayList;
 import io.sagaledger.codec.ChunkReader;
+import java.util.Arrays;
 
-/** A list of fixed-width rows that grows one page at a time. */
+/**
+ * A list of fixed-width rows. Its pages are large, so that the directory and the array headers stay in the CPU cache. The
+ * last page doubles until it has the full size.
+ */
 public final class RowList {
-    private static final int PAGE_SHIFT = 7;
-    private static final int ROWS_PER_PAGE = 1 << PAGE_SHIFT;
+    /** 256 KiB, below the size from which G1 gives an array regions of its own. */
+    private static final int MAX_PAGE_LENGTH = 1 << 15;
+
+    private static final int INITIAL_PAGE_ROWS = 16;
 
     private final PageDirectory pages = new PageDirectory(1);
     private final int columnCount;
-    private int pageCount;
+    private final int pageShift;
+    private int capacity;
     private int size;
 
     public RowList(int columnCount) {
         this.columnCount = columnCount;
+        pageShift = Integer.numberOfTrailingZeros(Integer.highestOneBit(MAX_PAGE_LENGTH / columnCount));
     }
 
     public int size() {
@@ -21,21 +30,48 @@ public final class RowList {
     }
 
     public Row get(int index) {
-        return new Row(pages.getPage(index >>> PAGE_SHIFT), (index & (ROWS_PER_PAGE - 1)) * columnCount);
+        return new Row(pages.getPage(index >>> pageShift), getOffset(index));
     }
 
-    /** See {@link RowMap#prefetchRow}. */
-    long prefetchRow(int index) {
-        int first = (index & (ROWS_PER_PAGE - 1)) * columnCount;
-        return pages.prefetchRange(index >>> PAGE_SHIFT, first, first + columnCount - 1);
+    /** See {@link RowMap#prefetchRows}. */
+    long prefetchRows(IntArrayList indexes) {
+        long sum = 0;
+        for (int position = 0; position < indexes.size(); position++) {
+            int index = indexes.get(position);
+            sum += pages.prefetchRange(index >>> pageShift, getOffset(index), getOffset(index) + columnCount - 1);
+        }
+        return sum;
+    }
+
+    /** Like {@link #prefetchRows}, for one column. */
+    long prefetchColumn(IntArrayList indexes, int column) {
+        long sum = 0;
+        for (int position = 0; position < indexes.size(); position++) {
+            sum += get(indexes.get(position)).get(column);
+        }
+        return sum;
     }
 
     /** Appends a row whose columns the caller initializes, and returns its index. */
     public int appendRow() {
-        if (size == pageCount * ROWS_PER_PAGE) {
-            pages.setPage(pageCount++, new long[ROWS_PER_PAGE * columnCount]);
+        if (size == capacity) {
+            growLastPage();
         }
         return size++;
+    }
+
+    private void growLastPage() {
+        int pageIndex = size >>> pageShift;
+        int usedLength = getOffset(size);
+        long[] page = usedLength == 0
+                ? new long[INITIAL_PAGE_ROWS * columnCount]
+                : Arrays.copyOf(pages.getPage(pageIndex), 2 * usedLength);
+        pages.setPage(pageIndex, page);
+        capacity += (page.length - usedLength) / columnCount;
+    }
+
+    private int getOffset(int index) {
+        return (index & ((1 << pageShift) - 1)) * columnCount;
     }
 
     public void removeLast() {

@@ -1,5 +1,6 @@
 package io.sagaledger.ledger.table;
 
+import com.carrotsearch.hppc.LongArrayList;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.ChunkReader;
@@ -95,19 +96,55 @@ public final class RowMap {
     }
 
     /**
-     * Reads the cache lines in which {@code key} most likely is. Nothing branches on what is read, so the cache misses of
-     * consecutive calls overlap. The caller stores the meaningless result, so that the compiler keeps the reads.
+     * Reads the probe sequences of {@code keys}, a few buckets of every key per round. Within a loop nothing branches on what
+     * is read, so the cache misses overlap. The caller stores the meaningless result, so that the compiler keeps the reads.
      */
-    public long prefetchRow(long key) {
-        long hash = hashKey(key);
-        int pageIndex = getPageIndex(hash);
-        int capacity = capacities[pageIndex];
-        if (capacity == 0) {
-            return 0;
+    public long prefetchRows(LongArrayList keys) {
+        long[] pendingKeys = keys.toArray();
+        int[] pageIndexes = new int[pendingKeys.length];
+        int[] offsets = new int[pendingKeys.length];
+        long sum = 0;
+        for (int index = 0; index < pendingKeys.length; index++) {
+            long hash = hashKey(pendingKeys[index]);
+            pageIndexes[index] = getPageIndex(hash);
+            offsets[index] = getHomeOffset(hash, capacities[pageIndexes[index]]);
+            sum += pages.prefetchEntry(pageIndexes[index]);
         }
-        int first = getHomeOffset(hash, capacity);
-        int end = Math.min(first + PREFETCHED_BUCKET_COUNT * columnCount, capacity * columnCount);
-        return pages.prefetchRange(pageIndex, first, end - 1);
+        for (int count = pendingKeys.length;
+                count > 1;
+                count = advanceProbes(pendingKeys, pageIndexes, offsets, count)) {
+            for (int index = 0; index < count; index++) {
+                int end = getPrefetchEnd(pageIndexes[index], offsets[index]);
+                sum += end == 0 ? 0 : pages.prefetchRange(pageIndexes[index], offsets[index], end - 1);
+            }
+        }
+        return sum;
+    }
+
+    /** Keeps the probes that continue past their prefetched buckets, moves them there, and returns their number. */
+    private int advanceProbes(long[] keys, int[] pageIndexes, int[] offsets, int count) {
+        int keptCount = 0;
+        for (int index = 0; index < count; index++) {
+            int offset = offsets[index];
+            int end = getPrefetchEnd(pageIndexes[index], offset);
+            if (end == 0) {
+                continue;
+            }
+            long[] page = pages.getPage(pageIndexes[index]);
+            while (offset < end && page[offset] != keys[index] && page[offset] != 0) {
+                offset += columnCount;
+            }
+            if (offset == end) {
+                keys[keptCount] = keys[index];
+                pageIndexes[keptCount] = pageIndexes[index];
+                offsets[keptCount++] = end == page.length ? 0 : end;
+            }
+        }
+        return keptCount;
+    }
+
+    private int getPrefetchEnd(int pageIndex, int offset) {
+        return Math.min(offset + PREFETCHED_BUCKET_COUNT * columnCount, capacities[pageIndex] * columnCount);
     }
 
     /** Visits the rows in an unspecified order. */

@@ -1,5 +1,6 @@
 package io.sagaledger.ledger.table;
 
+import com.carrotsearch.hppc.IntArrayList;
 import io.sagaledger.codec.ChunkReader;
 
 /**
@@ -25,9 +26,13 @@ public final class SlotTable {
         return rows.get(slot);
     }
 
-    /** See {@link RowMap#prefetchRow}. */
-    public long prefetchRow(int slot) {
-        return rows.prefetchRow(slot);
+    /** See {@link RowMap#prefetchRows}. */
+    public long prefetchRows(IntArrayList slots) {
+        return rows.prefetchRows(slots);
+    }
+
+    public long prefetchColumn(IntArrayList slots, int column) {
+        return rows.prefetchColumn(slots, column);
     }
 
     /** Returns a slot whose columns are 0. */

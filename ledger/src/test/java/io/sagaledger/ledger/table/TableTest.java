@@ -3,6 +3,7 @@ package io.sagaledger.ledger.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.carrotsearch.hppc.LongArrayList;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.ChunkWriter;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -26,6 +28,7 @@ class TableTest {
         List<Runnable> snapshotChecks = new ArrayList<>();
         for (int operation = 0; operation < 2_000; operation++) {
             long key = 1 + random.nextLong(200);
+            table.prefetchRows(LongArrayList.from(key, key + 1, key + 2));
             Row found = table.findRow(key);
             assertThat(found == null ? null : found.get(1)).isEqualTo(model.get(key));
             if (random.nextInt(3) == 0) {
@@ -63,6 +66,27 @@ class TableTest {
             }
             assertThat(sum.join()).isEqualTo((long) round * rowCount);
         }
+    }
+
+    @Test
+    void rowListKeepsRowsAndSnapshotsWhileItsPagesGrow() {
+        RowList list = new RowList(22);
+        Map<Integer, TableSnapshot> snapshotsBySize = new HashMap<>();
+        for (int index = 0; index < 5_000; index++) {
+            list.get(list.appendRow()).set(21, index);
+            if (list.size() % 16 == 0) {
+                snapshotsBySize.put(list.size(), list.takeSnapshot());
+            }
+        }
+        for (int index = 0; index < list.size(); index++) {
+            assertThat(list.get(index).get(21)).isEqualTo(index);
+            list.get(index).set(21, -1);
+        }
+        snapshotsBySize.forEach((size, snapshot) -> {
+            List<Integer> values = new ArrayList<>();
+            snapshot.forEachRow(row -> values.add(row.getInt(21)));
+            assertThat(values).isEqualTo(IntStream.range(0, size).boxed().toList());
+        });
     }
 
     @Test
