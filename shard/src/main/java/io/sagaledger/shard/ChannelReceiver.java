@@ -1,6 +1,5 @@
 package io.sagaledger.shard;
 
-import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.NodeIds;
 import java.util.Arrays;
@@ -23,6 +22,10 @@ final class ChannelReceiver {
     private final HostContext context;
     private final Replica replica;
     private final Inbox[] inboxes;
+
+    /** By source, the last message that the owner has added to an entry. It may still be in {@code deferredMessages}. */
+    private final long[] proposedSequences;
+
     private final BitSet unappliedSources = new BitSet();
     private final BitSet unproposedSources = new BitSet();
 
@@ -32,7 +35,7 @@ final class ChannelReceiver {
     private static final class Inbox {
         final MessageQueue messages = new MessageQueue();
         final StallTimer stallTimer = new StallTimer();
-        long proposedSequence;
+
         long relayUntilNanos = Long.MIN_VALUE;
         long nextPositionNanos = Long.MIN_VALUE;
         long nextRelayRequestNanos = Long.MIN_VALUE;
@@ -42,42 +45,55 @@ final class ChannelReceiver {
         this.context = context;
         this.replica = replica;
         inboxes = new Inbox[context.getTopology().sharding().getGroupCount()];
+        proposedSequences = new long[inboxes.length];
         Arrays.setAll(inboxes, _ -> new Inbox());
     }
 
     /** Handles a message from a replica of its source. */
-    void onMessage(PeerLink link, ByteReader message) {
+    void onMessage(PeerLink link, ChannelMessage message) {
         boolean fromOwnSite = NodeIds.getSite(link.getNode()) == context.getSite();
-        if (fromOwnSite && replica.getOwner() == null && context.getNowNanos() >= anyRelayUntilNanos) {
+        Owner owner = replica.getOwner();
+        if (fromOwnSite && (owner == null ? context.getNowNanos() >= anyRelayUntilNanos : tryPropose(owner, message))) {
             deferredMessages.add(message, context.getNowNanos());
-        } else {
-            receiveMessage(link.getNode(), message.readVarInt(), message);
+            return;
         }
+        if (owner != null) {
+            receiveDeferredMessages(Long.MAX_VALUE);
+        }
+        receiveMessage(link.getNode(), message);
     }
 
-    void onRelayedMessage(PeerLink link, ByteReader message) {
-        int source = message.readVarInt();
+    private boolean tryPropose(Owner owner, ChannelMessage message) {
+        if (message.sequence() != proposedSequences[message.source()] + 1 || !owner.tryAddMessage(message)) {
+            return false;
+        }
+        proposedSequences[message.source()]++;
+        return true;
+    }
+
+    void onRelayedMessage(PeerLink link, ChannelMessage message) {
+        int source = message.source();
+        receiveDeferredMessages(Long.MAX_VALUE);
         // If the relay was first, it is still needed.
-        if (addToInbox(source, message.readVarLong(), message)
-                && context.getNowNanos() >= inboxes[source].nextRelayRequestNanos) {
+        if (addToInbox(message) && context.getNowNanos() >= inboxes[source].nextRelayRequestNanos) {
             requestRelay(link, source);
         }
     }
 
     private void receiveDeferredMessages(long timeNanos) {
-        deferredMessages.drainUpTo(timeNanos, message -> {
-            int source = message.readVarInt();
-            receiveMessage(context.getTopology().getNode(source, context.getSite()), source, message);
-        });
+        deferredMessages.drainUpTo(
+                timeNanos,
+                message -> receiveMessage(context.getTopology().getNode(message.source(), context.getSite()), message));
     }
 
-    private void receiveMessage(int sourceNode, int source, ByteReader message) {
-        long sequence = message.readVarLong();
+    private void receiveMessage(int sourceNode, ChannelMessage message) {
+        int source = message.source();
+        long sequence = message.sequence();
         if (sequence <= replica.getChannels().getAppliedSequence(source)) {
             return;
         }
         Inbox inbox = inboxes[source];
-        if (addToInbox(source, sequence, message)) {
+        if (addToInbox(message)) {
             if (context.getNowNanos() < inbox.relayUntilNanos) {
                 relayMessages(source, sequence - 1);
             }
@@ -88,18 +104,24 @@ final class ChannelReceiver {
     }
 
     /** Returns false for a duplicate, a message after a gap, or a full inbox. */
-    private boolean addToInbox(int source, long sequence, ByteReader message) {
+    private boolean addToInbox(ChannelMessage message) {
+        int source = message.source();
         MessageQueue messages = getTrimmedInbox(source).messages;
-        if (sequence != messages.getLastSequence() + 1 || messages.size() >= MAX_INBOX_MESSAGES) {
+        if (message.sequence() != messages.getLastSequence() + 1 || messages.size() >= MAX_INBOX_MESSAGES) {
             return false;
         }
-        messages.add(message.readSlice());
+        messages.add(message.content());
         unappliedSources.set(source);
         unproposedSources.set(source);
         return true;
     }
 
-    void sendPosition(PeerLink link, int source) {
+    void onProbe(PeerLink link, int source) {
+        receiveDeferredMessages(Long.MAX_VALUE);
+        sendPosition(link, source);
+    }
+
+    private void sendPosition(PeerLink link, int source) {
         Inbox inbox = getTrimmedInbox(source);
         inbox.nextPositionNanos = context.getNowNanos() + REQUEST_INTERVAL_NANOS;
         ByteWriter message = link.beginMessage(MessageType.CHANNEL_POSITION, source);
@@ -109,6 +131,10 @@ final class ChannelReceiver {
     }
 
     void onRelayOffer(PeerLink link, int source, long sequence) {
+        if (replica.getOwner() != null && sequence <= proposedSequences[source]) {
+            return;
+        }
+        receiveDeferredMessages(Long.MAX_VALUE);
         if (getTrimmedInbox(source).messages.getLastSequence() < sequence) {
             requestRelay(link, source);
         }
@@ -137,8 +163,8 @@ final class ChannelReceiver {
         for (long sequence = Math.max(afterSequence, messages.getTrimmedSequence()) + 1;
                 sequence <= messages.getLastSequence();
                 sequence++) {
-            messages.writeMessage(
-                    leader.beginMessage(MessageType.RELAYED_MESSAGE, replica.getShard()), source, sequence);
+            new ChannelMessage(source, sequence, messages.get(sequence))
+                    .writeTo(leader.beginMessage(MessageType.RELAYED_MESSAGE, replica.getShard()));
         }
     }
 
@@ -146,7 +172,7 @@ final class ChannelReceiver {
     void resetProposals() {
         receiveDeferredMessages(Long.MAX_VALUE);
         for (int source = 0; source < inboxes.length; source++) {
-            getTrimmedInbox(source).proposedSequence = replica.getChannels().getAppliedSequence(source);
+            proposedSequences[source] = replica.getChannels().getAppliedSequence(source);
         }
         unproposedSources.set(0, inboxes.length);
     }
@@ -155,18 +181,16 @@ final class ChannelReceiver {
         return !unproposedSources.isEmpty();
     }
 
-    /** Adds unproposed messages to {@code entry} until it has {@code maxEntryBytes}. */
-    void addUnproposedMessages(EntryBuilder entry, int maxEntryBytes) {
+    /** Passes the unproposed messages to {@code owner} until its next entry is full. */
+    void proposeMessages(Owner owner) {
         for (int source = unproposedSources.nextSetBit(0);
                 source >= 0;
                 source = unproposedSources.nextSetBit(source + 1)) {
-            Inbox inbox = inboxes[source];
-            while (inbox.proposedSequence < inbox.messages.getLastSequence()) {
-                if (entry.size() >= maxEntryBytes) {
+            MessageQueue messages = inboxes[source].messages;
+            for (long sequence = proposedSequences[source] + 1; sequence <= messages.getLastSequence(); sequence++) {
+                if (!tryPropose(owner, new ChannelMessage(source, sequence, messages.get(sequence)))) {
                     return;
                 }
-                inbox.proposedSequence++;
-                entry.addChannelMessage(source, inbox.messages, inbox.proposedSequence);
             }
             unproposedSources.clear(source);
         }

@@ -1,5 +1,7 @@
 package io.sagaledger.shard;
 
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.NodeIds;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -33,24 +35,29 @@ final class ChannelSender {
         unconfirmedDestinations.set(0, stallTimers.length);
     }
 
-    void sendMessage(int destination, long sequence) {
+    /** Sends the message that was just appended to the outbox of {@code destination}. */
+    void sendMessage(int destination, ByteWriter message) {
         unconfirmedDestinations.set(destination);
-        sendToNode(context.getTopology().getNode(destination, context.getSite()), destination, sequence);
+        sendToNode(
+                context.getTopology().getNode(destination, context.getSite()),
+                destination,
+                getOutboxes().getLastSequence(destination),
+                new ByteReader(message.getArray(), 0, message.size()));
     }
 
     /** Returns how many messages {@code destination} is not known to have applied. */
     long getBacklog(int destination) {
-        return getOutbox(destination).getLastSequence() - getConfirmedSequence(destination);
+        return getOutboxes().getLastSequence(destination) - getConfirmedSequence(destination);
     }
 
     void onPosition(int node, int destination, long appliedSequence, long receivedSequence) {
         reportedSequences[destination] = Math.max(reportedSequences[destination], appliedSequence);
-        MessageQueue outbox = getOutbox(destination);
+        MessageQueue outbox = getOutboxes().loadQueue(destination);
         // A replica that is behind the trimmed sequence gets those messages from its own log.
         if (receivedSequence >= outbox.getTrimmedSequence()) {
             long lastSequence = Math.min(outbox.getLastSequence(), receivedSequence + MAX_RESENT_MESSAGES);
             for (long sequence = receivedSequence + 1; sequence <= lastSequence; sequence++) {
-                sendToNode(node, destination, sequence);
+                sendToNode(node, destination, sequence, outbox.get(sequence));
             }
         }
     }
@@ -61,7 +68,7 @@ final class ChannelSender {
                 destination = unconfirmedDestinations.nextSetBit(destination + 1)) {
             StallTimer timer = stallTimers[destination];
             long confirmedSequence = getConfirmedSequence(destination);
-            long lastSequence = getOutbox(destination).getLastSequence();
+            long lastSequence = getOutboxes().getLastSequence(destination);
             if (confirmedSequence >= lastSequence) {
                 unconfirmedDestinations.clear(destination);
             } else if (timer.checkStalled(
@@ -77,18 +84,15 @@ final class ChannelSender {
     }
 
     private long getConfirmedSequence(int destination) {
-        return Math.max(reportedSequences[destination], getOutbox(destination).getTrimmedSequence());
+        return Math.max(reportedSequences[destination], getOutboxes().getTrimmedSequence(destination));
     }
 
-    private MessageQueue getOutbox(int destination) {
-        return replica.getChannels().getOutbox(destination);
+    private Outboxes getOutboxes() {
+        return replica.getChannels().getOutboxes();
     }
 
-    private void sendToNode(int node, int destination, long sequence) {
-        getOutbox(destination)
-                .writeMessage(
-                        context.beginMessage(node, MessageType.CHANNEL_MESSAGE, destination),
-                        replica.getShard(),
-                        sequence);
+    private void sendToNode(int node, int destination, long sequence, ByteReader content) {
+        new ChannelMessage(replica.getShard(), sequence, content)
+                .writeTo(context.beginMessage(node, MessageType.CHANNEL_MESSAGE, destination));
     }
 }

@@ -4,7 +4,6 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.Snapshot;
-import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -23,7 +22,7 @@ final class ChannelState {
         }
     }
 
-    private final MessageQueue[] outboxes;
+    private final Outboxes outboxes;
     private final long[] appliedSequences;
     private final ByteWriter messageBuffer = new ByteWriter();
     private long cutNumber;
@@ -34,12 +33,11 @@ final class ChannelState {
 
     private ChannelState(long[] appliedSequences, IntFunction<MessageQueue> outboxFactory) {
         this.appliedSequences = appliedSequences;
-        outboxes = new MessageQueue[appliedSequences.length];
-        Arrays.setAll(outboxes, outboxFactory);
+        outboxes = new Outboxes(appliedSequences.length, outboxFactory);
     }
 
-    MessageQueue getOutbox(int destination) {
-        return outboxes[destination];
+    Outboxes getOutboxes() {
+        return outboxes;
     }
 
     long getAppliedSequence(int source) {
@@ -58,31 +56,33 @@ final class ChannelState {
         this.cutNumber = cutNumber;
     }
 
-    /** Appends a message to an outbox and returns its sequence. */
-    long appendMessage(int destination, ByteWriter payload) {
+    /** Appends a message to an outbox and returns it with its header, valid until the next call. */
+    ByteWriter appendMessage(int destination, ByteWriter payload) {
         messageBuffer.clear();
         messageBuffer.writeVarLong(appliedSequences[destination]);
         messageBuffer.writeVarLong(cutNumber);
         messageBuffer.writeRaw(payload.getArray(), 0, payload.size());
-        return outboxes[destination].add(new ByteReader(messageBuffer.getArray(), 0, messageBuffer.size()));
+        outboxes.appendMessage(destination, messageBuffer);
+        return messageBuffer;
     }
 
     void recordApplied(int source, Header header) {
         appliedSequences[source]++;
-        outboxes[source].trimThrough(header.acknowledgedSequence());
+        outboxes.trimThrough(source, header.acknowledgedSequence());
     }
 
     long computeHash() {
         long hash = cutNumber;
-        for (int shard = 0; shard < outboxes.length; shard++) {
+        for (int shard = 0; shard < appliedSequences.length; shard++) {
             hash = Hashing.komihash5_0()
-                    .hashLongLongLongToLong(hash, appliedSequences[shard], outboxes[shard].getLastSequence());
+                    .hashLongLongLongToLong(hash, appliedSequences[shard], outboxes.getLastSequence(shard));
         }
         return hash;
     }
 
     Snapshot takeSnapshot() {
-        ChannelState copy = new ChannelState(copyAppliedSequences(), shard -> outboxes[shard].copy());
+        ChannelState copy = new ChannelState(
+                copyAppliedSequences(), shard -> outboxes.loadQueue(shard).copy());
         copy.cutNumber = cutNumber;
         return copy::writeChunks;
     }
@@ -92,9 +92,9 @@ final class ChannelState {
         chunk.writeVarLong(cutNumber);
         chunk.writeVarLongs(appliedSequences);
         chunkSink.accept(chunk);
-        for (MessageQueue outbox : outboxes) {
+        for (int destination = 0; destination < appliedSequences.length; destination++) {
             chunk.clear();
-            outbox.writeTo(chunk);
+            outboxes.loadQueue(destination).writeTo(chunk);
             chunkSink.accept(chunk);
         }
     }

@@ -136,7 +136,7 @@ final class CutParticipant {
     private List<Reply.CreditReply> listCreditReplies() {
         List<Reply.CreditReply> credits = new ArrayList<>();
         for (int shard = 0; shard < context.getTopology().sharding().shardCount(); shard++) {
-            MessageQueue outbox = replica.getChannels().getOutbox(shard);
+            MessageQueue outbox = replica.getChannels().getOutboxes().loadQueue(shard);
             for (long sequence = outbox.getTrimmedSequence() + 1; sequence <= outbox.getLastSequence(); sequence++) {
                 ByteReader message = outbox.get(sequence);
                 var _ = ChannelState.Header.readFrom(message);

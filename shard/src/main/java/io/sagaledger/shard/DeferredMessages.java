@@ -6,7 +6,7 @@ import java.util.ArrayDeque;
 import java.util.function.Consumer;
 
 /**
- * Channel messages that a follower has received and not yet sorted into its inboxes. Nearly all of them are applied from the log
+ * Channel messages that a replica has received and not yet sorted into its inboxes. Nearly all of them are applied from the log
  * before they leave this queue, and then cost no random memory access.
  */
 final class DeferredMessages {
@@ -16,7 +16,7 @@ final class DeferredMessages {
 
     private final ArrayDeque<Segment> segments = new ArrayDeque<>();
 
-    void add(ByteReader message, long nowNanos) {
+    void add(ChannelMessage message, long nowNanos) {
         Segment last = segments.peekLast();
         if (last == null || nowNanos - last.startNanos() > SEGMENT_NANOS) {
             last = new Segment(
@@ -26,16 +26,16 @@ final class DeferredMessages {
                             : new ByteWriter(last.messages().size() * 5 / 4));
             segments.add(last);
         }
-        last.messages().writeBytes(message.getArray(), message.getPosition(), message.getRemaining());
+        message.writeTo(last.messages());
     }
 
     /** Removes, in order, the messages that arrived up to about {@code timeNanos}. */
-    void drainUpTo(long timeNanos, Consumer<ByteReader> consumer) {
+    void drainUpTo(long timeNanos, Consumer<ChannelMessage> consumer) {
         while (!segments.isEmpty() && segments.element().startNanos() <= timeNanos) {
             ByteWriter messages = segments.remove().messages();
             ByteReader reader = new ByteReader(messages.getArray(), 0, messages.size());
             while (reader.hasRemaining()) {
-                consumer.accept(reader.readSlice());
+                consumer.accept(ChannelMessage.readFrom(reader));
             }
         }
     }

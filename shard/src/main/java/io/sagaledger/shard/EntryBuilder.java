@@ -12,16 +12,22 @@ final class EntryBuilder {
     /** The origin site of a write that no client waits for. */
     static final int NO_ORIGIN = NodeIds.SITE_COUNT;
 
-    private final ByteWriter payload = new ByteWriter(4096);
+    /**
+     * Precedes {@code otherCommands} in the entry. Credit replies free saga rows, which the entry's new sagas then reuse while they
+     * are in the CPU cache.
+     */
+    private final ByteWriter messages = new ByteWriter(4096);
+
+    private final ByteWriter otherCommands = new ByteWriter(4096);
 
     int size() {
-        return payload.size();
+        return messages.size() + otherCommands.size();
     }
 
     void addWrite(int originSite, long requestId, Principal principal, Request.Write write) {
         addOrigin(CommandType.WRITE, originSite, requestId);
-        principal.writeTo(payload);
-        RequestCodec.writeRequest(write, payload);
+        principal.writeTo(otherCommands);
+        RequestCodec.writeRequest(write, otherCommands);
     }
 
     void addRetry(int originSite, long requestId) {
@@ -29,36 +35,38 @@ final class EntryBuilder {
     }
 
     private void addOrigin(CommandType type, int originSite, long requestId) {
-        payload.writeEnum(type);
-        payload.writeByte(originSite);
-        payload.writeLong(requestId);
+        otherCommands.writeEnum(type);
+        otherCommands.writeByte(originSite);
+        otherCommands.writeLong(requestId);
     }
 
-    void addChannelMessage(int source, MessageQueue inbox, long sequence) {
-        payload.writeEnum(CommandType.CHANNEL_MESSAGE);
-        inbox.writeMessage(payload, source, sequence);
+    void addChannelMessage(ChannelMessage message) {
+        messages.writeEnum(CommandType.CHANNEL_MESSAGE);
+        message.writeTo(messages);
     }
 
     void addExpiry(long epoch, int maxCount) {
-        payload.writeEnum(CommandType.EXPIRY);
-        payload.writeVarLong(epoch);
-        payload.writeVarLong(maxCount);
+        otherCommands.writeEnum(CommandType.EXPIRY);
+        otherCommands.writeVarLong(epoch);
+        otherCommands.writeVarLong(maxCount);
     }
 
     void addCancelDelivered(long epoch, TransferId id) {
-        payload.writeEnum(CommandType.CANCEL_DELIVERED);
-        payload.writeVarLong(epoch);
-        id.writeTo(payload);
+        otherCommands.writeEnum(CommandType.CANCEL_DELIVERED);
+        otherCommands.writeVarLong(epoch);
+        id.writeTo(otherCommands);
     }
 
     void addCut(long cutNumber) {
-        payload.writeEnum(CommandType.CUT);
-        payload.writeVarLong(cutNumber);
+        otherCommands.writeEnum(CommandType.CUT);
+        otherCommands.writeVarLong(cutNumber);
     }
 
     byte[] takePayload() {
-        byte[] bytes = payload.toByteArray();
-        payload.clear();
+        messages.writeRaw(otherCommands.getArray(), 0, otherCommands.size());
+        byte[] bytes = messages.toByteArray();
+        messages.clear();
+        otherCommands.clear();
         return bytes;
     }
 }

@@ -32,13 +32,6 @@ final class MessageQueue {
         return new ByteReader(bytes, offset, getOffset(sequence + 1) - offset);
     }
 
-    /** Writes a retained message with its source and sequence, as frames and log entries carry it. */
-    void writeMessage(ByteWriter writer, int source, long sequence) {
-        writer.writeVarLong(source);
-        writer.writeVarLong(sequence);
-        writeContent(writer, sequence);
-    }
-
     /** Appends the remaining bytes of {@code message} and returns their sequence. */
     long add(ByteReader message) {
         int length = message.getRemaining();

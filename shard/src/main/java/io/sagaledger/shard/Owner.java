@@ -80,6 +80,15 @@ final class Owner {
                 && replica.getSender().getBacklog(payeeShard) < MAX_CHANNEL_BACKLOG;
     }
 
+    /** Returns false if the next entry is full. */
+    boolean tryAddMessage(ChannelMessage message) {
+        if (entry.size() >= MAX_ENTRY_BYTES) {
+            return false;
+        }
+        entry.addChannelMessage(message);
+        return true;
+    }
+
     void addVerdict(TransferId id, boolean approved) {
         entry.addWrite(EntryBuilder.NO_ORIGIN, 0, Principal.OPERATOR, new Request.SubmitVerdict(id, approved, epoch));
         proposeIfFull();
@@ -114,7 +123,7 @@ final class Owner {
     /** Proposes the next entry if the entry interval has passed, and returns when to call again. */
     long flushDecisions() {
         if (hasWork() && context.getNowNanos() >= nextProposalNanos) {
-            replica.getReceiver().addUnproposedMessages(entry, MAX_ENTRY_BYTES);
+            replica.getReceiver().proposeMessages(this);
             proposeEntry();
             // All shards of a worker propose at the same instants, so that they share frames and fsyncs.
             long intervalNanos = Math.max(1, context.getConfig().entryIntervalNanos());

@@ -187,9 +187,9 @@ final class Replica {
             }
             case STATE_HASH ->
                 hashes.recordHash(NodeIds.getSite(link.getNode()), message.readVarLong(), message.readLong());
-            case CHANNEL_MESSAGE -> receiver.onMessage(link, message);
-            case RELAYED_MESSAGE -> receiver.onRelayedMessage(link, message);
-            case CHANNEL_PROBE -> receiver.sendPosition(link, message.readVarInt());
+            case CHANNEL_MESSAGE -> receiver.onMessage(link, ChannelMessage.readFrom(message));
+            case RELAYED_MESSAGE -> receiver.onRelayedMessage(link, ChannelMessage.readFrom(message));
+            case CHANNEL_PROBE -> receiver.onProbe(link, message.readVarInt());
             case CHANNEL_POSITION ->
                 sender.onPosition(link.getNode(), message.readVarInt(), message.readVarLong(), message.readVarLong());
             case RELAY_OFFER -> receiver.onRelayOffer(link, message.readVarInt(), message.readVarLong());

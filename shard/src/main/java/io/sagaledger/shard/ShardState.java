@@ -111,12 +111,10 @@ final class ShardState {
     }
 
     private Runnable decodeMessage(ByteReader command, ApplyObserver observer) {
-        int source = command.readVarInt();
-        long sequence = command.readVarLong();
-        ByteReader message = command.readSlice();
-        ChannelState.Header header = ChannelState.Header.readFrom(message);
-        batchMessages.add(message);
-        return () -> applyMessage(source, sequence, header, message, observer);
+        ChannelMessage message = ChannelMessage.readFrom(command);
+        ChannelState.Header header = ChannelState.Header.readFrom(message.content());
+        batchMessages.add(message.content());
+        return () -> applyMessage(message.source(), message.sequence(), header, message.content(), observer);
     }
 
     private void applyMessage(
