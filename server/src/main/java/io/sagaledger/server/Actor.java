@@ -39,6 +39,9 @@ final class Actor<T> implements Mailbox<T> {
     /** Limits how long a backlog postpones timers and output. */
     private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    /** Reading the clock waits for all earlier instructions, so small tasks share one read. */
+    private static final int BYTES_PER_CLOCK_READ = 32 << 10;
+
     private static final int QUEUE_CHUNK_SIZE = 4096;
 
     private final Queue<Task<T>> queue = new MpscUnboundedArrayQueue<>(QUEUE_CHUNK_SIZE);
@@ -110,11 +113,15 @@ final class Actor<T> implements Mailbox<T> {
     private long runTasks(T state, long endNanos) {
         long consumedBytes = 0;
         long queueDelayNanos = 0;
+        long checkedBytes = 0;
         for (Task<T> task = queue.peek(); task != null; task = queue.peek()) {
-            long nowNanos = System.nanoTime();
-            if (nowNanos >= endNanos) {
-                queueDelayNanos = nowNanos - task.postedNanos();
-                break;
+            if (task.sizeBytes() == 0 || consumedBytes - checkedBytes >= BYTES_PER_CLOCK_READ) {
+                checkedBytes = consumedBytes;
+                long nowNanos = System.nanoTime();
+                if (nowNanos >= endNanos) {
+                    queueDelayNanos = nowNanos - task.postedNanos();
+                    break;
+                }
             }
             queue.remove().action().accept(state);
             consumedBytes += task.sizeBytes();

@@ -1,5 +1,6 @@
 package io.sagaledger.shard;
 
+import com.carrotsearch.hppc.BitSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -20,6 +21,10 @@ final class IdMap<V> {
     private final Map<Long, V> overflow = new HashMap<>();
     private long[] ids = new long[16];
     private List<@Nullable V> values = createSlots(ids.length);
+
+    /** Answers most lookups of absent ids from a few cache lines. */
+    private final BitSet occupiedSlots = new BitSet();
+
     private long maxOverflowId = Long.MIN_VALUE;
     private int size;
 
@@ -34,7 +39,7 @@ final class IdMap<V> {
     /** Adds a value whose {@code id} is not in the map. */
     void add(long id, V value) {
         size++;
-        if (values.get(getSlot(id)) != null && ids.length < (long) MAX_SLOTS_PER_VALUE * size) {
+        if (occupiedSlots.get(getSlot(id)) && ids.length < (long) MAX_SLOTS_PER_VALUE * size) {
             growRing();
         }
         insertIntoRing(id, value);
@@ -42,7 +47,7 @@ final class IdMap<V> {
 
     @Nullable
     V remove(long id) {
-        V removed = isInRing(id) ? values.set(getSlot(id), null) : id <= maxOverflowId ? overflow.remove(id) : null;
+        V removed = isInRing(id) ? clearSlot(getSlot(id)) : id <= maxOverflowId ? overflow.remove(id) : null;
         if (removed != null) {
             size--;
         }
@@ -67,7 +72,12 @@ final class IdMap<V> {
     }
 
     private boolean isInRing(long id) {
-        return ids[getSlot(id)] == id && values.get(getSlot(id)) != null;
+        return occupiedSlots.get(getSlot(id)) && ids[getSlot(id)] == id;
+    }
+
+    private @Nullable V clearSlot(int slot) {
+        occupiedSlots.clear(slot);
+        return values.set(slot, null);
     }
 
     private int getSlot(long id) {
@@ -82,6 +92,7 @@ final class IdMap<V> {
             maxOverflowId = Math.max(maxOverflowId, ids[slot]);
         }
         ids[slot] = id;
+        occupiedSlots.set(slot);
     }
 
     private void growRing() {
@@ -89,6 +100,7 @@ final class IdMap<V> {
         List<@Nullable V> oldValues = values;
         ids = new long[2 * oldIds.length];
         values = createSlots(ids.length);
+        occupiedSlots.clear();
         forEachSlot(oldIds, oldValues, this::insertIntoRing);
     }
 

@@ -13,6 +13,8 @@ import java.util.stream.Stream;
  */
 public final class HistoryLog {
     private static final int MAX_UNWRITTEN_BUFFERS = 64;
+    private static final int PREFETCHED_PAGE_COUNT = 2;
+    private static final int CACHE_LINE_BYTES = 64;
 
     private final ShardContext context;
     private final SegmentFiles files;
@@ -20,7 +22,10 @@ public final class HistoryLog {
     private final ByteWriter recordHeader = new ByteWriter();
     private final List<HistoryState.SegmentEnd> segmentEnds = new ArrayList<>();
 
-    /** The buffers that are not completely written, ending with {@code buffer}. Immutable, because views share it. */
+    /**
+     * The unwritten buffers, ending with {@code buffer}, after the last written one, because most reads are of recent records.
+     * Immutable, because views share it.
+     */
     private List<PageBuffer> buffers = List.of();
 
     private PageBuffer buffer;
@@ -30,6 +35,10 @@ public final class HistoryLog {
     private long currentPage;
     private int payloadIndex;
     private long timeMillis;
+
+    /** Keeps the compiler from eliminating the reads of {@link #prefetchPages}. */
+    @SuppressWarnings("unused")
+    private int prefetchSink;
 
     public HistoryLog(ShardContext context, SegmentFiles files, HistoryState state) {
         this.context = context;
@@ -138,7 +147,21 @@ public final class HistoryLog {
             submitCompletePages();
             buffer = new PageBuffer(currentPage, new byte[bufferBytes]);
             buffers = Stream.concat(buffers.stream(), Stream.of(buffer)).toList();
+        } else if (currentPage % PREFETCHED_PAGE_COUNT == 0) {
+            prefetchPages();
         }
+    }
+
+    /** Loads the next pages into the CPU cache with overlapping misses, so that appends do not wait for each line. */
+    private void prefetchPages() {
+        byte[] bytes = buffer.bytes();
+        int start = buffer.getPageStart(currentPage);
+        int end = Math.min(bytes.length, start + PREFETCHED_PAGE_COUNT * Pages.PAGE_BYTES);
+        int sum = 0;
+        for (int index = start; index < end; index += CACHE_LINE_BYTES) {
+            sum += bytes[index];
+        }
+        prefetchSink = sum;
     }
 
     /** Queues the write of all complete pages, ahead of any later task of the history queue. */
@@ -159,7 +182,7 @@ public final class HistoryLog {
     private void releaseBuffers(long endPage) {
         writtenEndPage = Math.max(writtenEndPage, endPage);
         buffers = buffers.stream()
-                .filter(candidate -> candidate.getEndPage() > endPage)
+                .filter(candidate -> candidate.getEndPage() >= endPage)
                 .toList();
     }
 
