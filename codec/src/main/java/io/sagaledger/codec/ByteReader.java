@@ -82,6 +82,19 @@ public final class ByteReader {
     }
 
     public long readVarLong() {
+        if (position <= bytes.length - Long.BYTES) {
+            long word = LittleEndian.getLong(bytes, position);
+            long stopBits = ~word & Varints.CONTINUATION_BITS;
+            int end = position + Long.numberOfTrailingZeros(stopBits) / Byte.SIZE + 1;
+            if (stopBits != 0 && end <= limit) {
+                position = end;
+                return Long.compress(word & (stopBits ^ (stopBits - 1)), Varints.PAYLOAD_BITS);
+            }
+        }
+        return readVarLongByBytes();
+    }
+
+    private long readVarLongByBytes() {
         long value = 0;
         int index = position;
         for (int shift = 0; shift < Long.SIZE && index < limit; shift += 7) {

@@ -73,15 +73,15 @@ public final class ByteWriter {
     /** Writes unsigned LEB128. A negative value takes 10 bytes. */
     public void writeVarLong(long value) {
         ensureCapacity(MAX_VARINT_BYTES);
-        byte[] target = bytes;
-        int position = size;
-        long remaining = value;
-        while ((remaining & ~0x7FL) != 0) {
-            target[position++] = (byte) (remaining | 0x80);
-            remaining >>>= 7;
+        if ((value >>> Varints.BITS_PER_WORD) != 0) {
+            writeLong(Long.expand(value, Varints.PAYLOAD_BITS) | Varints.CONTINUATION_BITS);
+            writeVarLong(value >>> Varints.BITS_PER_WORD);
+            return;
         }
-        target[position++] = (byte) remaining;
-        size = position;
+        long word = Long.expand(value, Varints.PAYLOAD_BITS);
+        int lastByteShift = (Long.SIZE - 1 - Long.numberOfLeadingZeros(word | 1)) & -Byte.SIZE;
+        LittleEndian.putLong(bytes, size, word | (Varints.CONTINUATION_BITS & ((1L << lastByteShift) - 1)));
+        size += lastByteShift / Byte.SIZE + 1;
     }
 
     /** Writes a ZigZag varint, which is short for small values of either sign. */
