@@ -77,7 +77,9 @@ public final class CheckpointFiles {
 
     /** Writes and commits a checkpoint. The pages of {@code history} must be durable. */
     public void writeCheckpoint(LogPosition position, HistoryState history, Snapshot snapshot) throws IOException {
-        commitCheckpoint(writeFile(createTemporaryFile(), position, history, snapshot));
+        Checkpoint checkpoint = writeFile(createTemporaryFile(), position, history, snapshot);
+        checkpoint.file().evictFromCache(0, checkpoint.file().getSize());
+        commitCheckpoint(checkpoint);
     }
 
     /** Fills and syncs the empty {@code file} without making it the latest checkpoint. */

@@ -3,15 +3,20 @@ package io.sagaledger.storage.file;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Path;
 
 /** A file of the operating system. */
 final class LocalFile implements StorageFile {
     /** The JDK copies heap buffers through a per-thread direct buffer as large as the largest transfer. */
     private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
+    private static final boolean LINUX = "Linux".equals(System.getProperty("os.name"));
+
+    private final Path path;
     private final FileChannel channel;
 
-    LocalFile(FileChannel channel) {
+    LocalFile(Path path, FileChannel channel) {
+        this.path = path;
         this.channel = channel;
     }
 
@@ -53,6 +58,13 @@ final class LocalFile implements StorageFile {
     @Override
     public void sync() throws IOException {
         channel.force(false);
+    }
+
+    @Override
+    public void evictFromCache(long position, long length) {
+        if (LINUX && length > 0) {
+            PageCache.evictRange(path, position, length);
+        }
     }
 
     @Override

@@ -45,17 +45,18 @@ public final class LocalFileSystem implements StorageFileSystem {
 
     /** Opens a file outside a data directory, possibly on read-only media. */
     public static StorageFile openReadOnly(Path path) throws IOException {
-        return new LocalFile(FileChannel.open(path, READ));
+        return new LocalFile(path, FileChannel.open(path, READ));
     }
 
     @Override
     public StorageFile openFile(String path) throws IOException {
-        return new LocalFile(FileChannel.open(root.resolve(path), READ, WRITE));
+        return new LocalFile(root.resolve(path), FileChannel.open(root.resolve(path), READ, WRITE));
     }
 
     @Override
     public StorageFile createFile(String path) throws IOException {
         return new LocalFile(
+                root.resolve(path),
                 FileChannel.open(root.resolve(path), Set.of(CREATE, TRUNCATE_EXISTING, READ, WRITE), OwnerOnly.FILE));
     }
 

@@ -27,4 +27,7 @@ public interface StorageFile extends Closeable {
 
     /** Has the effect of fdatasync. */
     void sync() throws IOException;
+
+    /** Advises that a synced range will seldom be read, so that the operating system reuses its memory first. */
+    default void evictFromCache(long position, long length) {}
 }

@@ -25,6 +25,12 @@ public final class SegmentFiles {
     /** Bounds the work that an invalid end of history can cause. The scrub finds any further missing segments. */
     private static final int MAX_MISSING_SEGMENTS = 1024;
 
+    /** The newest 32 MiB serve retries and event streams. Older history must not push the key index out of the page cache. */
+    private static final int CACHED_PAGE_COUNT = 32 << 10;
+
+    /** 2 MiB, the largest unit in which Linux caches a file. It does not evict part of one. */
+    private static final int PAGES_PER_EVICTION = 2 << 10;
+
     private final Directory directory;
     private final int pagesPerSegment;
     private final int syncIntervalBytes;
@@ -153,6 +159,16 @@ public final class SegmentFiles {
         }
         if (unsyncedBytes >= syncIntervalBytes) {
             syncPages();
+        }
+        for (long unit = firstPage / PAGES_PER_EVICTION; unit < endPage / PAGES_PER_EVICTION; unit++) {
+            evictPages(unit * PAGES_PER_EVICTION - CACHED_PAGE_COUNT);
+        }
+    }
+
+    private void evictPages(long firstPage) {
+        StorageFile file = firstPage < 0 ? null : filesByFirstPage.get(getSegmentStart(firstPage));
+        if (file != null) {
+            file.evictFromCache(getFilePosition(firstPage), (long) PAGES_PER_EVICTION * Pages.PAGE_BYTES);
         }
     }
 

@@ -121,6 +121,9 @@ final class BatchWriter {
     }
 
     private WalFile startSegment() throws IOException {
+        if (!segments.isEmpty()) {
+            pool.evictFile(segments.getLast().file(), segmentCapacityBytes);
+        }
         WalFile file = pool.takeFile();
         long nowNanos = monotonicNanos.getAsLong();
         pool.prepareNextFile(nextOffset * NANOS_PER_SECOND / Math.max(1, nowNanos - segmentStartNanos));

@@ -80,6 +80,11 @@ final class WalFilePool {
         spareFiles.add(spare);
     }
 
+    /** Frees the cached pages of a full segment, which only a restart reads. */
+    void evictFile(WalFile full, long sizeBytes) {
+        background.accept(() -> full.file().evictFromCache(0, sizeBytes));
+    }
+
     /** Takes back a released file. Spare files never outnumber live ones, so the pool shrinks with the log. */
     void recycleFile(WalFile released, int liveFileCount) throws IOException {
         if (released.file().getSize() < targetBytes / 2) {
