@@ -1,6 +1,7 @@
 package io.sagaledger.protocol;
 
 import io.sagaledger.codec.ByteWriter;
+import java.util.List;
 
 /** A shard's append-only record stream. Equal sequences of calls give equal offsets on every replica. */
 public interface HistoryWriter {
@@ -12,4 +13,9 @@ public interface HistoryWriter {
 
     /** Returns the offset that the next record gets. */
     long getNextOffset();
+
+    /** Returns the newest records with {@code keyHash}, newest first, as far as they are still in memory. Never blocks. */
+    default List<HistoryReader.IndexedRecord> findRecentRecords(long keyHash) {
+        return List.of();
+    }
 }

@@ -5,6 +5,7 @@ import io.sagaledger.ledger.Account;
 import io.sagaledger.protocol.AccountEntry;
 import io.sagaledger.protocol.HistoryWriter;
 import io.sagaledger.protocol.TransferId;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Appends entries and transfer records to the history, and adds their bytes to the state hash. */
@@ -20,6 +21,12 @@ final class HistoryAppender {
 
     long getNextOffset() {
         return history.getNextOffset();
+    }
+
+    /** Finds a saga that finished moments ago, without the thread switches of a history read. */
+    @Nullable
+    Saga findRecentSaga(long keyHash, Predicate<Saga> filter) {
+        return TransferRecords.findFirstMatch(history.findRecentRecords(keyHash), context.getShard(), filter);
     }
 
     /** Records a change that {@code account} already reflects. Only an opening entry has no {@code id}. */

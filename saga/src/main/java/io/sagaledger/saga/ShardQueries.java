@@ -9,6 +9,7 @@ import io.sagaledger.protocol.TransferKind;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Answers authorized reads, retries and audits. It changes no replicated state. */
 final class ShardQueries {
@@ -99,12 +100,14 @@ final class ShardQueries {
 
     private Answer findByKey(long account, String key, Function<Saga, Response> responder) {
         long keyHash = state.context.hashKey(account, key);
+        Predicate<Saga> hasKey = saga -> saga.hasKey(account, key);
         Saga inFlight = state.sagas.findByKey(keyHash, account, key);
-        if (inFlight != null) {
-            return new Answer.Ready(responder.apply(inFlight));
+        Saga inMemory = inFlight != null ? inFlight : appender.findRecentSaga(keyHash, hasKey);
+        if (inMemory != null) {
+            return new Answer.Ready(responder.apply(inMemory));
         }
         return new Answer.Deferred(history -> {
-            Saga finished = TransferRecords.findSaga(history, shard, keyHash, saga -> saga.hasKey(account, key));
+            Saga finished = TransferRecords.findSaga(history, shard, keyHash, hasKey);
             return finished == null ? Problems.createKeyNotFound(account, key) : responder.apply(finished);
         });
     }

@@ -10,6 +10,7 @@ import io.sagaledger.protocol.Step;
 import io.sagaledger.protocol.TransferId;
 import io.sagaledger.protocol.TransferKind;
 import io.sagaledger.protocol.TransferState;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +66,11 @@ final class TransferRecords {
 
     /** Returns the newest retained saga with {@code keyHash} that satisfies {@code filter}, which resolves hash collisions. */
     static @Nullable Saga findSaga(HistoryReader history, int shard, long keyHash, Predicate<Saga> filter) {
-        for (HistoryReader.IndexedRecord record : history.findByKeyHash(keyHash)) {
+        return findFirstMatch(history.findByKeyHash(keyHash), shard, filter);
+    }
+
+    static @Nullable Saga findFirstMatch(List<HistoryReader.IndexedRecord> records, int shard, Predicate<Saga> filter) {
+        for (HistoryReader.IndexedRecord record : records) {
             Saga saga = readSaga(shard, record);
             if (filter.test(saga)) {
                 return saga;

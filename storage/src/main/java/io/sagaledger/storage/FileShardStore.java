@@ -124,6 +124,13 @@ final class FileShardStore implements ShardStore, Closeable {
     }
 
     @Override
+    public List<HistoryReader.IndexedRecord> findRecentRecords(long keyHash) {
+        IndexView indexView = index.prepareView();
+        return new ViewReader(history.createMemoryView(), indexView)
+                .readMatches(keyHash, indexView.findRecentOffsets(keyHash));
+    }
+
+    @Override
     public boolean mightContain(long keyHash) {
         return index.prepareView().mightContain(keyHash);
     }

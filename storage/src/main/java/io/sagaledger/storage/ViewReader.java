@@ -32,8 +32,13 @@ final class ViewReader implements HistoryReader {
 
     @Override
     public List<IndexedRecord> findByKeyHash(long keyHash) {
-        List<IndexedRecord> records = new ArrayList<>();
-        for (long offset : index.findCandidateOffsets(keyHash)) {
+        return readMatches(keyHash, index.findCandidateOffsets(keyHash));
+    }
+
+    /** Returns the records at {@code offsets} that are in the view and have {@code keyHash}. */
+    List<IndexedRecord> readMatches(long keyHash, List<Long> offsets) {
+        List<IndexedRecord> records = new ArrayList<>(offsets.size());
+        for (long offset : offsets) {
             if (offset >= history.getFirstOffset() && offset < history.endOffset()) {
                 moveToRecord(offset);
                 if (cursor.isIndexed() && cursor.readKeyHash() == keyHash) {

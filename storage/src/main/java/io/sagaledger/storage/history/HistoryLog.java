@@ -90,6 +90,11 @@ public final class HistoryLog {
         return new HistoryView(files, firstPage, getNextOffset(), buffers);
     }
 
+    /** Returns a view of the buffered pages, which reads no file. */
+    public HistoryView createMemoryView() {
+        return new HistoryView(files, Math.max(firstPage, buffers.getFirst().firstPage()), getNextOffset(), buffers);
+    }
+
     public void advanceTime(long logTimeMillis) {
         timeMillis = Math.max(timeMillis, logTimeMillis);
     }

@@ -53,6 +53,14 @@ public final class IndexView {
         return offsets;
     }
 
+    /** Like {@link #findCandidateOffsets}, for the newest table alone. */
+    public List<Long> findRecentOffsets(long keyHash) {
+        List<Long> offsets = new ArrayList<>(1);
+        tables[tables.length - 1].findOffsets(Fingerprints.computeFingerprint(keyHash), offsets::add);
+        offsets.sort(Comparator.reverseOrder());
+        return offsets;
+    }
+
     /** Includes expired keys that no merge has removed yet. */
     public long estimateKeyCount() {
         return MergePolicy.countKeys(runs)
