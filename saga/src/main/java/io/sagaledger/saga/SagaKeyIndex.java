@@ -11,7 +11,9 @@ import java.util.Objects;
 /** Maps a key hash to the slots of the in-flight sagas that may have it. Colliding sagas are chained through their rows. */
 final class SagaKeyIndex {
     private static final int FIRST_SLOT = 1;
-    private static final int PAGE_COUNT = 128;
+
+    /** Few pages, so that their array headers stay in the CPU cache. */
+    private static final int PAGE_COUNT = 8;
 
     private final RowMap chains = new RowMap(2, PAGE_COUNT);
     private final SlotTable sagas;

@@ -24,8 +24,8 @@ public final class RowMap {
     private static final int MIN_GROWTH_ROWS = 4;
     private static final int PREFETCHED_BUCKET_COUNT = 4;
 
-    /** Limits what an invalid snapshot can allocate per page. A page with more rows grows as they are restored. */
-    private static final int MAX_RESTORED_CAPACITY = 1 << 14;
+    /** Limits the buckets that an invalid snapshot can allocate. A page with more rows grows as they are restored. */
+    private static final int MAX_RESTORED_CAPACITY = 1 << 18;
 
     private final int columnCount;
     private final PageDirectory pages;
@@ -194,9 +194,16 @@ public final class RowMap {
         }
     }
 
+    /** A snapshot can have more pages than this table. Pages whose indexes have the same low bits then merge. */
     private void readCapacities(ByteReader reader) {
+        long[] totals = new long[capacities.length];
         for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
-            resizePage(reader.readVarInt(), Math.min(reader.readVarInt(), MAX_RESTORED_CAPACITY));
+            totals[getPageIndex(reader.readVarInt())] += reader.readVarInt();
+        }
+        for (int pageIndex = 0; pageIndex < totals.length; pageIndex++) {
+            if (totals[pageIndex] > 0) {
+                resizePage(pageIndex, (int) Math.min(totals[pageIndex], MAX_RESTORED_CAPACITY));
+            }
         }
     }
 
