@@ -13,8 +13,6 @@ public record ClusterOptions(int nodesPerSite, int shardCount, NetworkProfile ne
     private static final String FILE_NAME = "dev.json";
     private static final int MAX_NODES_PER_SITE = 16;
     private static final int PORT_RANGE_SIZE = 200;
-    private static final int SITE_COUNT = 5;
-    private static final int MIN_NODE_CORES_FOR_TWO_WORKERS = 3;
 
     public ClusterOptions {
         if (nodesPerSite < 1 || nodesPerSite > MAX_NODES_PER_SITE) {
@@ -31,11 +29,6 @@ public record ClusterOptions(int nodesPerSite, int shardCount, NetworkProfile ne
     /** Precedes the nodes' ports, so that nodes can be added after them. */
     int getProxyPort() {
         return basePort - 1;
-    }
-
-    /** Returns whether the nodes have so few cores each that a second shard worker would only add wakeups and frames. */
-    boolean needsSingleWorker() {
-        return Runtime.getRuntime().availableProcessors() < MIN_NODE_CORES_FOR_TWO_WORKERS * SITE_COUNT * nodesPerSite;
     }
 
     static boolean existsIn(Path directory) {

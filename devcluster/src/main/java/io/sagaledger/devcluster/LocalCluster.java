@@ -111,9 +111,6 @@ public final class LocalCluster implements AutoCloseable {
         if (options.tls()) {
             arguments.add("--tls");
         }
-        if (options.needsSingleWorker()) {
-            arguments.add("--worker-threads=1");
-        }
         runCommand(arguments);
         options.writeTo(directory);
     }
