@@ -33,6 +33,11 @@ final class BatchInterval {
         return intervalNanos;
     }
 
+    /** Returns how much the load has added to the configured minimum. */
+    long getGrowthNanos() {
+        return intervalNanos - minimumNanos;
+    }
+
     long getNanos() {
         return intervalNanos;
     }

@@ -88,7 +88,7 @@ public final class Node implements AutoCloseable {
         onFatalError = recordError.andThen(fatalErrorHandler);
         topology = config.cluster().createInitialTopology();
         threads = new NodeThreads(topology.workerCount(), config.tuning().batchIntervalNanos(), onFatalError);
-        transport = createTransport(config);
+        transport = new PeerTransport(createTransportConfig(config), threads::getPeerPollIntervalNanos);
         membership = new Membership(config, transport);
         approvals = new ApprovalPoster(
                 SslContextBuilder.forClient()
@@ -96,7 +96,7 @@ public final class Node implements AutoCloseable {
                         .build(),
                 ApprovalPoster.DEFAULT_TIMEOUT,
                 config.approvalHosts()::includesHost);
-        apiLoops = EventLoops.createGroup("api", config.tuning().apiThreadCount());
+        apiLoops = EventLoops.createGroup("api", config.tuning().apiThreadCount(), threads::getApiPollIntervalNanos);
         requests = new RequestDispatcher(topology, threads.workers);
         health = new HealthMonitor(config, threads, transport, requests, membership);
         latencies = new LatencyCollector(node, createSender(Lane.CONSOLE), health::getClusterView);
@@ -165,8 +165,8 @@ public final class Node implements AutoCloseable {
         }
     }
 
-    private static PeerTransport createTransport(NodeConfig config) {
-        return new PeerTransport(new TransportConfig(
+    private static TransportConfig createTransportConfig(NodeConfig config) {
+        return new TransportConfig(
                 config.cluster().id(),
                 config.cluster().computeFingerprint(),
                 config.self().node(),
@@ -174,7 +174,7 @@ public final class Node implements AutoCloseable {
                 config.peerProxy(),
                 config.tls() == null ? null : config.tls().loadPeerTls(),
                 TransportConfig.DEFAULT_SILENCE_TIMEOUT_MILLIS,
-                config.tuning().getShardWriteIntervalNanos()));
+                config.tuning().getShardWriteIntervalNanos());
     }
 
     private NodeStorage openStorage() throws IOException {

@@ -20,6 +20,7 @@ final class NodeThreads {
     private static final int STORAGE_WRITE_THREADS = 4;
     private static final int STORAGE_READ_THREADS = 4;
     private static final long STOP_TIMEOUT_SECONDS = 5;
+    private static final int PEER_POLLS_PER_BATCH = 5;
 
     final Actor<ConsensusNode> consensus;
     final List<Actor<ShardHost>> workers;
@@ -28,13 +29,14 @@ final class NodeThreads {
     final ExecutorService storageWrites;
     final BatchingExecutor storageReads;
 
+    private final List<BatchInterval> intervals;
     private final ExecutorService storageReadPool;
     private final ScheduledExecutorService timer;
     private final Consumer<Throwable> onFatalError;
 
     NodeThreads(int workerCount, long batchIntervalNanos, Consumer<Throwable> onFatalError) {
         this.onFatalError = onFatalError;
-        List<BatchInterval> intervals = Stream.generate(() -> new BatchInterval(batchIntervalNanos, System.nanoTime()))
+        intervals = Stream.generate(() -> new BatchInterval(batchIntervalNanos, System.nanoTime()))
                 .limit(workerCount)
                 .toList();
         // A commit passes through consensus threads three times and through workers twice, so consensus waits less.
@@ -50,6 +52,16 @@ final class NodeThreads {
         storageReadPool = createPool("storage-read", STORAGE_READ_THREADS);
         storageReads = new BatchingExecutor(storageReadPool);
         timer = Executors.newSingleThreadScheduledExecutor(createThreadFactory("timer"));
+    }
+
+    /** A lightly loaded node reacts to its sockets at once. A busy one polls them a few times per batch. */
+    long getPeerPollIntervalNanos() {
+        return intervals.getFirst().getGrowthNanos() / PEER_POLLS_PER_BATCH;
+    }
+
+    /** A transfer passes through the API twice and through peer sockets about 20 times, so the API can wait longer. */
+    long getApiPollIntervalNanos() {
+        return 2 * getPeerPollIntervalNanos();
     }
 
     /** Repeats {@code task}, which must not block, on the timer thread. */

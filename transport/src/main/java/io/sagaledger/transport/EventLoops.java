@@ -20,6 +20,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /** Selects the epoll transport where its native library loads, and NIO elsewhere. */
 public final class EventLoops {
@@ -34,8 +35,16 @@ public final class EventLoops {
     private EventLoops() {}
 
     public static EventLoopGroup createGroup(String threadName, int threadCount) {
+        return createGroup(threadName, threadCount, () -> 0);
+    }
+
+    /** Creates event loops that poll their sockets at most once per {@code pollIntervalNanos}. */
+    public static EventLoopGroup createGroup(String threadName, int threadCount, LongSupplier pollIntervalNanos) {
         IoHandlerFactory handlers = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
-        return new MultiThreadIoEventLoopGroup(threadCount, new DefaultThreadFactory(threadName, true), handlers);
+        return new MultiThreadIoEventLoopGroup(
+                threadCount,
+                new DefaultThreadFactory(threadName, true),
+                executor -> new PacedIoHandler(handlers.newHandler(executor), pollIntervalNanos));
     }
 
     public static Class<? extends SocketChannel> getSocketChannelType() {

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
 
 /**
  * Exchanges frames with the other nodes of a cluster, on one event loop thread. A frame arrives intact and at most once. It is
@@ -30,8 +31,8 @@ public final class PeerTransport implements AutoCloseable {
     private static final int MAX_READS_PER_POLL = 4;
 
     private final TransportConfig config;
-    private final EventLoopGroup group = EventLoops.createGroup("peer-io", 1);
-    private final EventLoop eventLoop = group.next();
+    private final EventLoopGroup group;
+    private final EventLoop eventLoop;
     private final Map<Integer, InetSocketAddress> addresses = new ConcurrentHashMap<>();
     /** Each peer's links, indexed by the ordinal of their lane. */
     private final Map<Integer, List<OutboundLink>> links = new ConcurrentHashMap<>();
@@ -47,8 +48,10 @@ public final class PeerTransport implements AutoCloseable {
     /** Counts the frames that entered a send queue, and those dropped because it was full or the peer unknown. */
     public record Metrics(long sentFrameCount, long sentBytes, long droppedFrameCount) {}
 
-    public PeerTransport(TransportConfig config) {
+    public PeerTransport(TransportConfig config, LongSupplier pollIntervalNanos) {
         this.config = config;
+        group = EventLoops.createGroup("peer-io", 1, pollIntervalNanos);
+        eventLoop = group.next();
         dialer = new Dialer(config, eventLoop, node -> Objects.requireNonNull(addresses.get(node)));
         shardPacer = new WritePacer(eventLoop, config.shardWriteIntervalNanos());
         long intervalMillis = config.getKeepaliveIntervalMillis();

@@ -225,7 +225,7 @@ class PeerTransportTest {
     }
 
     private PeerTransport createTransport(TransportConfig config) {
-        transports.add(new PeerTransport(config));
+        transports.add(new PeerTransport(config, () -> 100_000));
         return transports.getLast();
     }
 
