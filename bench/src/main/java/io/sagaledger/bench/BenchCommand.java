@@ -65,18 +65,20 @@ public final class BenchCommand implements Callable<Integer> {
 
     private Report runScenario(Scenario scenario, PrintWriter progress) throws IOException, InterruptedException {
         try (HistoryFile history = options.historyFile == null ? null : new HistoryFile(options.historyFile);
-                TargetCluster cluster = openCluster(progress)) {
+                TargetCluster cluster = openCluster(scenario, progress)) {
             return new Benchmark(options, scenario, cluster, progress).runBenchmark(history);
         }
     }
 
-    private TargetCluster openCluster(PrintWriter progress) throws IOException, InterruptedException {
+    private TargetCluster openCluster(Scenario scenario, PrintWriter progress)
+            throws IOException, InterruptedException {
         if (options.clusterFile != null) {
             return TargetCluster.openExisting(options.clusterFile);
         }
         progress.println("Starting a local cluster");
         return TargetCluster.startTemporary(
                 new ClusterOptions(options.nodesPerSite, options.shardCount, options.network, 0, options.tls),
-                options.computeNodeHeapMebibytes());
+                options.computeNodeHeapMebibytes(),
+                options.getFaults(scenario));
     }
 }

@@ -317,4 +317,8 @@ final class BenchOptions {
                 + ((long) Math.min(maxRate, MAX_SIZED_RATE)) * HEAP_BYTES_PER_SAGA_PER_SECOND;
         return BASE_HEAP_MEBIBYTES + ((siteBytes / nodesPerSite) >> 20);
     }
+
+    List<Fault> getFaults(Scenario scenario) {
+        return faults.isEmpty() ? scenario.getFaults() : faults;
+    }
 }

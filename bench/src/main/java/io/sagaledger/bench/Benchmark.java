@@ -96,7 +96,7 @@ final class Benchmark {
     }
 
     private List<Fault> selectFaults() {
-        List<Fault> faults = options.faults.isEmpty() ? scenario.getFaults() : options.faults;
+        List<Fault> faults = options.getFaults(scenario);
         FaultRunner.checkTargets(faults, cluster.getAccess());
         if (faults.isEmpty() || (cluster.canInjectFaults() && !options.noFaults)) {
             return faults;

@@ -72,6 +72,11 @@ public final class LocalCluster implements AutoCloseable {
         return cluster;
     }
 
+    /** Connects the nodes of each site directly. Afterwards a partition can cut only the links between sites. */
+    public void bypassProxyWithinSites() throws IOException {
+        Files.writeString(getConfigFile(), "peer_proxy_within_site: false\n", StandardOpenOption.APPEND);
+    }
+
     /** Overrides JVM options of the nodes that this object starts from now on. */
     public void addNodeJavaOptions(List<String> javaOptions) {
         launcher.addJavaOptions(javaOptions);

@@ -171,7 +171,7 @@ public final class Node implements AutoCloseable {
                 config.cluster().computeFingerprint(),
                 config.self().node(),
                 NodeIds::format,
-                config.peerProxy(),
+                config::findPeerProxy,
                 config.tls() == null ? null : config.tls().loadPeerTls(),
                 TransportConfig.DEFAULT_SILENCE_TIMEOUT_MILLIS,
                 config.tuning().getShardWriteIntervalNanos());

@@ -17,6 +17,7 @@ import io.netty.resolver.NoopAddressResolverGroup;
 import java.net.InetSocketAddress;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Opens connections to peers: TCP, then the optional proxy tunnel, then optional TLS, then the handshake. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
@@ -43,18 +44,18 @@ final class Dialer {
 
     /** Connects and sends the handshake. {@code handler} receives the acceptor's frames. */
     ChannelFuture dialPeer(int node, Lane lane, ChannelHandler handler) {
+        InetSocketAddress proxyAddress = config.proxyAddresses().apply(node).orElse(null);
         ChannelFuture connected = new Bootstrap()
                 .group(eventLoop)
                 .channelFactory(EventLoops.createSocketFactory())
-                .resolver(
-                        config.proxyAddress() == null ? BackgroundResolver.INSTANCE : NoopAddressResolverGroup.INSTANCE)
+                .resolver(proxyAddress == null ? BackgroundResolver.INSTANCE : NoopAddressResolverGroup.INSTANCE)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .option(ChannelOption.TCP_NODELAY, true)
                 .option(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_BUFFER_BYTES)
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        addHandlers(channel, node, handler);
+                        addHandlers(channel, node, proxyAddress, handler);
                     }
                 })
                 .connect(peerAddresses.apply(node));
@@ -67,11 +68,12 @@ final class Dialer {
         });
     }
 
-    private void addHandlers(Channel channel, int node, ChannelHandler handler) {
+    private void addHandlers(
+            Channel channel, int node, @Nullable InetSocketAddress proxyAddress, ChannelHandler handler) {
         ChannelPipeline pipeline = channel.pipeline();
-        if (config.proxyAddress() != null) {
+        if (proxyAddress != null) {
             HttpHeaders headers = new DefaultHttpHeaders().set(PROXY_NODE_HEADER, getNodeName(config.node()));
-            HttpProxyHandler tunnel = new HttpProxyHandler(config.proxyAddress(), headers);
+            HttpProxyHandler tunnel = new HttpProxyHandler(proxyAddress, headers);
             tunnel.setConnectTimeoutMillis(config.silenceTimeoutMillis());
             pipeline.addLast(tunnel);
         }

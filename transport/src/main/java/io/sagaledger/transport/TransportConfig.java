@@ -1,6 +1,7 @@
 package io.sagaledger.transport;
 
 import java.net.InetSocketAddress;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sharedSettings the settings that must be equal on all nodes; a peer with another value is refused
  * @param nodeNames maps a node id to its name in logs, in proxy requests and in certificates
- * @param proxyAddress an HTTP proxy through which every outbound connection is tunnelled
+ * @param proxyAddresses maps a node id to the HTTP proxy through which connections to it are tunnelled
  * @param silenceTimeoutMillis how long a connection may deliver nothing before it is replaced
  * @param shardWriteIntervalNanos the least average time between two socket writes on the shard lane, over all peers
  */
@@ -18,7 +19,7 @@ public record TransportConfig(
         String sharedSettings,
         int node,
         IntFunction<String> nodeNames,
-        @Nullable InetSocketAddress proxyAddress,
+        IntFunction<Optional<InetSocketAddress>> proxyAddresses,
         @Nullable PeerTls tls,
         long silenceTimeoutMillis,
         long shardWriteIntervalNanos) {

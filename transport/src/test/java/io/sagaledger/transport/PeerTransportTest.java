@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -170,7 +171,14 @@ class PeerTransportTest {
         try (ServerSocket proxy = new ServerSocket(0, 1, LOOPBACK)) {
             InetSocketAddress peer = startAcceptor(null);
             createTransport(new TransportConfig(
-                            "cluster", "settings", DIALER, node -> "node" + node, getAddress(proxy), null, 3_000, 0))
+                            "cluster",
+                            "settings",
+                            DIALER,
+                            node -> "node" + node,
+                            _ -> Optional.of(getAddress(proxy)),
+                            null,
+                            3_000,
+                            0))
                     .setPeerAddress(ACCEPTOR, peer);
 
             try (Socket socket = proxy.accept()) {
@@ -218,7 +226,7 @@ class PeerTransportTest {
                 "settings",
                 node,
                 id -> "node" + id,
-                null,
+                _ -> Optional.empty(),
                 tls,
                 TransportConfig.DEFAULT_SILENCE_TIMEOUT_MILLIS,
                 WRITE_INTERVAL_NANOS);

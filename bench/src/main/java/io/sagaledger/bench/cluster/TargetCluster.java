@@ -25,11 +25,14 @@ public final class TargetCluster implements AutoCloseable {
     }
 
     /** Starts a local cluster, which {@link #close()} removes. */
-    public static TargetCluster startTemporary(ClusterOptions options, long nodeHeapMebibytes)
+    public static TargetCluster startTemporary(ClusterOptions options, long nodeHeapMebibytes, List<Fault> faults)
             throws IOException, InterruptedException {
         LocalCluster cluster = LocalCluster.createTemporary(options);
         if (nodeHeapMebibytes > 0) {
             cluster.reserveNodeHeap(nodeHeapMebibytes);
+        }
+        if (faults.stream().noneMatch(Fault::partitionsSingleNode)) {
+            cluster.bypassProxyWithinSites();
         }
         cluster.startNodes();
         return new TargetCluster(cluster.readClusterFile(), cluster, true);

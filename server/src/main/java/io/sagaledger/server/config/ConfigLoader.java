@@ -110,6 +110,7 @@ public final class ConfigLoader {
                 TimeUnit.HOURS.toMillis(
                         root.getInt("retention_hours", minRetentionHours, Integer.MAX_VALUE, minRetentionHours)),
                 root.hasKey("peer_proxy") ? parseProxy(root) : null,
+                root.getBoolean("peer_proxy_within_site", true),
                 parseApprovalHosts(root),
                 usesTls ? root.getSection("tls", tls -> parseTls(tls, nodeDirectory)) : null,
                 root.getSection("limits", ConfigLoader::parseLimits),

@@ -99,6 +99,13 @@ final class ConfigSection {
                 .toList();
     }
 
+    boolean getBoolean(String key, boolean defaultValue) {
+        if (hasKey(key) && !getValue(key).isBoolean()) {
+            throw createError(key, "must be true or false");
+        }
+        return mapping.path(key).asBoolean(defaultValue);
+    }
+
     boolean isFalse(String key) {
         return hasKey(key) && getValue(key).equals(BooleanNode.FALSE);
     }

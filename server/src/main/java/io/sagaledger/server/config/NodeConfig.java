@@ -1,10 +1,12 @@
 package io.sagaledger.server.config;
 
+import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.gateway.GatewayLimits;
 import io.sagaledger.gateway.HistoryOrigin.RestorePoint;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,7 @@ public record NodeConfig(
         Path witnessDirectory,
         long retentionMillis,
         @Nullable InetSocketAddress peerProxy,
+        boolean peerProxyWithinSite,
         ApprovalHosts approvalHosts,
         @Nullable TlsFiles tls,
         GatewayLimits limits,
@@ -32,5 +35,11 @@ public record NodeConfig(
                     "witness_directory=%s is inside data_directory=%s, so it cannot reveal an old copy of it"
                             .formatted(witnessDirectory, dataDirectory));
         }
+    }
+
+    /** Returns the proxy for connections to {@code node}. */
+    public Optional<InetSocketAddress> findPeerProxy(int node) {
+        boolean direct = !peerProxyWithinSite && NodeIds.getSite(node) == NodeIds.getSite(self.node());
+        return direct ? Optional.empty() : Optional.ofNullable(peerProxy);
     }
 }

@@ -90,6 +90,7 @@ class ConfigLoaderTest {
             worker_threads: 2       | shards: 10                     | Duplicate field 'shards'
             worker_threads: 2       | tuning: 3                      | tuning must be a YAML mapping
             worker_threads: 2       | peer_proxy: localhost:70000    | must be host:port
+            worker_threads: 2       | peer_proxy_within_site: 0      | must be true or false
             worker_threads: 2       | witness_directory: ./data/w    | is inside data_directory
             shards: 10              | # none                         | shards is required
             operator_token_hash: .* | operator_token_hash: secret    | operator_token_hash must match
