@@ -10,7 +10,7 @@ import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.nio.NioIoHandle;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.ssl.ApplicationProtocolConfig;
 import io.netty.handler.ssl.ApplicationProtocolNames;
@@ -61,7 +61,7 @@ public final class Gateway implements AutoCloseable {
             HttpRouter dispatcher = new HttpRouter(context, eventLoop, flushQueue, extraRoutes);
             services.put(eventLoop, new ConnectionInitializer.LoopServices(flushQueue, dispatcher));
         }
-        boolean nio = eventLoops instanceof IoEventLoopGroup group && group.isIoType(NioIoHandler.class);
+        boolean nio = eventLoops instanceof IoEventLoopGroup group && group.isCompatible(NioIoHandle.class);
         ChannelFuture binding = new ServerBootstrap()
                 .group(eventLoops)
                 .channel(nio ? NioServerSocketChannel.class : EpollServerSocketChannel.class)

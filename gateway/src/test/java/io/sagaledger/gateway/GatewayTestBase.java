@@ -3,11 +3,14 @@ package io.sagaledger.gateway;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandler;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.ThreadAwareExecutor;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -28,7 +31,7 @@ abstract class GatewayTestBase {
     static final String TRANSFER_BODY = "{'payer':1,'payee':2,'amount':500}";
 
     final FakeBackend backend = new FakeBackend();
-    final EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(2, NioIoHandler.newFactory());
+    final EventLoopGroup eventLoops = new MultiThreadIoEventLoopGroup(2, GatewayTestBase::createWrappedHandler);
     final HttpClient client =
             HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build();
     HistoryOrigin historyOrigin = FakeBackend.HISTORY_ORIGIN;
@@ -62,6 +65,15 @@ abstract class GatewayTestBase {
                 new GatewayConfig(address, 0, FakeBackend.SHARD_COUNT, historyOrigin, tokenHash, sslContext, limits),
                 backend,
                 eventLoops);
+    }
+
+    /** A node wraps its handlers too, so the gateway must not recognize NIO by the handler's class. */
+    private static IoHandler createWrappedHandler(ThreadAwareExecutor executor) {
+        IoHandler handler = NioIoHandler.newFactory().newHandler(executor);
+        return (IoHandler) Proxy.newProxyInstance(
+                IoHandler.class.getClassLoader(),
+                new Class<?>[] {IoHandler.class},
+                (_, method, arguments) -> method.invoke(handler, arguments));
     }
 
     /** Replaces single quotes, with which the tests write JSON, by double quotes. */
