@@ -31,6 +31,25 @@ class ByteCodecTest {
         assertThat(reader.hasRemaining()).isFalse();
     }
 
+    /** A round trip would accept a longer encoding, which would change history offsets and state hashes. */
+    @Property
+    void writesShortestLeb128(@ForAll long bits, @ForAll byte shift) {
+        long value = (bits | Long.MIN_VALUE) >>> shift;
+        ByteWriter expected = new ByteWriter();
+        for (long remaining = value; remaining != 0; remaining >>>= 7) {
+            expected.writeByte((int) (remaining & 0x7F) | (remaining >>> 7 == 0 ? 0 : 0x80));
+        }
+        ByteWriter actual = new ByteWriter();
+        actual.writeVarLong(value);
+
+        assertThat(actual.toByteArray()).isEqualTo(expected.toByteArray());
+        // The array continues past the limit here, as that of a slice does.
+        assertThat(new ByteReader(actual.getArray(), 0, actual.size()).readVarLong())
+                .isEqualTo(value);
+        assertThatThrownBy(new ByteReader(actual.getArray(), 0, actual.size() - 1)::readVarLong)
+                .isInstanceOf(MalformedDataException.class);
+    }
+
     @Test
     void rejectsReadsPastTheLimit() {
         byte[] bytes = {(byte) 0x80, 1, 0, 0};

@@ -54,6 +54,32 @@ class HistoryTest {
     }
 
     @Test
+    void findsOnlyTheNewestRecordsWithoutReadingFiles() {
+        for (int number = 0; number < 200; number++) {
+            ByteWriter record = new ByteWriter();
+            record.writeInt(number);
+            record.writeBytes(new byte[node.cluster.random.nextInt(1500)]);
+            node.store.appendIndexed(-1, record);
+            node.cluster.drainEvents();
+            long readCount = node.disk.getReadCount();
+
+            List<Integer> found = node.store.findRecentRecords(-1).stream()
+                    .map(match -> match.content().readInt())
+                    .toList();
+
+            assertThat(found)
+                    .isEqualTo(IntStream.iterate(number, next -> next - 1)
+                            .limit(found.size())
+                            .boxed()
+                            .toList());
+            assertThat(node.disk.getReadCount()).isEqualTo(readCount);
+            if (number == 0) {
+                assertThat(found).isNotEmpty();
+            }
+        }
+    }
+
+    @Test
     void rejectsEveryOffsetAtWhichNoRecordStarts() {
         List<Long> offsets = new ArrayList<>();
         for (int entry = 0; entry < 120; entry++) {

@@ -90,6 +90,21 @@ class TableTest {
     }
 
     @Test
+    void restoresRowMapWithAnotherPageCount() {
+        RowMap table = new RowMap(2, 16);
+        IntStream.rangeClosed(1, 5_000).forEach(key -> table.findOrInsert(key).set(1, -key));
+
+        for (int pageCount : new int[] {2, 128}) {
+            RowMap restored = new RowMap(2, pageCount);
+            restored.restore(serializeSnapshot(table.takeSnapshot()));
+
+            assertThat(restored.size()).isEqualTo(table.size());
+            assertThat(IntStream.rangeClosed(1, 5_000))
+                    .allMatch(key -> restored.findRow(key).get(1) == -key);
+        }
+    }
+
+    @Test
     void refusesSecondTraversalOfSnapshot() {
         TableSnapshot snapshot = new RowList(1).takeSnapshot();
         snapshot.forEachRow(_ -> {});
