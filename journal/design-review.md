@@ -43,7 +43,7 @@ configuration file.
 | `CallExecutor` and `Ownership` out of `Replica` | It applied the log, executed calls and tracked ownership. It is still about 400 lines, much of it wiring. |
 | `NodeLauncher` and `StartupPoller` out of `LocalCluster` | It also built JVM options and polled HTTP. |
 | `ServingPolicy` out of `Replica`; `ClusterFaults` out of `LocalCluster` | Each still had a second job. |
-| `HttpRouter`, `WalScan` | Each shared its earlier name with another class on a transfer's path. |
+| `HttpRouter`, `WalScan`, `MachineState`, `MachineContext` | Each shared its earlier name with another class on a transfer's path. |
 | `ChecksummedFile` | The identity and the cluster map each had their own sync and rename sequence. |
 | `TlsTrust`, `ClientConfig.createHttpClientBuilder` | Two trust store loaders and five copies of the client setup |
 | `ErrorCode.getApiName` | Three copies |

@@ -20,14 +20,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies authorized writes that create or update an account, or change the total issued. */
 final class AccountOperations {
-    private final ShardContext context;
+    private final MachineContext context;
     private final Ledger ledger;
     private final SagaTable sagas;
     private final ReplicatedSettings settings;
     private final IssuanceAllowance allowance;
     private final HistoryAppender history;
 
-    AccountOperations(ShardState state, HistoryAppender history) {
+    AccountOperations(MachineState state, HistoryAppender history) {
         context = state.context;
         ledger = state.ledger;
         sagas = state.sagas;

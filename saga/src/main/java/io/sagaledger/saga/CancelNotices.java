@@ -25,11 +25,11 @@ final class CancelNotices {
     private static final int COLUMN_COUNT = 7;
     private static final int PAGE_COUNT = 128;
 
-    private final ShardContext context;
+    private final MachineContext context;
     private final RowMap notices = new RowMap(COLUMN_COUNT, PAGE_COUNT);
     private final IntIntHashMap countsByParticipantId = new IntIntHashMap();
 
-    CancelNotices(ShardContext context) {
+    CancelNotices(MachineContext context) {
         this.context = context;
     }
 

@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 
 /** The decoded snapshot of a {@link SagaMachine}, for a tool that edits it and applies no log. */
 public final class DetachedState {
-    private final ShardState state;
+    private final MachineState state;
 
     public DetachedState(SagaConfig config, Supplier<ByteReader> chunks) {
         state = SagaMachines.createState(config, new NoEffects());

@@ -10,11 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends entries and transfer records to the history, and adds their bytes to the state hash. */
 final class HistoryAppender {
-    private final ShardContext context;
+    private final MachineContext context;
     private final HistoryWriter history;
     private final ByteWriter record = new ByteWriter();
 
-    HistoryAppender(ShardContext context, HistoryWriter history) {
+    HistoryAppender(MachineContext context, HistoryWriter history) {
         this.context = context;
         this.history = history;
     }

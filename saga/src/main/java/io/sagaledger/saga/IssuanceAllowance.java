@@ -29,12 +29,12 @@ final class IssuanceAllowance {
 
     private static final int MAX_CLAIM_COUNT = 256;
 
-    private final ShardContext context;
+    private final MachineContext context;
     private final Map<String, Long> allowances = new HashMap<>();
     private final List<IssuanceClaim> pendingClaims = new ArrayList<>();
     private final Map<IssuanceClaim, Decision> decisions = new LinkedHashMap<>();
 
-    IssuanceAllowance(ShardContext context) {
+    IssuanceAllowance(MachineContext context) {
         this.context = context;
     }
 

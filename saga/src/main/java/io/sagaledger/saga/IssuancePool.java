@@ -13,7 +13,7 @@ import java.util.List;
  * all shards, and is denied only if it also exceeds the result of a recall that began after it arrived.
  */
 final class IssuancePool {
-    private final ShardContext context;
+    private final MachineContext context;
     /** Bounded, because each shard limits its pending claims. */
     private final List<Waiter> waiters = new ArrayList<>();
 
@@ -25,13 +25,13 @@ final class IssuancePool {
     /** What shards have kept for granted claims during the current recall. It returns if a claim is abandoned. */
     private long reservedAmount;
 
-    IssuancePool(ShardContext context) {
+    IssuancePool(MachineContext context) {
         this.context = context;
         Sharding sharding = context.getSharding();
         availableAmount = Money.MAX_AMOUNT - sharding.shardCount() * IssuanceAllowance.getInitialAllowance(sharding);
     }
 
-    static IssuancePool readFrom(ShardContext context, ByteReader reader) {
+    static IssuancePool readFrom(MachineContext context, ByteReader reader) {
         IssuancePool pool = new IssuancePool(context);
         pool.waiters.addAll(reader.readList(Waiter::readFrom));
         pool.availableAmount = reader.readVarLong();

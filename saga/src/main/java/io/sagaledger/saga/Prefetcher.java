@@ -12,7 +12,7 @@ import java.util.List;
  * CPU overlaps the cache misses of independent reads, whereas apply would wait for each in turn.
  */
 final class Prefetcher {
-    private final ShardState state;
+    private final MachineState state;
     private final LongArrayList accountIds = new LongArrayList();
     private final LongArrayList keyHashes = new LongArrayList();
     private final LongArrayList existingKeyHashes = new LongArrayList();
@@ -21,7 +21,7 @@ final class Prefetcher {
     @SuppressWarnings("unused")
     private long sink;
 
-    Prefetcher(ShardState state) {
+    Prefetcher(MachineState state) {
         this.state = state;
     }
 

@@ -31,12 +31,12 @@ final class RefundCounters {
     private static final int COUNTER_KEY = 0;
     private static final int PAGE_COUNT = 512;
 
-    private final ShardContext context;
+    private final MachineContext context;
     private final RowMap counters = new RowMap(COLUMN_COUNT, PAGE_COUNT);
     private final SlotTable expiringKeys = new SlotTable(1);
     private final DeadlineQueue windowEnds = new DeadlineQueue();
 
-    RefundCounters(ShardContext context) {
+    RefundCounters(MachineContext context) {
         this.context = context;
     }
 

@@ -16,7 +16,7 @@ import java.util.TreeMap;
 
 /** One shard's copy of the settings. The control shard orders changes, broadcasts them and collects confirmations. */
 final class ReplicatedSettings {
-    private final ShardContext context;
+    private final MachineContext context;
     private final IntIntHashMap participantIdsByTokenId = new IntIntHashMap();
     private final BitSet approvingParticipantIds = new BitSet();
     private Settings settings = Settings.EMPTY;
@@ -29,7 +29,7 @@ final class ReplicatedSettings {
     /** Properties up to this version describe the machines of the cluster from whose backup this one was restored. */
     private long lastDiscardedVersion;
 
-    ReplicatedSettings(ShardContext context) {
+    ReplicatedSettings(MachineContext context) {
         this.context = context;
         confirmedVersions = new long[context.getSharding().shardCount()];
     }

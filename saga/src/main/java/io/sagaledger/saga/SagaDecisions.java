@@ -13,11 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies what ends the wait of an approving or held saga: a verdict, an accept, a reject or the deadline. The first one wins. */
 final class SagaDecisions {
-    private final ShardContext context;
+    private final MachineContext context;
     private final SagaTable sagas;
     private final SagaSteps steps;
 
-    SagaDecisions(ShardState state, SagaSteps steps) {
+    SagaDecisions(MachineState state, SagaSteps steps) {
         context = state.context;
         sagas = state.sagas;
         this.steps = steps;

@@ -17,12 +17,12 @@ public final class SagaMachines {
     /** Consumes exactly the chunks of one snapshot. It calls neither {@code history} nor {@code effects}, so any thread may run it. */
     public static SagaMachine restore(
             SagaConfig config, HistoryWriter history, SagaEffects effects, Supplier<ByteReader> chunks) {
-        ShardState state = createState(config, effects);
+        MachineState state = createState(config, effects);
         state.restore(new ChunkReader(chunks));
         return new ShardMachine(state, history);
     }
 
-    static ShardState createState(SagaConfig config, SagaEffects effects) {
-        return new ShardState(new ShardContext(config, effects, KeyHasher.createSeeded(config.keyHashSeed())));
+    static MachineState createState(SagaConfig config, SagaEffects effects) {
+        return new MachineState(new MachineContext(config, effects, KeyHasher.createSeeded(config.keyHashSeed())));
     }
 }

@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
 final class SagaStarter {
     private static final long REFUND_TIMEOUT_MILLIS = 10_000;
 
-    private final ShardState state;
+    private final MachineState state;
     private final SagaSteps steps;
 
-    SagaStarter(ShardState state, SagaSteps steps) {
+    SagaStarter(MachineState state, SagaSteps steps) {
         this.state = state;
         this.steps = steps;
     }

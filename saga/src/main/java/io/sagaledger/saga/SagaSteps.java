@@ -11,11 +11,11 @@ import java.util.Objects;
 
 /** Executes the steps of a saga and their compensation, in order from {@link #executeHold} to {@link #compensateSaga}. */
 final class SagaSteps {
-    private final ShardState state;
-    private final ShardContext context;
+    private final MachineState state;
+    private final MachineContext context;
     private final HistoryAppender history;
 
-    SagaSteps(ShardState state, HistoryAppender history) {
+    SagaSteps(MachineState state, HistoryAppender history) {
         this.state = state;
         this.context = state.context;
         this.history = history;

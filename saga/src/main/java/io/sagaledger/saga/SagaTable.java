@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The in-flight sagas of one shard in primitive tables, indexed by key hash, deadline and activation order. */
 final class SagaTable {
-    private final ShardContext context;
+    private final MachineContext context;
     private final Ledger ledger;
     private final SlotTable rows = new SlotTable(SagaRow.COLUMN_COUNT);
     private final BlobTable details = new BlobTable();
@@ -35,7 +35,7 @@ final class SagaTable {
 
     private long lastSequence;
 
-    SagaTable(ShardContext context, Ledger ledger) {
+    SagaTable(MachineContext context, Ledger ledger) {
         this.context = context;
         this.ledger = ledger;
     }

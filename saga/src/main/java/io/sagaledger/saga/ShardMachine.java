@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link SagaMachine} of a shard: authorizes each input and dispatches it to the component that applies it. */
 final class ShardMachine implements SagaMachine {
-    private final ShardState state;
-    private final ShardContext context;
+    private final MachineState state;
+    private final MachineContext context;
     private final Authorizer authorizer;
     private final AccountOperations accounts;
     private final SagaSteps steps;
@@ -26,7 +26,7 @@ final class ShardMachine implements SagaMachine {
     private final ShardQueries queries;
     private final Prefetcher prefetcher;
 
-    ShardMachine(ShardState state, HistoryWriter historyWriter) {
+    ShardMachine(MachineState state, HistoryWriter historyWriter) {
         this.state = state;
         context = state.context;
         HistoryAppender history = new HistoryAppender(context, historyWriter);

@@ -13,11 +13,11 @@ import java.util.function.Predicate;
 
 /** Answers authorized reads, retries and audits. It changes no replicated state. */
 final class ShardQueries {
-    private final ShardState state;
+    private final MachineState state;
     private final HistoryAppender appender;
     private final int shard;
 
-    ShardQueries(ShardState state, HistoryAppender appender) {
+    ShardQueries(MachineState state, HistoryAppender appender) {
         this.state = state;
         this.appender = appender;
         shard = state.context.getShard();

@@ -32,7 +32,7 @@ final class TestReplica implements SagaEffects {
     void restartFromSnapshot() {
         ArrayDeque<ByteReader> chunks = new ArrayDeque<>();
         machine.takeSnapshot().writeChunks(chunk -> chunks.add(new ByteReader(chunk.toByteArray())));
-        ShardState state = createState();
+        MachineState state = createState();
         state.restore(new ChunkReader(chunks::remove));
         assertThat(chunks).isEmpty();
         machine = new ShardMachine(state, history);
@@ -63,7 +63,7 @@ final class TestReplica implements SagaEffects {
         tasks.add(task);
     }
 
-    private ShardState createState() {
-        return new ShardState(new ShardContext(config, this, (_, key) -> key.hashCode() & 3));
+    private MachineState createState() {
+        return new MachineState(new MachineContext(config, this, (_, key) -> key.hashCode() & 3));
     }
 }

@@ -5,7 +5,7 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.protocol.Sharding;
 
 /** What all parts of one state machine share: configuration, outputs, the current log entry and the state hash. */
-final class ShardContext {
+final class MachineContext {
     private final SagaConfig config;
     private final SagaEffects effects;
     private final KeyHasher keyHasher;
@@ -14,7 +14,7 @@ final class ShardContext {
     private Stamp stamp = new Stamp(0, 0, 0);
     private long fencedDecisionCount;
 
-    ShardContext(SagaConfig config, SagaEffects effects, KeyHasher keyHasher) {
+    MachineContext(SagaConfig config, SagaEffects effects, KeyHasher keyHasher) {
         this.config = config;
         this.effects = effects;
         this.keyHasher = keyHasher;

@@ -12,10 +12,10 @@ import java.util.HashMap;
 import java.util.Map;
 
 /** All replicated state of one shard, and the order of its parts in a snapshot. */
-final class ShardState {
+final class MachineState {
     private static final int FORMAT_VERSION = 1;
 
-    final ShardContext context;
+    final MachineContext context;
     final Ledger ledger = new Ledger();
     final SagaTable sagas;
     final ReplicatedSettings settings;
@@ -24,7 +24,7 @@ final class ShardState {
     final IssuanceAllowance allowance;
     private final Map<String, IssuancePool> poolsByCurrency = new HashMap<>();
 
-    ShardState(ShardContext context) {
+    MachineState(MachineContext context) {
         this.context = context;
         sagas = new SagaTable(context, ledger);
         settings = new ReplicatedSettings(context);
