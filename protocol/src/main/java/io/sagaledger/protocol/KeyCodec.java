@@ -2,6 +2,7 @@ package io.sagaledger.protocol;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.LittleEndian;
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
 
@@ -37,26 +38,23 @@ public final class KeyCodec {
                 || key.charAt(23) != '-') {
             return false;
         }
-        long timeLow = parseGroup(key, 0, 8);
-        long timeMiddle = parseGroup(key, 9, 13);
-        long timeHigh = parseGroup(key, 14, 18);
-        long clockSequence = parseGroup(key, 19, 23);
-        long node = parseGroup(key, 24, UUID_LENGTH);
-        if ((timeLow | timeMiddle | timeHigh | clockSequence | node) < 0) {
+        byte[] text = key.getBytes(StandardCharsets.ISO_8859_1);
+        long first = parseGroups(text, 0, 4);
+        long second = parseGroups(text, 9, 14);
+        long third = parseGroups(text, 19, 24);
+        long fourth = parseGroups(text, 28, 32);
+        if ((first | second | third | fourth) < 0) {
             return false;
         }
         writer.writeByte(UUID_TAG);
-        writer.writeLong((timeLow << 32) | (timeMiddle << 16) | timeHigh);
-        writer.writeLong((clockSequence << 48) | node);
+        writer.writeLong((first << Integer.SIZE) | second);
+        writer.writeLong((third << Integer.SIZE) | fourth);
         return true;
     }
 
-    /** Returns the value of at most 15 digits, or a negative number if one is invalid. */
-    private static long parseGroup(String key, int start, int end) {
-        long value = 0;
-        for (int index = start; index < end; index++) {
-            value = (value << 4) | LowerCaseHex.parseDigit(key.charAt(index));
-        }
-        return value;
+    /** Returns the value of two groups of four digits, or -1 if a digit is invalid. */
+    private static long parseGroups(byte[] text, int firstStart, int secondStart) {
+        return LowerCaseHex.parseEightDigits(Integer.toUnsignedLong(LittleEndian.getInt(text, firstStart))
+                | ((long) LittleEndian.getInt(text, secondStart) << Integer.SIZE));
     }
 }

@@ -2,20 +2,24 @@ package io.sagaledger.protocol;
 
 /** Parses lower-case hexadecimal digits. The JDK's parsers also accept upper case, which would not be canonical. */
 final class LowerCaseHex {
-    private static final byte[] DIGIT_VALUES = createDigitValues();
+    private static final long ONE_PER_BYTE = 0x0101010101010101L;
+    private static final long LOW_NIBBLES = 0xF * ONE_PER_BYTE;
 
     private LowerCaseHex() {}
 
-    /** Returns the value of {@code digit}, or -1. A table avoids a mispredicted branch per random digit. */
-    static int parseDigit(char digit) {
-        return digit < DIGIT_VALUES.length ? DIGIT_VALUES[digit] : -1;
+    static boolean isDigit(char character) {
+        return (character >= '0' && character <= '9') || (character >= 'a' && character <= 'f');
     }
 
-    private static byte[] createDigitValues() {
-        byte[] values = new byte[Byte.MAX_VALUE + 1];
-        for (int character = 0; character < values.length; character++) {
-            values[character] = (byte) "0123456789abcdef".indexOf(character);
-        }
-        return values;
+    /** Returns the value of eight ASCII digits, the first of them in the lowest byte, or -1 if one is invalid. */
+    static long parseEightDigits(long digits) {
+        // Bit 6 marks a letter, whose low nibble is its value minus 9.
+        long nibbles = ((digits & LOW_NIBBLES) + 9 * ((digits >>> 6) & ONE_PER_BYTE)) & LOW_NIBBLES;
+        return formatNibbles(nibbles) == digits ? Long.compress(Long.reverseBytes(nibbles), LOW_NIBBLES) : -1;
+    }
+
+    private static long formatNibbles(long nibbles) {
+        long letters = ((nibbles + 6 * ONE_PER_BYTE) >>> 4) & ONE_PER_BYTE;
+        return nibbles + '0' * ONE_PER_BYTE + ('a' - '9' - 1) * letters;
     }
 }

@@ -62,7 +62,7 @@ public record TransferId(int shard, long sequence, long keyHash) {
 
     private static boolean isLowerCaseHex(String text, int start, int end) {
         for (int index = start; index < end; index++) {
-            if (LowerCaseHex.parseDigit(text.charAt(index)) < 0) {
+            if (!LowerCaseHex.isDigit(text.charAt(index))) {
                 return false;
             }
         }
