@@ -1,6 +1,5 @@
 package io.sagaledger.server;
 
-import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -44,10 +43,8 @@ final class Actor<T> implements Mailbox<T> {
     private static final int BYTES_PER_CLOCK_READ = 32 << 10;
 
     private static final int QUEUE_CHUNK_SIZE = 4096;
-    private static final int FETCH_BATCH_SIZE = 32;
 
-    private final Queue<Task<T>> fetchedTasks = new ArrayDeque<>();
-    private final MpscUnboundedArrayQueue<Task<T>> queue = new MpscUnboundedArrayQueue<>(QUEUE_CHUNK_SIZE);
+    private final Queue<Task<T>> queue = new MpscUnboundedArrayQueue<>(QUEUE_CHUNK_SIZE);
     private final AtomicLong queuedBytes = new AtomicLong();
     private final AtomicBoolean awaitingInput = new AtomicBoolean();
     private final ThreadFactory threadFactory;
@@ -117,7 +114,7 @@ final class Actor<T> implements Mailbox<T> {
         long consumedBytes = 0;
         long queueDelayNanos = 0;
         long checkedBytes = 0;
-        for (Task<T> task = peekTask(); task != null; task = peekTask()) {
+        for (Task<T> task = queue.peek(); task != null; task = queue.peek()) {
             if (task.sizeBytes() == 0 || consumedBytes - checkedBytes >= BYTES_PER_CLOCK_READ) {
                 checkedBytes = consumedBytes;
                 long nowNanos = System.nanoTime();
@@ -126,19 +123,11 @@ final class Actor<T> implements Mailbox<T> {
                     break;
                 }
             }
-            fetchedTasks.remove().action().accept(state);
+            queue.remove().action().accept(state);
             consumedBytes += task.sizeBytes();
         }
         queuedBytes.addAndGet(-consumedBytes);
         return queueDelayNanos;
-    }
-
-    /** Takes tasks from the queue in groups, so that their cache misses overlap. */
-    private @Nullable Task<T> peekTask() {
-        if (fetchedTasks.isEmpty()) {
-            queue.drain(fetchedTasks::add, FETCH_BATCH_SIZE);
-        }
-        return fetchedTasks.peek();
     }
 
     private void awaitInput(long deadlineNanos) {
