@@ -27,7 +27,11 @@ public final class ResourceMonitor {
 
     /** CPU times are cumulative since the first sample. */
     public record Sample(
-            long nodeCpuNanos, long proxyCpuNanos, long generatorCpuNanos, Map<String, Long> residentBytesBySite) {}
+            long nodeCpuNanos,
+            long proxyCpuNanos,
+            long generatorCpuNanos,
+            HostWaitTimes hostWaits,
+            Map<String, Long> residentBytesBySite) {}
 
     private final TargetCluster cluster;
     private final Map<Long, Long> cpuNanosByPid = new HashMap<>();
@@ -39,7 +43,8 @@ public final class ResourceMonitor {
 
     /** Called at the start of each second of the run. */
     public void recordSample() throws IOException {
-        Sample previous = samples.isEmpty() ? new Sample(0, 0, 0, Map.of()) : samples.getLast();
+        HostWaitTimes hostWaits = HostWaitTimes.readCurrent();
+        Sample previous = samples.isEmpty() ? new Sample(0, 0, 0, hostWaits, Map.of()) : samples.getLast();
         long nodeCpuNanos = previous.nodeCpuNanos();
         var residentBytesBySite = new TreeMap<String, Long>();
         for (ClusterFile.Node node : cluster.getLocalNodes()) {
@@ -50,7 +55,7 @@ public final class ResourceMonitor {
                 + cluster.getLinkProxyPid().stream().map(this::measureCpuDelta).sum();
         long generatorCpuNanos = previous.generatorCpuNanos()
                 + measureCpuDelta(ProcessHandle.current().pid());
-        samples.add(new Sample(nodeCpuNanos, proxyCpuNanos, generatorCpuNanos, residentBytesBySite));
+        samples.add(new Sample(nodeCpuNanos, proxyCpuNanos, generatorCpuNanos, hostWaits, residentBytesBySite));
     }
 
     /** Returns the sample at the start of that second, or the last one. */

@@ -1,6 +1,7 @@
 package io.sagaledger.bench.report;
 
 import io.sagaledger.bench.cluster.FaultRunner;
+import io.sagaledger.bench.cluster.HostWaitTimes;
 import io.sagaledger.bench.cluster.ResourceMonitor;
 import io.sagaledger.bench.cluster.StatusMonitor;
 import io.sagaledger.bench.cluster.Takeover;
@@ -66,6 +67,11 @@ public record Measurements(RunClock clock, List<Metrics> seconds, StatusMonitor 
                 cpuMicros,
                 computeRatio(
                         totalCpuNanos, (double) RunClock.NANOS_PER_SECOND * (countEndSecond - phase.measureSecond())),
+                measureWaitCores(phase.measureSecond(), phase.endSecond(), HostWaitTimes::stealNanos),
+                IntStream.range(phase.measureSecond(), phase.endSecond())
+                        .mapToDouble(second -> measureWaitCores(second, second + 1, HostWaitTimes::ioWaitNanos))
+                        .max()
+                        .orElse(0),
                 findPeakMemory(phase),
                 findSlowSeconds(phase),
                 scheduled.countAnswersByMillis(LatencyKind.TRANSFER));
@@ -112,6 +118,12 @@ public record Measurements(RunClock clock, List<Metrics> seconds, StatusMonitor 
         // A process on another host is not measured, which is different from using no CPU.
         cpuNanos.values().removeIf(nanos -> nanos == 0);
         return cpuNanos;
+    }
+
+    private double measureWaitCores(int startSecond, int endSecond, ToLongFunction<HostWaitTimes> field) {
+        long waitNanos = field.applyAsLong(resources.getSample(endSecond).hostWaits())
+                - field.applyAsLong(resources.getSample(startSecond).hostWaits());
+        return computeRatio(waitNanos, (double) RunClock.NANOS_PER_SECOND * (endSecond - startSecond));
     }
 
     private long findPeakInFlight(Phase phase) {

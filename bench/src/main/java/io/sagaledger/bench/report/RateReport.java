@@ -19,6 +19,8 @@ public record RateReport(
         double cpuUsPerTransfer,
         Map<String, Double> cpuUsPerTransferByProcess,
         double cpuCores,
+        double stealCores,
+        double maxIoWaitCores,
         Map<String, Long> memoryBytesBySite,
         List<Integer> slowSeconds,
         Map<Long, Long> latencyCountsByMs) {

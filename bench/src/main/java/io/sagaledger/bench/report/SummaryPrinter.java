@@ -64,8 +64,12 @@ public final class SummaryPrinter {
         printLatency("transfer", rate.latencyMs());
         rate.otherLatencyMs().forEach(this::printLatency);
         printLine(
-                "  CPU: %.1f us per transfer %s, %.1f cores",
-                rate.cpuUsPerTransfer(), rate.cpuUsPerTransferByProcess(), rate.cpuCores());
+                "  CPU: %.1f us per transfer %s, %.1f cores; steal %.1f cores; I/O wait up to %.1f cores",
+                rate.cpuUsPerTransfer(),
+                rate.cpuUsPerTransferByProcess(),
+                rate.cpuCores(),
+                rate.stealCores(),
+                rate.maxIoWaitCores());
         rate.memoryBytesBySite().values().stream()
                 .max(Long::compare)
                 .ifPresent(bytes ->
