@@ -79,6 +79,15 @@ Reading consensus, the WAL, checkpoints, history and the key index found no safe
 One delay remains, found by reading. Replicas drop expired history at their own checkpoints. If a key beyond the retention period is
 reused while the owner still has it and the answering replica does not, that replica repeats the write for 8 s before the next is tried.
 
+## Bugs in speed changes
+
+Reading each speed change found these before a release. Each has a test that fails without the fix.
+
+| Change | Bug |
+|---|---|
+| Event loops wrap their handler to pace polling | The gateway recognized NIO by the handler's class, so a node without the epoll library could not bind its port. |
+| UUID keys are parsed from their Latin-1 bytes | A surrogate pair becomes one byte. A UUID-shaped key with an emoji threw in `KeyCodec`, which runs on a worker and would halt the node. |
+
 ## Changed checks
 
 The four corrections in [simulator.md](simulator.md) and two changed tests were reviewed from their diffs.

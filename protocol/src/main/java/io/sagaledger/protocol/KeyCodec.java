@@ -39,6 +39,10 @@ public final class KeyCodec {
             return false;
         }
         byte[] text = key.getBytes(StandardCharsets.ISO_8859_1);
+        // A surrogate pair becomes a single replacement byte.
+        if (text.length != UUID_LENGTH) {
+            return false;
+        }
         long first = parseGroups(text, 0, 4);
         long second = parseGroups(text, 9, 14);
         long third = parseGroups(text, 19, 24);
