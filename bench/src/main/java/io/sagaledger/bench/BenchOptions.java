@@ -33,9 +33,9 @@ final class BenchOptions {
 
     private static final long BASE_HEAP_MEBIBYTES = 704;
     private static final long HEAP_BYTES_PER_ACCOUNT = 96;
-    private static final long HEAP_BYTES_PER_SAGA_PER_SECOND = 16 << 10;
+    private static final long HEAP_BYTES_PER_SAGA_PER_SECOND = 20 << 10;
     /** One host refuses load above about this rate, so more heap would stay unused. */
-    private static final int MAX_SIZED_RATE = 400_000;
+    private static final int MAX_SIZED_RATE = 330_000;
 
     private static final int MAX_PORT = 65_535;
     private static final List<String> WORKLOAD_ONLY_OPTIONS = List.of(

@@ -12,10 +12,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** Advances activities and flushes their clients on one event loop, at a fixed interval. */
+/** Advances activities and flushes their clients on one event loop, at intervals. */
 public final class LoadWorker {
     /** A longer interval means fewer system calls on both sides. It is added to the mean measured latency. */
-    private static final long TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    /** The interval doubles after an iteration of the event loop that took longer than this. */
+    private static final long BUSY_ITERATION_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
 
     private final EventLoop eventLoop;
     private final ClientContext context;
@@ -28,7 +31,7 @@ public final class LoadWorker {
         this.eventLoop = eventLoop;
         this.context = context;
         bulkClient = createClient(BulkJob.createClientConfig(context.cluster().getOperatorToken()));
-        scheduleTick();
+        scheduleTick(TICK_INTERVAL_NANOS);
     }
 
     public EventLoop getEventLoop() {
@@ -61,11 +64,13 @@ public final class LoadWorker {
      * wake-ups does not depend on how the nodes batch their results. Deadlines are multiples of the
      * interval, so workers that share an event loop share one sleep.
      */
-    private void scheduleTick() {
-        long deadlineNanos = (Math.floorDiv(System.nanoTime(), TICK_INTERVAL_NANOS) + 1) * TICK_INTERVAL_NANOS;
+    private void scheduleTick(long intervalNanos) {
+        long startNanos = System.nanoTime();
+        long deadlineNanos = (Math.floorDiv(startNanos, intervalNanos) + 1) * intervalNanos;
         Runnable tick = () -> {
-            LockSupport.parkNanos(deadlineNanos - System.nanoTime());
-            scheduleTick();
+            long nowNanos = System.nanoTime();
+            LockSupport.parkNanos(deadlineNanos - nowNanos);
+            scheduleTick(nowNanos - startNanos > BUSY_ITERATION_NANOS ? 2 * TICK_INTERVAL_NANOS : TICK_INTERVAL_NANOS);
             runTick();
         };
         // Unlike execute, schedule lets the event loop poll its sockets before it runs the task.
