@@ -3,11 +3,11 @@ package io.sagaledger.server;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The least time between two cycles of a shard worker. It grows with the square of the worker's utilization: a lightly loaded node
+ * The least time between two cycles of a shard worker. It grows with the cube of the worker's utilization: a lightly loaded node
  * keeps its latency, and a busy one spreads each wakeup, frame, fsync and cold cache over more transfers.
  */
 final class BatchInterval {
-    private static final double UTILIZATION_AT_MINIMUM = 0.2;
+    private static final double UTILIZATION_AT_MINIMUM = 0.27;
     private static final double MAX_FACTOR = 6;
     private static final double AVERAGING_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -29,7 +29,7 @@ final class BatchInterval {
         utilization +=
                 ((endNanos - startNanos) / elapsedNanos - utilization) * Math.min(1, elapsedNanos / AVERAGING_NANOS);
         double ratio = utilization / UTILIZATION_AT_MINIMUM;
-        intervalNanos = (long) (minimumNanos * Math.clamp(ratio * ratio, 1, MAX_FACTOR));
+        intervalNanos = (long) (minimumNanos * Math.clamp(ratio * ratio * ratio, 1, MAX_FACTOR));
         return intervalNanos;
     }
 

@@ -174,7 +174,7 @@ public final class Node implements AutoCloseable {
                 config::findPeerProxy,
                 config.tls() == null ? null : config.tls().loadPeerTls(),
                 TransportConfig.DEFAULT_SILENCE_TIMEOUT_MILLIS,
-                config.tuning().getShardWriteIntervalNanos());
+                config.tuning().getShardWriteIntervalNanos(config.nodes().size()));
     }
 
     private NodeStorage openStorage() throws IOException {

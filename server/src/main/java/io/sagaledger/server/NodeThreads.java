@@ -61,7 +61,7 @@ final class NodeThreads {
 
     /** A transfer passes through the API twice and through peer sockets about 20 times, so the API can wait longer. */
     long getApiPollIntervalNanos() {
-        return 2 * getPeerPollIntervalNanos();
+        return 3 * getPeerPollIntervalNanos();
     }
 
     /** Repeats {@code task}, which must not block, on the timer thread. */

@@ -16,8 +16,11 @@ public record Tuning(
         long auditIntervalNanos) {
     private static final int SHARD_WRITES_PER_BATCH_INTERVAL = 4;
 
+    /** Up to this cluster size a node has so few peers that pacing its writes only adds latency. */
+    private static final int MAX_UNPACED_NODES = 15;
+
     /** Returns the least average time between two socket writes that carry the frames of shard workers. */
-    public long getShardWriteIntervalNanos() {
-        return batchIntervalNanos / SHARD_WRITES_PER_BATCH_INTERVAL;
+    public long getShardWriteIntervalNanos(int nodeCount) {
+        return nodeCount <= MAX_UNPACED_NODES ? 0 : batchIntervalNanos / SHARD_WRITES_PER_BATCH_INTERVAL;
     }
 }
