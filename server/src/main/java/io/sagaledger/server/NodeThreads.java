@@ -42,7 +42,7 @@ final class NodeThreads {
         // A commit passes through consensus threads three times and through workers twice, so consensus waits less.
         consensus = new Actor<>(
                 createThreadFactory("consensus"), (_, _) -> intervals.getFirst().getNanos() / 2);
-        ThreadFactory workerFactory = createThreadFactory("worker");
+        ThreadFactory workerFactory = createThreadFactory("worker", Thread.MAX_PRIORITY);
         workers = intervals.stream()
                 .map(interval -> new Actor<ShardHost>(workerFactory, interval::recordCycle))
                 .toList();
@@ -108,9 +108,14 @@ final class NodeThreads {
     }
 
     private ThreadFactory createThreadFactory(String name) {
+        return createThreadFactory(name, Thread.NORM_PRIORITY);
+    }
+
+    private ThreadFactory createThreadFactory(String name, int priority) {
         return Thread.ofPlatform()
                 .name(name + "-", 0)
                 .daemon()
+                .priority(priority)
                 .uncaughtExceptionHandler((_, error) -> onFatalError.accept(error))
                 .factory();
     }
