@@ -17,12 +17,14 @@ final class FrameDispatcher implements FrameReceiver {
     private final NodeThreads threads;
     private final NodeStorage storage;
     private final LatencyCollector latencies;
+    private final LoadShedder shedder;
     private final LongAdder droppedFrameCount = new LongAdder();
 
-    FrameDispatcher(NodeThreads threads, NodeStorage storage, LatencyCollector latencies) {
+    FrameDispatcher(NodeThreads threads, NodeStorage storage, LatencyCollector latencies, LoadShedder shedder) {
         this.threads = threads;
         this.storage = storage;
         this.latencies = latencies;
+        this.shedder = shedder;
     }
 
     @Override
@@ -36,7 +38,13 @@ final class FrameDispatcher implements FrameReceiver {
                     queueFrame(threads.workers.get(worker), payload, host -> host.onFrame(sourceNode, payload));
                 }
             }
-            case CONSOLE -> latencies.onFrame(sourceNode, payload);
+            case CONSOLE -> {
+                if (worker == LoadReporter.REPORT_WORKER) {
+                    shedder.recordReport(sourceNode, payload, System.nanoTime());
+                } else {
+                    latencies.onFrame(sourceNode, payload);
+                }
+            }
             case STORAGE -> storage.onFrame(sourceNode, payload);
         }
     }

@@ -1,52 +1,116 @@
 package io.sagaledger.server;
 
+import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.protocol.Request;
+import io.sagaledger.shard.Topology;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses a fraction of new requests, in proportion to the queue delay of one worker, once that delay has stayed high. A burst, such
- * as a takeover or a collector pause, drains by itself and refuses nothing.
+ * Refuses new requests for the shards of overloaded workers. A worker's load comes from every gateway, so the nodes of a site
+ * exchange reports: one byte per worker, with the percentage to refuse. Thread-safe, so that a refusal waits in no queue.
  */
 final class LoadShedder {
-    private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long REFUSE_ALL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
-    private static final long BURST_TOLERANCE_NANOS = TimeUnit.SECONDS.toNanos(4);
+    private static final int PERCENT = 100;
+    private static final long REPORT_LIFETIME_NANOS = Duration.ofSeconds(1).toNanos();
 
-    private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private record Report(byte[] percentagesByWorker, long receivedNanos) {}
 
-    private long previousCycleNanos;
-    private long belowTargetNanos;
-    private long overloadedUntilNanos;
-    private volatile double refusedFraction;
-
-    LoadShedder(long nowNanos) {
-        previousCycleNanos = nowNanos;
-        belowTargetNanos = nowNanos;
-        overloadedUntilNanos = nowNanos;
-    }
-
-    /** Called by the worker after each cycle. */
-    void recordQueueDelay(long delayNanos, long nowNanos) {
-        // The queue delay after a pause of the process is a new burst, not a sustained overload.
-        if (nowNanos - previousCycleNanos > PAUSE_NANOS) {
-            belowTargetNanos = nowNanos;
-        }
-        previousCycleNanos = nowNanos;
-        if (delayNanos <= TARGET_DELAY_NANOS) {
-            belowTargetNanos = nowNanos;
-            refusedFraction = 0;
-        } else if (nowNanos < overloadedUntilNanos || nowNanos - belowTargetNanos > BURST_TOLERANCE_NANOS) {
-            overloadedUntilNanos = nowNanos + BURST_TOLERANCE_NANOS;
-            refusedFraction =
-                    (double) (delayNanos - TARGET_DELAY_NANOS) / (REFUSE_ALL_DELAY_NANOS - TARGET_DELAY_NANOS);
+    private record Refusals(Topology topology, byte[] percentagesByShard) {
+        /** A transfer id can name a shard that does not exist. */
+        int getPercentage(int shard) {
+            return shard >= 0 && shard < percentagesByShard.length ? percentagesByShard[shard] : 0;
         }
     }
 
-    /** Thread-safe, so that a refusal does not wait in the worker's queue. */
+    private final int localNode;
+    private final List<RefusalController> controllers;
+    private final Map<Integer, Report> reportsByNode = new ConcurrentHashMap<>();
+    private volatile long apiDelayNanos;
+
+    /** Null unless a node of this site has reported an overload within the lifetime of a report. */
+    private volatile @Nullable Refusals refusals;
+
+    LoadShedder(int localNode, int workerCount, long nowNanos) {
+        this.localNode = localNode;
+        controllers = Stream.generate(() -> new RefusalController(nowNanos))
+                .limit(workerCount)
+                .toList();
+    }
+
+    /** Called by {@code worker} after each cycle. */
+    void recordQueueDelay(int worker, long delayNanos, long nowNanos) {
+        boolean overloaded = isOverloaded();
+        // A busy API thread alone is ordinary backpressure. Under overload it delays the refusals, so it counts too.
+        long effectiveDelayNanos = overloaded ? Math.max(delayNanos, apiDelayNanos) : delayNanos;
+        controllers.get(worker).recordQueueDelay(effectiveDelayNanos, overloaded, nowNanos);
+    }
+
+    void recordApiDelay(long delayNanos) {
+        apiDelayNanos = delayNanos;
+    }
+
+    boolean isOverloaded() {
+        return refusals != null;
+    }
+
+    void recordReport(int node, byte[] percentagesByWorker, long nowNanos) {
+        reportsByNode.put(node, new Report(percentagesByWorker, nowNanos));
+    }
+
+    /** Recomputes what to refuse, and returns the report for the site's other nodes, or null if no local worker is overloaded. */
+    byte @Nullable [] updateRefusals(Topology topology, long nowNanos) {
+        byte[] localPercentages = new byte[controllers.size()];
+        boolean overloaded = false;
+        for (int worker = 0; worker < localPercentages.length; worker++) {
+            localPercentages[worker] = (byte) (PERCENT * controllers.get(worker).getRefusedFraction());
+            overloaded |= localPercentages[worker] > 0;
+        }
+        // Zero percentages replace the previous report but keep its time, so that it expires.
+        Report previous = reportsByNode.get(localNode);
+        if (overloaded) {
+            recordReport(localNode, localPercentages, nowNanos);
+        } else if (previous != null) {
+            recordReport(localNode, localPercentages, previous.receivedNanos());
+        }
+        reportsByNode.values().removeIf(report -> nowNanos - report.receivedNanos() > REPORT_LIFETIME_NANOS);
+        refusals = reportsByNode.isEmpty() ? null : computeRefusals(topology, localPercentages);
+        return reportsByNode.containsKey(localNode) ? localPercentages : null;
+    }
+
+    /** A request passes through the local worker of its shard, and then the worker of the site's replica. */
+    private Refusals computeRefusals(Topology topology, byte[] localPercentages) {
+        byte[] percentagesByShard = new byte[topology.sharding().getGroupCount()];
+        for (int shard = 0; shard < percentagesByShard.length; shard++) {
+            int worker = topology.getWorker(shard);
+            Report report = reportsByNode.get(topology.getNode(shard, NodeIds.getSite(localNode)));
+            percentagesByShard[shard] = (byte)
+                    Math.max(localPercentages[worker], report == null ? 0 : report.percentagesByWorker()[worker]);
+        }
+        return new Refusals(topology, percentagesByShard);
+    }
+
     boolean shouldRefuse(Request request) {
-        double fraction = refusedFraction;
-        return fraction > 0 && isNewWork(request) && ThreadLocalRandom.current().nextDouble() < fraction;
+        Refusals current = refusals;
+        if (current == null || !isNewWork(request)) {
+            return false;
+        }
+        int percentage = current.getPercentage(current.topology().getShard(request));
+        if (request instanceof Request.CreateTransfer transfer) {
+            int payeeShard = current.topology().sharding().getShard(transfer.payee());
+            percentage = Math.max(percentage, current.getPercentage(payeeShard));
+        }
+        // A read has to pass twice, because refused clients poll, and their polls would displace transfers.
+        return drawRefusal(percentage) || (request instanceof Request.Read && drawRefusal(percentage));
+    }
+
+    private static boolean drawRefusal(int percentage) {
+        return ThreadLocalRandom.current().nextInt(PERCENT) < percentage;
     }
 
     /** Decisions and the local reads that authorize them finish admitted sagas, and an operator must reach an overloaded cluster. */

@@ -73,6 +73,7 @@ public final class Node implements AutoCloseable {
     private final Membership membership;
     private final ApprovalPoster approvals;
     private final EventLoopGroup apiLoops;
+    private final LoadShedder shedder;
     private final RequestDispatcher requests;
     private final HealthMonitor health;
     private final NodeMetrics metrics = new NodeMetrics();
@@ -97,7 +98,8 @@ public final class Node implements AutoCloseable {
                 ApprovalPoster.DEFAULT_TIMEOUT,
                 config.approvalHosts()::includesHost);
         apiLoops = EventLoops.createGroup("api", config.tuning().apiThreadCount(), threads::getApiPollIntervalNanos);
-        requests = new RequestDispatcher(topology, threads.workers);
+        shedder = new LoadShedder(node, topology.workerCount(), System.nanoTime());
+        requests = new RequestDispatcher(topology, threads.workers, shedder);
         health = new HealthMonitor(config, threads, transport, requests, membership);
         latencies = new LatencyCollector(node, createSender(Lane.CONSOLE), health::getClusterView);
         backend = new NodeBackend(
@@ -206,7 +208,7 @@ public final class Node implements AutoCloseable {
         DiskVerdict verdict = storage.replayWal(consensus::replayWalRecord);
         LOG.info("Opened data_directory={} with disk_state={}", config.dataDirectory(), verdict);
 
-        FrameDispatcher frames = new FrameDispatcher(threads, storage, latencies);
+        FrameDispatcher frames = new FrameDispatcher(threads, storage, latencies, shedder);
         NodePlacement placement = new NodePlacement(threads, transport, membership, onFatalError);
         PlacementAgent agent = new PlacementAgent(
                 new PlacementAgent.Config(config.cluster().id(), node, membership.getMap()),
@@ -248,7 +250,7 @@ public final class Node implements AutoCloseable {
             worker.startThread(
                     new ShardHost(hostConfig, membership.getMap().topology(), new WorkerEnvironment(worker, outputs)),
                     (host, queueDelayNanos) -> {
-                        requests.recordQueueDelay(hostConfig.worker(), queueDelayNanos, System.nanoTime());
+                        shedder.recordQueueDelay(hostConfig.worker(), queueDelayNanos, System.nanoTime());
                         threads.storageReads.flushTasks();
                         return host.flushOutput();
                     });
@@ -265,6 +267,8 @@ public final class Node implements AutoCloseable {
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, health::pollHealth);
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, new ChangeLogger(health)::logChanges);
         threads.scheduleTask(Duration.ofNanos(config.tuning().auditIntervalNanos()), audit::startAudit);
+        LoadReporter reporter = new LoadReporter(node, shedder, apiLoops, transport);
+        threads.scheduleTask(LoadReporter.INTERVAL, () -> reporter.reportLoad(membership.getMap(), health.isReady()));
         metrics.registerHealth(health);
         metrics.registerAudit(audit);
         metrics.registerApprovals(approvals);

@@ -16,28 +16,23 @@ final class RequestDispatcher {
     private static final int ESTIMATED_REQUEST_BYTES = 512;
     private static final long MAX_QUEUED_BYTES = 32L << 20;
     private static final Response OVERLOADED =
-            new Response.Problem(ErrorCode.OVERLOADED, "The node's request queue is full. The request had no effect.");
+            new Response.Problem(ErrorCode.OVERLOADED, "The site is overloaded. The request had no effect.");
 
     private final Topology topology;
     private final List<Actor<ShardHost>> workers;
-    private final List<LoadShedder> loadShedders;
+    private final LoadShedder shedder;
     private volatile Settings settings = Settings.EMPTY;
 
-    RequestDispatcher(Topology topology, List<Actor<ShardHost>> workers) {
+    RequestDispatcher(Topology topology, List<Actor<ShardHost>> workers, LoadShedder shedder) {
         this.topology = topology;
         this.workers = workers;
-        loadShedders =
-                workers.stream().map(_ -> new LoadShedder(System.nanoTime())).toList();
-    }
-
-    void recordQueueDelay(int worker, long delayNanos, long nowNanos) {
-        loadShedders.get(worker).recordQueueDelay(delayNanos, nowNanos);
+        this.shedder = shedder;
     }
 
     /** Queues {@code request}. Follow a burst of calls with {@link #wakeWorkers}. */
     void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
         int worker = topology.getWorker(topology.getShard(request));
-        if (loadShedders.get(worker).shouldRefuse(request)
+        if (shedder.shouldRefuse(request)
                 || !workers.get(worker)
                         .offerTask(
                                 host -> host.submitRequest(principal, request, callback),

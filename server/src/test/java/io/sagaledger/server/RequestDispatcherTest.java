@@ -21,9 +21,10 @@ class RequestDispatcherTest {
     private static final int SHARD = TOPOLOGY.getShard(TRANSFER);
     private static final int WORKER = TOPOLOGY.getWorker(SHARD);
 
+    private final LoadShedder shedder = new LoadShedder(0, TOPOLOGY.workerCount(), 0);
     private final RequestDispatcher dispatcher =
-            new RequestDispatcher(TOPOLOGY, List.of(createWorker(), createWorker()));
-    private long nowNanos = System.nanoTime();
+            new RequestDispatcher(TOPOLOGY, List.of(createWorker(), createWorker()), shedder);
+    private long nowNanos;
 
     @Test
     void answersNewSagasWithOverloadedButQueuesDecisionsUntilTheDelayEnds() {
@@ -45,7 +46,8 @@ class RequestDispatcherTest {
 
     private void recordSustainedDelay(int worker, long delayNanos) {
         for (long endNanos = nowNanos + 5 * SECOND; nowNanos < endNanos; nowNanos += SECOND / 100) {
-            dispatcher.recordQueueDelay(worker, delayNanos, nowNanos);
+            shedder.recordQueueDelay(worker, delayNanos, nowNanos);
+            shedder.updateRefusals(TOPOLOGY, nowNanos);
         }
     }
 

@@ -5,7 +5,7 @@ public enum Lane {
     CONSENSUS,
     /** Requests, responses and channel messages, each addressed to a shard worker. */
     SHARD,
-    /** Latency histograms for the web console. */
+    /** Latency histograms for the web console, and load reports. */
     CONSOLE,
     /** Snapshots and repairs. */
     STORAGE
