@@ -21,6 +21,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.sagaledger.bench.cluster.Node;
 import java.io.IOException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps one chunked {@code POST /v1/batch} open, and streams request and result lines over it. */
 final class BatchConnection extends Connection {
@@ -34,6 +35,9 @@ final class BatchConnection extends Connection {
     private byte[] input = new byte[MAX_CHUNK_BYTES];
 
     private int inputLength;
+
+    /** Stands for all later refusals. Until there is one, lines are not filtered. */
+    private @Nullable Result firstRefusal;
 
     BatchConnection(Node node, ClientConfig config, boolean keepRawBody, Listener listener) {
         super(node, listener);
@@ -82,12 +86,25 @@ final class BatchConnection extends Connection {
             completeLength--;
         }
         if (completeLength > 0) {
-            long nowNanos = System.nanoTime();
-            ResultParser.parseBatchLines(
-                    input, completeLength, keepRawBody, result -> deliverResult(result.batchIndex, result, nowNanos));
+            deliverLines(completeLength, System.nanoTime());
             inputLength -= completeLength;
             System.arraycopy(input, completeLength, input, 0, inputLength);
         }
+    }
+
+    private void deliverLines(int length, long nowNanos) throws IOException {
+        int remainingLength = length;
+        Result refusal = firstRefusal;
+        if (refusal != null && !keepRawBody) {
+            remainingLength =
+                    RefusalFilter.removeRefusals(input, length, index -> deliverResult(index, refusal, nowNanos));
+        }
+        ResultParser.parseBatchLines(input, remainingLength, keepRawBody, result -> {
+            if (result.status == Result.OVERLOADED && firstRefusal == null) {
+                firstRefusal = result;
+            }
+            deliverResult(result.batchIndex, result, nowNanos);
+        });
     }
 
     private final class ResponseHandler extends SimpleChannelInboundHandler<HttpObject> {

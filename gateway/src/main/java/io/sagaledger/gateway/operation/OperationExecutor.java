@@ -2,6 +2,7 @@ package io.sagaledger.gateway.operation;
 
 import io.sagaledger.gateway.Access;
 import io.sagaledger.gateway.json.ApiException;
+import io.sagaledger.gateway.json.EncodedProblem;
 import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.gateway.json.LedgerJson;
 import io.sagaledger.gateway.json.OperatorJson;
@@ -12,6 +13,7 @@ import io.sagaledger.protocol.Principal;
 import io.sagaledger.protocol.Request;
 import io.sagaledger.protocol.Response;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Authorizes, admits and executes operations, for single requests and batch lines alike. Confined to one event loop. */
 public final class OperationExecutor {
@@ -20,6 +22,7 @@ public final class OperationExecutor {
     private final TransferAuthorizer authorizer;
     private final SettingsOperations settingsOperations;
     private final int shardCount;
+    private @Nullable EncodedProblem lastRefusal;
 
     /** Receives results on the event loop. */
     @FunctionalInterface
@@ -60,6 +63,7 @@ public final class OperationExecutor {
             case Response.Transfer transfer ->
                 (output, includeSteps) -> LedgerJson.writeTransfer(output, transfer, includeSteps);
             case Response.Account account -> (output, _) -> LedgerJson.writeAccount(output, account);
+            case Response.Problem problem when problem.code() == ErrorCode.OVERLOADED -> encodeRefusal(problem);
             case Response.Problem problem -> ApiException.of(problem);
             case Response.EntryPage page -> (output, _) -> LedgerJson.writeEntries(output, page);
             case Response.Accounts accounts -> (output, _) -> LedgerJson.writeAccounts(output, accounts);
@@ -74,6 +78,14 @@ public final class OperationExecutor {
                 throw new IllegalStateException("no operation has a response of type "
                         + response.getClass().getSimpleName());
         };
+    }
+
+    /** An overloaded node repeats one refusal 100,000 times per second, so it is encoded once. */
+    private Result encodeRefusal(Response.Problem problem) {
+        if (lastRefusal == null || !lastRefusal.problem().equals(problem)) {
+            lastRefusal = EncodedProblem.encodeProblem(problem);
+        }
+        return lastRefusal;
     }
 
     /** One admitted operation. */

@@ -1,0 +1,29 @@
+package io.sagaledger.gateway.json;
+
+import com.fasterxml.jackson.core.io.SerializedString;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.sagaledger.protocol.Response;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+
+/** A problem with its JSON {@code body}, which each write only copies. */
+public record EncodedProblem(Response.Problem problem, SerializedString body) implements Result {
+    public static EncodedProblem encodeProblem(Response.Problem problem) {
+        ByteBuf line = Unpooled.buffer();
+        new JsonOutput().appendLine(line, output -> ApiException.of(problem).writeBody(output, false));
+        String body = line.toString(StandardCharsets.UTF_8).stripTrailing();
+        line.release();
+        return new EncodedProblem(problem, new SerializedString(body));
+    }
+
+    @Override
+    public int getStatus() {
+        return problem.code().getHttpStatus();
+    }
+
+    @Override
+    public void writeBody(JsonOutput output, boolean includeSteps) throws IOException {
+        output.getGenerator().writeRawValue(body);
+    }
+}
