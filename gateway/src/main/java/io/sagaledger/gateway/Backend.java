@@ -1,5 +1,6 @@
 package io.sagaledger.gateway;
 
+import io.sagaledger.protocol.ErrorCode;
 import io.sagaledger.protocol.Principal;
 import io.sagaledger.protocol.Request;
 import io.sagaledger.protocol.Response;
@@ -9,6 +10,9 @@ import java.util.function.Consumer;
 
 /** The node behind a gateway. Every method is called from any event loop and must not block. */
 public interface Backend {
+    Response.Problem OVERLOADED =
+            new Response.Problem(ErrorCode.OVERLOADED, "The site is overloaded. The request had no effect.");
+
     /**
      * Routes {@code request} to its shard, with failover and a timeout. Calls {@code callback} exactly once, on any
      * thread. The request may stay queued until {@link #flushRequests}.
@@ -22,6 +26,9 @@ public interface Backend {
     Settings getSettings();
 
     ClusterView getClusterView();
+
+    /** Returns the fraction of new writes that the gateway must refuse without submitting them. Called for every request. */
+    double getRefusedFraction();
 
     /** Returns whether this node can serve every shard. */
     boolean isReady();

@@ -33,6 +33,7 @@ import java.util.stream.Stream;
 
 /** A backend with canned responses. Accounts 1 to 3 belong to participants 1 to 3, and the one transfer goes from 1 to 2. */
 class FakeBackend implements Backend {
+    volatile double refusedFraction;
     static final HistoryOrigin HISTORY_ORIGIN = new HistoryOrigin("test", null);
     static final String OPERATOR_TOKEN = "operator-token";
     static final String PAYER_TOKEN = "payer-token";
@@ -165,6 +166,11 @@ class FakeBackend implements Backend {
     @Override
     public ClusterView getClusterView() {
         return new ClusterView(hasQuorum, List.of(new ClusterView.Node(0, true), new ClusterView.Node(1, false)));
+    }
+
+    @Override
+    public double getRefusedFraction() {
+        return refusedFraction;
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.protocol.Request;
 import io.sagaledger.shard.Topology;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,11 +18,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class LoadShedder {
     private static final int PERCENT = 100;
+
+    /** Of the shards' percentages. Below the median, so that one of a node's two workers does not determine it. */
+    private static final int GATEWAY_PERCENTILE = 40;
+
     private static final long REPORT_LIFETIME_NANOS = Duration.ofSeconds(1).toNanos();
 
     private record Report(byte[] percentagesByWorker, long receivedNanos) {}
 
-    private record Refusals(Topology topology, byte[] percentagesByShard) {
+    private record Refusals(Topology topology, byte[] percentagesByShard, int gatewayPercentage) {
         /** A transfer id can name a shard that does not exist. */
         int getPercentage(int shard) {
             return shard >= 0 && shard < percentagesByShard.length ? percentagesByShard[shard] : 0;
@@ -31,7 +36,6 @@ final class LoadShedder {
     private final int localNode;
     private final List<RefusalController> controllers;
     private final Map<Integer, Report> reportsByNode = new ConcurrentHashMap<>();
-    private volatile long apiDelayNanos;
 
     /** Null unless a node of this site has reported an overload within the lifetime of a report. */
     private volatile @Nullable Refusals refusals;
@@ -45,14 +49,7 @@ final class LoadShedder {
 
     /** Called by {@code worker} after each cycle. */
     void recordQueueDelay(int worker, long delayNanos, long nowNanos) {
-        boolean overloaded = isOverloaded();
-        // A busy API thread alone is ordinary backpressure. Under overload it delays the refusals, so it counts too.
-        long effectiveDelayNanos = overloaded ? Math.max(delayNanos, apiDelayNanos) : delayNanos;
-        controllers.get(worker).recordQueueDelay(effectiveDelayNanos, overloaded, nowNanos);
-    }
-
-    void recordApiDelay(long delayNanos) {
-        apiDelayNanos = delayNanos;
+        controllers.get(worker).recordQueueDelay(delayNanos, isOverloaded(), nowNanos);
     }
 
     boolean isOverloaded() {
@@ -92,9 +89,18 @@ final class LoadShedder {
             percentagesByShard[shard] = (byte)
                     Math.max(localPercentages[worker], report == null ? 0 : report.percentagesByWorker()[worker]);
         }
-        return new Refusals(topology, percentagesByShard);
+        byte[] sortedPercentages = percentagesByShard.clone();
+        Arrays.sort(sortedPercentages);
+        return new Refusals(topology, percentagesByShard, sortedPercentages[sortedPercentages.length * GATEWAY_PERCENTILE / PERCENT]);
     }
 
+    /** Returns the fraction that the gateway refuses cheaply, before it knows a request's shard. */
+    double getGatewayRefusedFraction() {
+        Refusals current = refusals;
+        return current == null ? 0 : (double) current.gatewayPercentage() / PERCENT;
+    }
+
+    /** Decides on a request that the gateway has admitted. */
     boolean shouldRefuse(Request request) {
         Refusals current = refusals;
         if (current == null || !isNewWork(request)) {
@@ -105,12 +111,8 @@ final class LoadShedder {
             int payeeShard = current.topology().sharding().getShard(transfer.payee());
             percentage = Math.max(percentage, current.getPercentage(payeeShard));
         }
-        // A read has to pass twice, because refused clients poll, and their polls would displace transfers.
-        return drawRefusal(percentage) || (request instanceof Request.Read && drawRefusal(percentage));
-    }
-
-    private static boolean drawRefusal(int percentage) {
-        return ThreadLocalRandom.current().nextInt(PERCENT) < percentage;
+        return percentage > current.gatewayPercentage()
+                && ThreadLocalRandom.current().nextInt(current.gatewayPercentage(), PERCENT) < percentage;
     }
 
     /** Decisions and the local reads that authorize them finish admitted sagas, and an operator must reach an overloaded cluster. */

@@ -70,6 +70,11 @@ final class NodeBackend implements Backend {
     }
 
     @Override
+    public double getRefusedFraction() {
+        return requests.getGatewayRefusedFraction();
+    }
+
+    @Override
     public boolean isReady() {
         return !stopping && health.isReady();
     }

@@ -10,7 +10,7 @@ final class RefusalController {
     private static final long BURST_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long BURST_TOLERANCE_NANOS = TimeUnit.SECONDS.toNanos(4);
     private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
 
     /** The delay at which the proportional term is 1. */
     private static final long PROPORTIONAL_NANOS = TimeUnit.SECONDS.toNanos(1);

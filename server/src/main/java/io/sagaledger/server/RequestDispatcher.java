@@ -1,6 +1,6 @@
 package io.sagaledger.server;
 
-import io.sagaledger.protocol.ErrorCode;
+import io.sagaledger.gateway.Backend;
 import io.sagaledger.protocol.Principal;
 import io.sagaledger.protocol.Request;
 import io.sagaledger.protocol.Response;
@@ -15,8 +15,6 @@ import java.util.function.Consumer;
 final class RequestDispatcher {
     private static final int ESTIMATED_REQUEST_BYTES = 512;
     private static final long MAX_QUEUED_BYTES = 32L << 20;
-    private static final Response OVERLOADED =
-            new Response.Problem(ErrorCode.OVERLOADED, "The site is overloaded. The request had no effect.");
 
     private final Topology topology;
     private final List<Actor<ShardHost>> workers;
@@ -38,8 +36,12 @@ final class RequestDispatcher {
                                 host -> host.submitRequest(principal, request, callback),
                                 ESTIMATED_REQUEST_BYTES,
                                 MAX_QUEUED_BYTES)) {
-            callback.accept(OVERLOADED);
+            callback.accept(Backend.OVERLOADED);
         }
+    }
+
+    double getGatewayRefusedFraction() {
+        return shedder.getGatewayRefusedFraction();
     }
 
     void wakeWorkers() {

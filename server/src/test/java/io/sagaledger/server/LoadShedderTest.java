@@ -62,15 +62,6 @@ class LoadShedderTest {
         assertThat(refusesTransfer(BUSY_ACCOUNT, OTHER_NODE_ACCOUNT)).isFalse();
     }
 
-    @Test
-    void startsNoOverloadForApiDelayAlone() {
-        busyShedder.recordApiDelay(SECOND);
-
-        runWithDelay(0);
-
-        assertThat(busyShedder.isOverloaded()).isFalse();
-    }
-
     /** Gives worker 0 of the busy node a constant delay for 10 s. */
     private void runWithDelay(long delayNanos) {
         for (long endNanos = nowNanos + 10 * SECOND; nowNanos < endNanos; nowNanos += SECOND / 100) {

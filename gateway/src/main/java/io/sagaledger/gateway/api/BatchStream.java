@@ -106,6 +106,12 @@ final class BatchStream implements ExchangeListener, LineSplitter.LineListener, 
 
     @Override
     public void onLine(byte[] bytes, int length) {
+        OverloadFilter filter = context.overloadFilter();
+        Operation peekedOperation = revoked ? null : filter.peekOperation(bytes, length);
+        if (peekedOperation != null && filter.shouldRefuse(peekedOperation)) {
+            onResult(lineCount++, OperationExecutor.OVERLOADED);
+            return;
+        }
         Fields fields = context.clearFields();
         try {
             if (!context.parser().parseObject(bytes, 0, length, fields)) {
@@ -114,9 +120,12 @@ final class BatchStream implements ExchangeListener, LineSplitter.LineListener, 
             if (revoked) {
                 throw ApiException.of(Credential.INVALID_TOKEN);
             }
-            context.executor()
-                    .executeOperation(
-                            Operation.resolveBatchLine(fields), fields, credential.principal(), this, lineCount);
+            Operation operation = Operation.resolveBatchLine(fields);
+            if (peekedOperation == null && filter.shouldRefuse(operation)) {
+                onResult(lineCount, OperationExecutor.OVERLOADED);
+            } else {
+                context.executor().executeOperation(operation, fields, credential.principal(), this, lineCount);
+            }
         } catch (ApiException problem) {
             onResult(lineCount, problem);
         }

@@ -28,6 +28,10 @@ final class OperationEndpoint {
     void serveRequest(ApiRequest request) {
         Exchange exchange = request.exchange();
         BodyAggregator.readBody(context, exchange, body -> {
+            if (context.overloadFilter().shouldRefuse(operation)) {
+                context.responder().sendResult(exchange, OperationExecutor.OVERLOADED);
+                return;
+            }
             Fields fields = collectFields(request, body);
             OperationExecutor.ResultListener listener =
                     (_, result) -> context.responder().sendResult(exchange, result);

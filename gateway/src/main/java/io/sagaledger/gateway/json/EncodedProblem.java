@@ -8,18 +8,18 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 
 /** A problem with its JSON {@code body}, which each write only copies. */
-public record EncodedProblem(Response.Problem problem, SerializedString body) implements Result {
+public record EncodedProblem(int status, SerializedString body) implements Result {
     public static EncodedProblem encodeProblem(Response.Problem problem) {
         ByteBuf line = Unpooled.buffer();
         new JsonOutput().appendLine(line, output -> ApiException.of(problem).writeBody(output, false));
         String body = line.toString(StandardCharsets.UTF_8).stripTrailing();
         line.release();
-        return new EncodedProblem(problem, new SerializedString(body));
+        return new EncodedProblem(problem.code().getHttpStatus(), new SerializedString(body));
     }
 
     @Override
     public int getStatus() {
-        return problem.code().getHttpStatus();
+        return status;
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.sagaledger.gateway.operation;
 
 import io.sagaledger.gateway.Access;
 import io.sagaledger.gateway.json.ApiException;
+import io.sagaledger.gateway.Backend;
 import io.sagaledger.gateway.json.EncodedProblem;
 import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.gateway.json.LedgerJson;
@@ -13,16 +14,17 @@ import io.sagaledger.protocol.Principal;
 import io.sagaledger.protocol.Request;
 import io.sagaledger.protocol.Response;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Authorizes, admits and executes operations, for single requests and batch lines alike. Confined to one event loop. */
 public final class OperationExecutor {
+    /** Encoded once, because an overloaded node writes it 100,000 times per second. */
+    public static final Result OVERLOADED = EncodedProblem.encodeProblem(Backend.OVERLOADED);
+
     private final GatewayContext gateway;
     private final BackendClient client;
     private final TransferAuthorizer authorizer;
     private final SettingsOperations settingsOperations;
     private final int shardCount;
-    private @Nullable EncodedProblem lastRefusal;
 
     /** Receives results on the event loop. */
     @FunctionalInterface
@@ -63,8 +65,7 @@ public final class OperationExecutor {
             case Response.Transfer transfer ->
                 (output, includeSteps) -> LedgerJson.writeTransfer(output, transfer, includeSteps);
             case Response.Account account -> (output, _) -> LedgerJson.writeAccount(output, account);
-            case Response.Problem problem when problem.code() == ErrorCode.OVERLOADED -> encodeRefusal(problem);
-            case Response.Problem problem -> ApiException.of(problem);
+            case Response.Problem problem -> problem.equals(Backend.OVERLOADED) ? OVERLOADED : ApiException.of(problem);
             case Response.EntryPage page -> (output, _) -> LedgerJson.writeEntries(output, page);
             case Response.Accounts accounts -> (output, _) -> LedgerJson.writeAccounts(output, accounts);
             case Response.Audit audit -> (output, _) -> OperatorJson.writeAudit(output.getGenerator(), audit);
@@ -78,14 +79,6 @@ public final class OperationExecutor {
                 throw new IllegalStateException("no operation has a response of type "
                         + response.getClass().getSimpleName());
         };
-    }
-
-    /** An overloaded node repeats one refusal 100,000 times per second, so it is encoded once. */
-    private Result encodeRefusal(Response.Problem problem) {
-        if (lastRefusal == null || !lastRefusal.problem().equals(problem)) {
-            lastRefusal = EncodedProblem.encodeProblem(problem);
-        }
-        return lastRefusal;
     }
 
     /** One admitted operation. */
