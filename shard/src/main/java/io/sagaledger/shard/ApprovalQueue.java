@@ -16,9 +16,6 @@ final class ApprovalQueue {
 
     private static final int MAX_SMALL_POST_CALLS = 64;
     private static final int MAX_NEW_CALLS_PER_POST = 1024;
-    /** The resumption budget, which leaves room for new traffic after a takeover. */
-    private static final int MAX_RESUMED_CALLS_PER_POST = 256;
-
     private static final int MAX_CONCURRENT_POSTS = 32;
     private static final long MIN_BACKOFF_NANOS = 50_000_000;
     private static final long MAX_BACKOFF_NANOS = 2_000_000_000;
@@ -46,8 +43,12 @@ final class ApprovalQueue {
         resumedCalls.add(call);
     }
 
+    boolean hasResumedCalls() {
+        return !resumedCalls.isEmpty();
+    }
+
     /** Posts a batch if one is due, and returns when to call again. */
-    long flushCalls() {
+    long flushCalls(int maxResumedCalls) {
         // Behind a dead endpoint the queues stay within twice the number of pending tasks.
         if (getQueuedCount() > purgeSize) {
             newCalls.removeIf(ApprovalCall::isObsolete);
@@ -60,7 +61,7 @@ final class ApprovalQueue {
         if (context.getNowNanos() >= getPostDueNanos()) {
             nextPostNanos = context.getNowNanos() + POST_INTERVAL_NANOS;
             List<ApprovalCall> calls = new ArrayList<>();
-            takeCalls(resumedCalls, MAX_RESUMED_CALLS_PER_POST, calls);
+            takeCalls(resumedCalls, maxResumedCalls, calls);
             takeCalls(newCalls, MAX_NEW_CALLS_PER_POST, calls);
             if (!calls.isEmpty()) {
                 postCalls(calls);

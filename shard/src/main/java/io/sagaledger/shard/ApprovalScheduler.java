@@ -6,6 +6,12 @@ import java.util.Map;
 
 /** Calls approval endpoints for the shards that a worker owns. Each participant has its own queue, so a slow endpoint delays no other. */
 final class ApprovalScheduler {
+    /** The resumption budget per post interval, which leaves room for new traffic. The participants share it. */
+    private static final int MAX_RESUMED_CALLS = 640;
+
+    /** Keeps the posts of many participants large enough to be cheap. */
+    private static final int MIN_RESUMED_CALLS_PER_POST = 32;
+
     private final HostContext context;
     private final Map<Integer, ApprovalQueue> queuesByParticipant = new LinkedHashMap<>();
 
@@ -27,10 +33,19 @@ final class ApprovalScheduler {
     /** Posts what is due, and returns when to call again. */
     long flushCalls() {
         long deadlineNanos = Long.MAX_VALUE;
+        int maxResumedCalls = computeResumedCallsPerPost();
         for (ApprovalQueue queue : queuesByParticipant.values()) {
-            deadlineNanos = Math.min(deadlineNanos, queue.flushCalls());
+            deadlineNanos = Math.min(deadlineNanos, queue.flushCalls(maxResumedCalls));
         }
         return deadlineNanos;
+    }
+
+    private int computeResumedCallsPerPost() {
+        int resumingCount = 0;
+        for (ApprovalQueue queue : queuesByParticipant.values()) {
+            resumingCount += queue.hasResumedCalls() ? 1 : 0;
+        }
+        return Math.max(MIN_RESUMED_CALLS_PER_POST, MAX_RESUMED_CALLS / Math.max(1, resumingCount));
     }
 
     private ApprovalQueue getQueue(ApprovalTask task) {
