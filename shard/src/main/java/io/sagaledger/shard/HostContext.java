@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class HostContext {
     private final HostConfig config;
     private final HostEnvironment environment;
+    private final InstallationPacer installations = new InstallationPacer();
     private final List<PeerLink> links = new ArrayList<>();
     private final List<PeerLink> linksToSend = new ArrayList<>();
     private @Nullable PeerLink[] linksByAddress = new PeerLink[0];
@@ -41,6 +42,10 @@ final class HostContext {
 
     ConsensusCommands getConsensus() {
         return environment.getConsensus();
+    }
+
+    InstallationPacer getInstallations() {
+        return installations;
     }
 
     Topology getTopology() {

@@ -257,6 +257,14 @@ final class Replica {
     void onSnapshotNeeded(int sourceNode) {
         installing = true;
         stopServing();
+        context.getInstallations().addInstallation(() -> startInstallation(sourceNode));
+    }
+
+    private void startInstallation(int sourceNode) {
+        if (closed) {
+            finishInstallation(null);
+            return;
+        }
         checkpointer.runWhenIdle(() -> store.installSnapshot(
                 sourceNode,
                 state.getPosition().index(),
@@ -267,6 +275,7 @@ final class Replica {
 
     private void finishInstallation(@Nullable ShardState installed) {
         installing = false;
+        context.getInstallations().onInstallationFinished();
         if (closed) {
             return;
         }

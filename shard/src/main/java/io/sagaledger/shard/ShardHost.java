@@ -175,6 +175,7 @@ public final class ShardHost implements ConsensusListener {
 
     private void onTick() {
         tickCount++;
+        context.getInstallations().onTick(context.getNowNanos());
         context.tickLinks();
         for (Replica replica : replicas.getAll()) {
             replica.onTick();
