@@ -70,6 +70,20 @@ class BatchTest extends GatewayTestBase {
     }
 
     @Test
+    void overloadRefusesNewOperationsInAnyLayoutButNotDecisions() throws Exception {
+        backend.refusedFraction = 1;
+        DuplexClient batch = openBatch("");
+        String verdictLine = "{'op':'submit_verdict','id':'%s','approved':true,'epoch':1}\n"
+                .formatted(FakeBackend.TRANSFER_ID.toApiString());
+
+        batch.writeJson(READ_LINE + "\n{ 'id':1, 'op':'get_account' }\n" + verdictLine);
+        batch.endRequest();
+
+        assertThat(readStatuses(batch)).isEqualTo(Map.of(0, 429, 1, 429, 2, 200));
+        assertThat(backend.requests).hasSize(1);
+    }
+
+    @Test
     void revocationEndsTheStreamAfterTheOutstandingResults() throws Exception {
         backend.deferredRequests = _ -> true;
         DuplexClient batch = openBatch("");

@@ -13,10 +13,9 @@ record LoadReporter(int localNode, LoadShedder shedder, PeerTransport transport)
     /** The worker address that marks a frame on {@link Lane#CONSOLE} as a load report. */
     static final int REPORT_WORKER = 1;
 
-    /** A node that is not {@code ready} sends no report: it is busy catching up, and other sites serve its shards. */
-    void reportLoad(ClusterMap map, boolean ready) {
+    void reportLoad(ClusterMap map) {
         byte[] report = shedder.updateRefusals(map.topology(), System.nanoTime());
-        if (report == null || !ready) {
+        if (report == null) {
             return;
         }
         for (int node : map.nodes()) {

@@ -250,7 +250,8 @@ public final class Node implements AutoCloseable {
             worker.startThread(
                     new ShardHost(hostConfig, membership.getMap().topology(), new WorkerEnvironment(worker, outputs)),
                     (host, queueDelayNanos) -> {
-                        shedder.recordQueueDelay(hostConfig.worker(), queueDelayNanos, System.nanoTime());
+                        // A node that is not ready is busy catching up, which is no overload.
+                        shedder.recordQueueDelay(hostConfig.worker(), health.isReady() ? queueDelayNanos : 0, System.nanoTime());
                         threads.storageReads.flushTasks();
                         return host.flushOutput();
                     });
@@ -268,7 +269,7 @@ public final class Node implements AutoCloseable {
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, new ChangeLogger(health)::logChanges);
         threads.scheduleTask(Duration.ofNanos(config.tuning().auditIntervalNanos()), audit::startAudit);
         LoadReporter reporter = new LoadReporter(node, shedder, transport);
-        threads.scheduleTask(LoadReporter.INTERVAL, () -> reporter.reportLoad(membership.getMap(), health.isReady()));
+        threads.scheduleTask(LoadReporter.INTERVAL, () -> reporter.reportLoad(membership.getMap()));
         metrics.registerHealth(health);
         metrics.registerAudit(audit);
         metrics.registerApprovals(approvals);
