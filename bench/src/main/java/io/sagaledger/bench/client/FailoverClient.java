@@ -5,6 +5,7 @@ import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.sagaledger.bench.cluster.Node;
 import io.sagaledger.bench.cluster.NodeHealth;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -38,6 +39,10 @@ public final class FailoverClient {
     private final @Nullable Connection[] connections;
     private final int flushesPerWrite;
     private final Queue<Retry> retries = new PriorityQueue<>(Comparator.comparingLong(Retry::dueNanos));
+
+    /** The retries that are due at the next flush. A retry storm has too many for a priority queue. */
+    private final Queue<Operation> immediateRetries = new ArrayDeque<>();
+
     private long lastFlushNanos = System.nanoTime();
     private int outstandingCount;
     private long flushCount;
@@ -72,6 +77,9 @@ public final class FailoverClient {
 
     /** Starts the retries that are due, writes buffered requests and closes connections that timed out. */
     public void flushConnections(long nowNanos) {
+        while (!immediateRetries.isEmpty()) {
+            startAttempt(immediateRetries.remove(), nowNanos);
+        }
         while (!retries.isEmpty() && retries.element().dueNanos() <= nowNanos) {
             startAttempt(retries.remove().operation(), nowNanos);
         }
@@ -141,7 +149,7 @@ public final class FailoverClient {
             long delayNanos = operation.onOverloaded(nowNanos);
             return canRetry
                     && delayNanos != Operation.NO_RETRY
-                    && retries.add(new Retry(nowNanos + delayNanos, operation));
+                    && (delayNanos == 0 ? immediateRetries.add(operation) : retries.add(new Retry(nowNanos + delayNanos, operation)));
         }
         operation.mayHaveEffect |= status != Result.NO_QUORUM;
         health.markFailed(

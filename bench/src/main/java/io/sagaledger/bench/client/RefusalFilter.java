@@ -1,5 +1,7 @@
 package io.sagaledger.bench.client;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
@@ -17,13 +19,11 @@ final class RefusalFilter {
 
     /** Removes the refusals from the complete lines in {@code bytes[0, length)}, and returns the remaining length. */
     static int removeRefusals(byte[] bytes, int length, LongConsumer onRefusedIndex) {
+        // Netty searches a word at a time.
+        ByteBuf lines = Unpooled.wrappedBuffer(bytes);
         int keptLength = 0;
         for (int start = 0; start < length; ) {
-            int end = start;
-            while (bytes[end] != '\n') {
-                end++;
-            }
-            end++;
+            int end = lines.indexOf(start, length, (byte) '\n') + 1;
             long index = parseRefusedIndex(bytes, start, end);
             if (index >= 0) {
                 onRefusedIndex.accept(index);
