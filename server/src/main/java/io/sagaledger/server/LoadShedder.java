@@ -4,7 +4,6 @@ import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.protocol.Request;
 import io.sagaledger.shard.Topology;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,10 +17,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class LoadShedder {
     private static final int PERCENT = 100;
-
-    /** Of the shards' percentages. Below the median, so that one of a node's two workers does not determine it. */
-    private static final int GATEWAY_PERCENTILE = 40;
-
     private static final long REPORT_LIFETIME_NANOS = Duration.ofSeconds(1).toNanos();
 
     private record Report(byte[] percentagesByWorker, long receivedNanos) {}
@@ -65,7 +60,7 @@ final class LoadShedder {
         byte[] localPercentages = new byte[controllers.size()];
         boolean overloaded = false;
         for (int worker = 0; worker < localPercentages.length; worker++) {
-            localPercentages[worker] = (byte) (PERCENT * controllers.get(worker).getRefusedFraction());
+            localPercentages[worker] = (byte) Math.round(PERCENT * controllers.get(worker).getRefusedFraction());
             overloaded |= localPercentages[worker] > 0;
         }
         // Zero percentages replace the previous report but keep its time, so that it expires.
@@ -89,9 +84,20 @@ final class LoadShedder {
             percentagesByShard[shard] = (byte)
                     Math.max(localPercentages[worker], report == null ? 0 : report.percentagesByWorker()[worker]);
         }
-        byte[] sortedPercentages = percentagesByShard.clone();
-        Arrays.sort(sortedPercentages);
-        return new Refusals(topology, percentagesByShard, sortedPercentages[sortedPercentages.length * GATEWAY_PERCENTILE / PERCENT]);
+        return new Refusals(topology, percentagesByShard, computeGatewayPercentage());
+    }
+
+    /** Returns the second highest percentage in the site, so that a single busy worker refuses only its own shards' requests. */
+    private int computeGatewayPercentage() {
+        int highest = 0;
+        int secondHighest = 0;
+        for (Report report : reportsByNode.values()) {
+            for (byte percentage : report.percentagesByWorker()) {
+                secondHighest = Math.max(secondHighest, Math.min(highest, percentage));
+                highest = Math.max(highest, percentage);
+            }
+        }
+        return secondHighest;
     }
 
     /** Returns the fraction that the gateway refuses cheaply, before it knows a request's shard. */

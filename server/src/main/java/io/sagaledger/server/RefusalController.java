@@ -5,33 +5,38 @@ import java.util.concurrent.TimeUnit;
 /**
  * Computes the fraction of new requests to refuse so that one worker's queue delay stays at a target. It is a proportional-integral
  * controller that starts only after a sustained delay: a burst, such as a takeover or a collector pause, drains by itself.
+ *
+ * <p>The output is the negative logarithm of the admitted fraction, so the loop's gain does not grow with the offered load.
  */
 final class RefusalController {
-    private static final long BURST_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long BURST_TOLERANCE_NANOS = TimeUnit.SECONDS.toNanos(4);
     private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
+    private static final double NANOS_PER_SECOND = 1e9;
 
-    /** The delay at which the proportional term is 1. */
-    private static final long PROPORTIONAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** Per second of delay. Higher gains oscillate, because an admitted saga loads the workers for three commits. */
+    private static final double PROPORTIONAL_GAIN = 1.5;
 
-    /** The time in which an empty queue lowers the integral by 1. */
-    private static final long INTEGRATION_NANOS = TimeUnit.SECONDS.toNanos(4);
+    private static final double INTEGRAL_GAIN = 1;
 
-    /** In multiples of the target delay. */
-    private static final double MAX_ERROR = 4;
+    /** Admits 2%. */
+    private static final double MAX_INTEGRAL = 4;
 
-    /** Negative, so that one collector pause after the overload refuses nothing. */
-    private static final double MIN_INTEGRAL = -0.25;
+    /** After this long below the target, the overload is taken to have ended and the integral falls quickly. */
+    private static final long RELEASE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final double RELEASE_PER_SECOND = 0.5;
 
     private long previousCycleNanos;
-    private long burstStartNanos;
-    private double integral = MIN_INTEGRAL;
+    private long belowTargetNanos;
+    private long aboveTargetNanos;
+    private double integral;
     private volatile double refusedFraction;
 
     RefusalController(long nowNanos) {
         previousCycleNanos = nowNanos;
-        burstStartNanos = nowNanos;
+        belowTargetNanos = nowNanos;
+        aboveTargetNanos = nowNanos;
     }
 
     /**
@@ -43,17 +48,21 @@ final class RefusalController {
         long elapsedNanos = nowNanos - previousCycleNanos;
         previousCycleNanos = nowNanos;
         // The queue delay after a pause of the process is a new burst, not a sustained overload.
-        if (elapsedNanos > PAUSE_NANOS || delayNanos <= BURST_DELAY_NANOS) {
-            burstStartNanos = nowNanos;
+        if (elapsedNanos > PAUSE_NANOS || delayNanos <= TARGET_DELAY_NANOS) {
+            belowTargetNanos = nowNanos;
+        } else {
+            aboveTargetNanos = nowNanos;
         }
-        if (!siteOverloaded && nowNanos - burstStartNanos <= BURST_TOLERANCE_NANOS) {
-            integral = MIN_INTEGRAL;
+        if (!siteOverloaded && nowNanos - belowTargetNanos <= BURST_TOLERANCE_NANOS) {
+            integral = 0;
             refusedFraction = 0;
             return;
         }
-        double error = Math.min(MAX_ERROR, (double) delayNanos / TARGET_DELAY_NANOS - 1);
-        integral = Math.clamp(integral + error * elapsedNanos / INTEGRATION_NANOS, MIN_INTEGRAL, 1);
-        refusedFraction = Math.clamp(integral + (double) delayNanos / PROPORTIONAL_NANOS, 0, 1);
+        double errorSeconds = (delayNanos - TARGET_DELAY_NANOS) / NANOS_PER_SECOND;
+        double changePerSecond =
+                nowNanos - aboveTargetNanos > RELEASE_DELAY_NANOS ? -RELEASE_PER_SECOND : INTEGRAL_GAIN * errorSeconds;
+        integral = Math.clamp(integral + changePerSecond * elapsedNanos / NANOS_PER_SECOND, 0, MAX_INTEGRAL);
+        refusedFraction = Math.max(0, 1 - Math.exp(-integral - PROPORTIONAL_GAIN * errorSeconds));
     }
 
     /** Thread-safe. */

@@ -62,9 +62,9 @@ class LoadShedderTest {
         assertThat(refusesTransfer(BUSY_ACCOUNT, OTHER_NODE_ACCOUNT)).isFalse();
     }
 
-    /** Gives worker 0 of the busy node a constant delay for 10 s. */
+    /** Gives worker 0 of the busy node a constant delay for 12 s. */
     private void runWithDelay(long delayNanos) {
-        for (long endNanos = nowNanos + 10 * SECOND; nowNanos < endNanos; nowNanos += SECOND / 100) {
+        for (long endNanos = nowNanos + 12 * SECOND; nowNanos < endNanos; nowNanos += SECOND / 100) {
             busyShedder.recordQueueDelay(0, delayNanos, nowNanos);
             byte[] report = busyShedder.updateRefusals(TOPOLOGY, nowNanos);
             if (report != null) {

@@ -42,7 +42,7 @@ class RefusalControllerTest {
         }
 
         assertThat(controller.getRefusedFraction()).isBetween(0.45, 0.55);
-        assertThat(delayNanos).isLessThan(SECOND / 10);
+        assertThat(delayNanos).isLessThan(SECOND / 8);
     }
 
     private void recordDelay(long delayNanos, boolean siteOverloaded, long durationNanos) {

@@ -45,7 +45,7 @@ class RequestDispatcherTest {
     }
 
     private void recordSustainedDelay(int worker, long delayNanos) {
-        for (long endNanos = nowNanos + 5 * SECOND; nowNanos < endNanos; nowNanos += SECOND / 100) {
+        for (long endNanos = nowNanos + 12 * SECOND; nowNanos < endNanos; nowNanos += SECOND / 100) {
             shedder.recordQueueDelay(worker, delayNanos, nowNanos);
             shedder.updateRefusals(TOPOLOGY, nowNanos);
         }
