@@ -144,10 +144,17 @@ final class ApprovalTracker implements Activity, ApprovalPolicy, VerdictSender {
     /** A verdict, a lookup or a waiting retry. Any of them can be the first to return the terminal state. */
     private final class Resolution extends SagaOperation {
         private final WaitingSaga saga;
+        private final Outcome outcomeAtSubmission;
 
         Resolution(WaitingSaga saga, SagaPlan plan, ApiRequest request, LatencyKind kind, long scheduledNanos) {
             super(session, plan, request, kind, scheduledNanos);
             this.saga = saga;
+            outcomeAtSubmission = session.sagas().getOutcome(plan);
+        }
+
+        /** Requests for one saga overlap, so an unfinished state contradicts only what was known before its request. */
+        private boolean checkResult(Result result) {
+            return result.state.isTerminal() ? checkConsistent(result) : checkConsistent(outcomeAtSubmission, result);
         }
 
         @Override
@@ -155,7 +162,7 @@ final class ApprovalTracker implements Activity, ApprovalPolicy, VerdictSender {
             outstandingCount--;
             if (result.code.equals("stale_epoch")) {
                 session.recorder().timeline().incrementCounter(Counter.STALE_VERDICT, nowNanos);
-            } else if (!checkConsistent(result)) {
+            } else if (!checkResult(result)) {
                 saga.finished = true;
             } else if (result.state.isTerminal()) {
                 recordLatency(nowNanos);

@@ -39,7 +39,10 @@ abstract class SagaOperation extends MeasuredOperation {
 
     /** Reports a violation, and returns false, if the result contradicts an earlier answer for the same key. */
     final boolean checkConsistent(Result result) {
-        Outcome earlier = session.sagas().getOutcome(plan);
+        return checkConsistent(session.sagas().getOutcome(plan), result);
+    }
+
+    final boolean checkConsistent(Outcome earlier, Result result) {
         boolean consistent = earlier.permitsResult(result);
         if (!consistent) {
             reportViolation(earlier.toString(), result);
