@@ -250,12 +250,17 @@ public final class Node implements AutoCloseable {
             worker.startThread(
                     new ShardHost(hostConfig, membership.getMap().topology(), new WorkerEnvironment(worker, outputs)),
                     (host, queueDelayNanos) -> {
-                        // A node that is not ready is busy catching up, which is no overload.
-                        shedder.recordQueueDelay(hostConfig.worker(), health.isReady() ? queueDelayNanos : 0, System.nanoTime());
+                        recordWorkerDelay(hostConfig.worker(), queueDelayNanos, host.takeApplyLagNanos());
                         threads.storageReads.flushTasks();
                         return host.flushOutput();
                     });
         }
+    }
+
+    /** A long backlog waits in the log instead of the worker's queue. That of a node that still catches up is no overload. */
+    private void recordWorkerDelay(int worker, long queueDelayNanos, long applyLagNanos) {
+        long delayNanos = health.isReady() ? Math.max(queueDelayNanos, applyLagNanos) : 0;
+        shedder.recordQueueDelay(worker, delayNanos, System.nanoTime());
     }
 
     private void onSettings(Settings settings) {

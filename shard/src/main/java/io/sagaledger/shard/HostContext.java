@@ -20,6 +20,7 @@ final class HostContext {
     private Topology topology;
     private long nowNanos;
     private long clusterTimeOffsetMillis;
+    private long maxEntryAgeMillis;
     private long lastUniqueId;
     private long lastBarrierToken;
 
@@ -72,6 +73,17 @@ final class HostContext {
 
     long getClusterTimeMillis() {
         return Math.floorDiv(nowNanos, 1_000_000) + clusterTimeOffsetMillis;
+    }
+
+    /** Records that a serving replica applied an entry of {@code timeMillis}. */
+    void recordEntryTime(long timeMillis) {
+        maxEntryAgeMillis = Math.max(maxEntryAgeMillis, getClusterTimeMillis() - timeMillis);
+    }
+
+    long takeMaxEntryAgeMillis() {
+        long ageMillis = maxEntryAgeMillis;
+        maxEntryAgeMillis = 0;
+        return ageMillis;
     }
 
     void setClusterTimeOffsetMillis(long offsetMillis) {

@@ -215,6 +215,9 @@ final class Replica {
             ownership.updateOwner();
             writes.onEpochStarted(entry.term());
         }
+        if (serving) {
+            context.recordEntryTime(entry.timeMillis());
+        }
         if (!servingPolicy.recordAppliedEntry(entry) && serving) {
             stopServing();
         }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -29,6 +30,9 @@ public final class ShardHost implements ConsensusListener {
     private static final MessageType[] MESSAGE_TYPES = MessageType.values();
     private static final long TICK_INTERVAL_NANOS = 20_000_000;
     private static final int TICKS_PER_TIMEOUT_SCAN = 50;
+
+    /** Far above the time that a commit takes on a healthy network. */
+    private static final long MAX_COMMIT_MILLIS = 1_000;
 
     private final HostContext context;
     private final ReplicaTable replicas;
@@ -184,6 +188,11 @@ public final class ShardHost implements ConsensusListener {
             }
         }
         router.onTick();
+    }
+
+    /** Returns how long, at least, the oldest entry that a serving replica applied since the previous call had been committed. */
+    public long takeApplyLagNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(Math.max(0, context.takeMaxEntryAgeMillis() - MAX_COMMIT_MILLIS));
     }
 
     public List<ShardStatus> getReplicaStatuses() {
