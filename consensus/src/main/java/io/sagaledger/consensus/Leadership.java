@@ -40,6 +40,10 @@ final class Leadership {
         long timeMillis = Math.max(state.log.getTimeMillis(lastIndex), node.clusterClock.getTimeMillis());
         state.appendEntry(new LogEntry(state.getTerm(), lastIndex + 1, timeMillis, node.site, payload));
         commits.advanceMatchedIndex(lastIndex + 1);
+        long entryBytes = state.log.countBytes(lastIndex, lastIndex + 1);
+        for (int site = 0; site < SITE_COUNT; site++) {
+            state.members.getLink(site).addCatchUpBudget(entryBytes);
+        }
     }
 
     FollowerProgress getFollower(int site) {

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The failure detector, cached summaries and outgoing messages for one peer node, shared by all groups. */
 final class PeerLink {
-    /** 48 MB/s: several times a link's share of peak traffic, without delaying the heartbeats queued behind it. */
-    private static final long CATCH_UP_BYTES_PER_TICK = 480_000;
+    /** 12 MB/s above the rate of new entries, so a follower gains on the log at any load. Four such links keep its workers busy. */
+    private static final long CATCH_UP_BYTES_PER_TICK = 120_000;
 
     private final NodeTime time;
     private final List<Envelope> outbox = new ArrayList<>();
@@ -119,6 +119,11 @@ final class PeerLink {
 
     void refillCatchUpBudget() {
         catchUpBudgetBytes = Math.min(catchUpBudgetBytes + CATCH_UP_BYTES_PER_TICK, CATCH_UP_BYTES_PER_TICK);
+    }
+
+    /** Extends the budget until the next refill. */
+    void addCatchUpBudget(long byteCount) {
+        catchUpBudgetBytes += byteCount;
     }
 
     long getCatchUpBudgetBytes() {
