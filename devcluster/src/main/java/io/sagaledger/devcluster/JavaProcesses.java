@@ -135,6 +135,9 @@ final class JavaProcesses {
                 "-Xmn" + Math.min(MAX_YOUNG_MEBIBYTES, heapMebibytes / 8) + "m",
                 // What survives one collection, mostly log entries, lives until a checkpoint.
                 "-XX:MaxTenuringThreshold=1",
+                // A takeover deoptimizes the hot methods, and small ones recompile quickly (journal/takeover.md).
+                "-XX:FreqInlineSize=70",
+                "-XX:InlineSmallCode=700",
                 "-XX:ActiveProcessorCount=" + processorCount,
                 "-XX:+UseCompactObjectHeaders"));
         if (system.getName().equals("Linux")) {
