@@ -45,8 +45,24 @@ class ReplicationTest {
         cluster.sentBytes = 0;
         cluster.runFor(200);
 
-        assertThat(cluster.sentBytes).isBetween(9_000_000L, 10_000_000L);
+        assertThat(cluster.sentBytes).isBetween(2_250_000L, 2_500_000L);
         assertThat(follower.statuses.get(0).lagging()).isTrue();
         cluster.runUntil(cluster::isConverged);
+    }
+
+    @Test
+    void catchesUpWhileNewEntriesExceedTheCatchUpRate() {
+        TestCluster cluster = startCluster(150_000);
+        TestNode follower = cluster.getNode(1);
+        follower.crashProcess();
+        cluster.startLoad(10, 5_000);
+        cluster.runFor(1_000);
+
+        follower.startProcess();
+        cluster.runFor(3_000);
+
+        assertThat(cluster.getNode(0).delivered.get(0).index()
+                        - follower.delivered.get(0).index())
+                .isLessThan(20);
     }
 }

@@ -60,7 +60,8 @@ final class LoadShedder {
         byte[] localPercentages = new byte[controllers.size()];
         boolean overloaded = false;
         for (int worker = 0; worker < localPercentages.length; worker++) {
-            localPercentages[worker] = (byte) Math.round(PERCENT * controllers.get(worker).getRefusedFraction());
+            localPercentages[worker] =
+                    (byte) Math.round(PERCENT * controllers.get(worker).getRefusedFraction());
             overloaded |= localPercentages[worker] > 0;
         }
         // Zero percentages replace the previous report but keep its time, so that it expires.

@@ -37,9 +37,12 @@ class LoadShedderTest {
 
         runWithDelay(SECOND);
 
-        assertThat(busyShedder.shouldRefuse(new Request.GetTransfer(holdId, true))).isTrue();
-        assertThat(busyShedder.shouldRefuse(new Request.GetTransfer(holdId, false))).isFalse();
-        assertThat(busyShedder.shouldRefuse(new Request.GetAccount(BUSY_ACCOUNT, false))).isFalse();
+        assertThat(busyShedder.shouldRefuse(new Request.GetTransfer(holdId, true)))
+                .isTrue();
+        assertThat(busyShedder.shouldRefuse(new Request.GetTransfer(holdId, false)))
+                .isFalse();
+        assertThat(busyShedder.shouldRefuse(new Request.GetAccount(BUSY_ACCOUNT, false)))
+                .isFalse();
         assertThat(busyShedder.shouldRefuse(new Request.AcceptHold(holdId, 0))).isFalse();
         assertThat(busyShedder.shouldRefuse(new Request.GetStatus())).isFalse();
     }
@@ -75,7 +78,8 @@ class LoadShedderTest {
     }
 
     private boolean refusesTransfer(long payer, long payee) {
-        return gatewayShedder.shouldRefuse(new Request.CreateTransfer(payer, "key", payee, 5, 10_000, null, false, true));
+        return gatewayShedder.shouldRefuse(
+                new Request.CreateTransfer(payer, "key", payee, 5, 10_000, null, false, true));
     }
 
     private static long findAccount(int node, int worker) {

@@ -149,7 +149,9 @@ public final class FailoverClient {
             long delayNanos = operation.onOverloaded(nowNanos);
             return canRetry
                     && delayNanos != Operation.NO_RETRY
-                    && (delayNanos == 0 ? immediateRetries.add(operation) : retries.add(new Retry(nowNanos + delayNanos, operation)));
+                    && (delayNanos == 0
+                            ? immediateRetries.add(operation)
+                            : retries.add(new Retry(nowNanos + delayNanos, operation)));
         }
         operation.mayHaveEffect |= status != Result.NO_QUORUM;
         health.markFailed(

@@ -1,8 +1,8 @@
 package io.sagaledger.gateway.operation;
 
 import io.sagaledger.gateway.Access;
-import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.Backend;
+import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.json.EncodedProblem;
 import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.gateway.json.LedgerJson;
