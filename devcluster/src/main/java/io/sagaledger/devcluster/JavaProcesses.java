@@ -136,7 +136,7 @@ final class JavaProcesses {
                 // What survives one collection, mostly log entries, lives until a checkpoint.
                 "-XX:MaxTenuringThreshold=1",
                 // A takeover deoptimizes the hot methods, and small ones recompile quickly (journal/takeover.md).
-                "-XX:FreqInlineSize=70",
+                "-XX:FreqInlineSize=120",
                 "-XX:InlineSmallCode=700",
                 "-XX:ActiveProcessorCount=" + processorCount,
                 "-XX:+UseCompactObjectHeaders"));
