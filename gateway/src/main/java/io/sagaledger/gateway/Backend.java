@@ -22,6 +22,9 @@ public interface Backend {
     /** Ends a burst of {@link #submitRequest} calls of the calling thread. */
     void flushRequests();
 
+    /** Returns the present interval between the backend's batches of responses, which grows with its load. */
+    long getBatchIntervalNanos();
+
     /** Returns the newest settings that this node has applied. Called for every request. */
     Settings getSettings();
 

@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -153,6 +154,11 @@ class FakeBackend implements Backend {
     private static ShardStatus createShardStatus(int shard, int ownerSite) {
         return new ShardStatus(
                 shard, 0, ownerSite, 4, true, 0, false, true, new SagaStatistics(1, 2, 3, 4, 5, 6, 7, 8, 0, 0));
+    }
+
+    @Override
+    public long getBatchIntervalNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(1);
     }
 
     @Override

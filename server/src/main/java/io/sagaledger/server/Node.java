@@ -104,6 +104,7 @@ public final class Node implements AutoCloseable {
         latencies = new LatencyCollector(node, createSender(Lane.CONSOLE), health::getClusterView);
         backend = new NodeBackend(
                 requests,
+                threads::getBatchIntervalNanos,
                 health,
                 metrics,
                 Stream.of(

@@ -11,6 +11,7 @@ import io.sagaledger.protocol.Settings;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** The node as its gateway sees it. */
 final class NodeBackend implements Backend {
@@ -18,6 +19,7 @@ final class NodeBackend implements Backend {
             new Response.Problem(ErrorCode.NO_QUORUM, "The node is shutting down. The request had no effect.");
 
     private final RequestDispatcher requests;
+    private final LongSupplier batchIntervalNanos;
     private final HealthMonitor health;
     private final NodeMetrics metrics;
     private final List<ExtraRoute> extraRoutes;
@@ -25,8 +27,14 @@ final class NodeBackend implements Backend {
     private final LongAdder answeredCount = new LongAdder();
     private volatile boolean stopping;
 
-    NodeBackend(RequestDispatcher requests, HealthMonitor health, NodeMetrics metrics, List<ExtraRoute> extraRoutes) {
+    NodeBackend(
+            RequestDispatcher requests,
+            LongSupplier batchIntervalNanos,
+            HealthMonitor health,
+            NodeMetrics metrics,
+            List<ExtraRoute> extraRoutes) {
         this.requests = requests;
+        this.batchIntervalNanos = batchIntervalNanos;
         this.health = health;
         this.metrics = metrics;
         this.extraRoutes = extraRoutes;
@@ -57,6 +65,11 @@ final class NodeBackend implements Backend {
     @Override
     public void flushRequests() {
         requests.wakeWorkers();
+    }
+
+    @Override
+    public long getBatchIntervalNanos() {
+        return batchIntervalNanos.getAsLong();
     }
 
     @Override

@@ -40,8 +40,7 @@ final class NodeThreads {
                 .limit(workerCount)
                 .toList();
         // A commit passes through consensus threads three times and through workers twice, so consensus waits less.
-        consensus = new Actor<>(
-                createThreadFactory("consensus"), (_, _) -> intervals.getFirst().getNanos() / 2);
+        consensus = new Actor<>(createThreadFactory("consensus"), (_, _) -> getBatchIntervalNanos() / 2);
         ThreadFactory workerFactory = createThreadFactory("worker", Thread.MAX_PRIORITY);
         workers = intervals.stream()
                 .map(interval -> new Actor<ShardHost>(workerFactory, interval::recordCycle))
@@ -52,6 +51,11 @@ final class NodeThreads {
         storageReadPool = createPool("storage-read", STORAGE_READ_THREADS);
         storageReads = new BatchingExecutor(storageReadPool);
         timer = Executors.newSingleThreadScheduledExecutor(createThreadFactory("timer"));
+    }
+
+    /** Returns the interval of the first worker. The others have a similar load. */
+    long getBatchIntervalNanos() {
+        return intervals.getFirst().getNanos();
     }
 
     /** A lightly loaded node reacts to its sockets at once. A busy one polls them a few times per batch. */

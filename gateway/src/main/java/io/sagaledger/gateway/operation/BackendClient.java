@@ -20,9 +20,6 @@ import org.slf4j.LoggerFactory;
 public final class BackendClient {
     private static final Logger LOGGER = LoggerFactory.getLogger(BackendClient.class);
 
-    /** While responses keep arriving, they are collected for this long, so they share one wakeup and one socket write. */
-    private static final long DRAIN_INTERVAL_MICROS = 1_000;
-
     private static final int MAX_RESPONSES_PER_DRAIN = 4_096;
 
     private final Backend backend;
@@ -58,8 +55,9 @@ public final class BackendClient {
     private void drainResponses() {
         int responseCount = answeredCalls.drain(Call::deliverResponse, MAX_RESPONSES_PER_DRAIN);
         if (responseCount > 0) {
-            long delayMicros = responseCount == MAX_RESPONSES_PER_DRAIN ? 0 : DRAIN_INTERVAL_MICROS;
-            var _ = eventLoop.schedule(this::drainResponses, delayMicros, TimeUnit.MICROSECONDS);
+            // While responses keep arriving, one batch of each worker shares one wakeup and one write per socket.
+            long delayNanos = responseCount == MAX_RESPONSES_PER_DRAIN ? 0 : backend.getBatchIntervalNanos();
+            var _ = eventLoop.schedule(this::drainResponses, delayNanos, TimeUnit.NANOSECONDS);
             return;
         }
         drainScheduled.set(false);
