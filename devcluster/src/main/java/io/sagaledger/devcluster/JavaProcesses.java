@@ -142,8 +142,6 @@ final class JavaProcesses {
                 "-XX:+UseCompactObjectHeaders"));
         if (system.getName().equals("Linux")) {
             options.add("-XX:+UseTransparentHugePages");
-            // With CAP_SYS_NICE, shard workers and the collector get a core before the other nodes' threads do.
-            options.addAll(List.of("-XX:ThreadPriorityPolicy=1", "-XX:CompilerThreadPriority=0"));
         }
         if (system.getArch().equals("amd64")) {
             // The default prefetch is too short for a memory latency above 200 ns, so allocation would wait for each

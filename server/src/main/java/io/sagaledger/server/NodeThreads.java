@@ -41,7 +41,7 @@ final class NodeThreads {
                 .toList();
         // A commit passes through consensus threads three times and through workers twice, so consensus waits less.
         consensus = new Actor<>(createThreadFactory("consensus"), (_, _) -> getBatchIntervalNanos() / 2);
-        ThreadFactory workerFactory = createThreadFactory("worker", Thread.MAX_PRIORITY);
+        ThreadFactory workerFactory = createThreadFactory("worker");
         workers = intervals.stream()
                 .map(interval -> new Actor<ShardHost>(workerFactory, interval::recordCycle))
                 .toList();
@@ -112,14 +112,9 @@ final class NodeThreads {
     }
 
     private ThreadFactory createThreadFactory(String name) {
-        return createThreadFactory(name, Thread.NORM_PRIORITY);
-    }
-
-    private ThreadFactory createThreadFactory(String name, int priority) {
         return Thread.ofPlatform()
                 .name(name + "-", 0)
                 .daemon()
-                .priority(priority)
                 .uncaughtExceptionHandler((_, error) -> onFatalError.accept(error))
                 .factory();
     }
