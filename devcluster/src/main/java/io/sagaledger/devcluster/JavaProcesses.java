@@ -17,20 +17,29 @@ final class JavaProcesses {
 
     private static final long MAX_YOUNG_MEBIBYTES = 384;
 
+    private static final boolean HAS_SETSID = Arrays.stream(
+                    System.getenv().getOrDefault("PATH", "").split(":"))
+            .anyMatch(entry -> Files.isExecutable(Path.of(entry, "setsid")));
+
+    /** Runs its arguments, and kills their process group when standard input closes, as it does when the launcher dies. */
+    private static final String WATCHDOG_SCRIPT = "exec 3<&0; (read -r _ <&3; kill -KILL 0) & exec \"$@\"";
+
     private final Path directory;
-    private List<String> commandPrefix = List.of();
+
+    /**
+     * Linux schedules each session as one group. With all nodes in one, single threads starve for up to a second near
+     * capacity. Every prefix replaces itself with the JVM, which therefore keeps the pid.
+     */
+    private List<String> commandPrefix = HAS_SETSID ? List.of("setsid", "sh", "-c", WATCHDOG_SCRIPT, "sh") : List.of();
 
     JavaProcesses(Path directory) {
         this.directory = directory;
     }
 
-    /** Gives each later process its own session. Where setsid is missing, as on macOS, they only ignore SIGHUP. */
+    /** Makes each later process outlive this one. Where setsid is missing, as on macOS, they only ignore SIGHUP. */
     void enableDetaching() {
-        boolean hasSetsid = Arrays.stream(
-                        System.getenv().getOrDefault("PATH", "").split(":"))
-                .anyMatch(entry -> Files.isExecutable(Path.of(entry, "setsid")));
-        // Both replace themselves with the JVM, which therefore keeps the pid.
-        commandPrefix = List.of(hasSetsid ? "setsid" : "nohup");
+
+        commandPrefix = List.of(HAS_SETSID ? "setsid" : "nohup");
     }
 
     Path getLogFile(String name) {
