@@ -1,5 +1,6 @@
 package io.sagaledger.shard;
 
+import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.NodeIds;
 import java.util.Arrays;
@@ -50,11 +51,17 @@ final class ChannelReceiver {
     }
 
     /** Handles a message from a replica of its source. */
-    void onMessage(PeerLink link, ChannelMessage message) {
+    void onMessage(PeerLink link, ByteReader encoded) {
         boolean fromOwnSite = NodeIds.getSite(link.getNode()) == context.getSite();
         Owner owner = replica.getOwner();
-        if (fromOwnSite && (owner == null ? context.getNowNanos() >= anyRelayUntilNanos : tryPropose(owner, message))) {
-            deferredMessages.add(message, context.getNowNanos());
+        if (fromOwnSite && owner == null && context.getNowNanos() >= anyRelayUntilNanos) {
+            deferredMessages.add(encoded, context.getNowNanos());
+            return;
+        }
+        ChannelMessage message = ChannelMessage.readFrom(
+                new ByteReader(encoded.getArray(), encoded.getPosition(), encoded.getRemaining()));
+        if (fromOwnSite && owner != null && tryPropose(owner, message)) {
+            deferredMessages.add(encoded, context.getNowNanos());
             return;
         }
         if (owner != null) {
@@ -83,6 +90,7 @@ final class ChannelReceiver {
     private void receiveDeferredMessages(long timeNanos) {
         deferredMessages.drainUpTo(
                 timeNanos,
+                replica.getChannels(),
                 message -> receiveMessage(context.getTopology().getNode(message.source(), context.getSite()), message));
     }
 

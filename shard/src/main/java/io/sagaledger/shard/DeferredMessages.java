@@ -16,7 +16,8 @@ final class DeferredMessages {
 
     private final ArrayDeque<Segment> segments = new ArrayDeque<>();
 
-    void add(ChannelMessage message, long nowNanos) {
+    /** Copies the remaining bytes of {@code message}, an encoded {@link ChannelMessage}. */
+    void add(ByteReader message, long nowNanos) {
         Segment last = segments.peekLast();
         if (last == null || nowNanos - last.startNanos() > SEGMENT_NANOS) {
             last = new Segment(
@@ -26,16 +27,22 @@ final class DeferredMessages {
                             : new ByteWriter(last.messages().size() * 5 / 4));
             segments.add(last);
         }
-        message.writeTo(last.messages());
+        last.messages().writeRaw(message.getArray(), message.getPosition(), message.getRemaining());
     }
 
-    /** Removes, in order, the messages that arrived up to about {@code timeNanos}. */
-    void drainUpTo(long timeNanos, Consumer<ChannelMessage> consumer) {
+    /** Removes, in order, the messages that arrived up to about {@code timeNanos}, and passes on the unapplied ones. */
+    void drainUpTo(long timeNanos, ChannelState channels, Consumer<ChannelMessage> consumer) {
         while (!segments.isEmpty() && segments.element().startNanos() <= timeNanos) {
             ByteWriter messages = segments.remove().messages();
             ByteReader reader = new ByteReader(messages.getArray(), 0, messages.size());
             while (reader.hasRemaining()) {
-                consumer.accept(ChannelMessage.readFrom(reader));
+                int source = reader.readVarInt();
+                long sequence = reader.readVarLong();
+                if (sequence > channels.getAppliedSequence(source)) {
+                    consumer.accept(new ChannelMessage(source, sequence, reader.readSlice()));
+                } else {
+                    reader.skipBytes(reader.readVarInt());
+                }
             }
         }
     }

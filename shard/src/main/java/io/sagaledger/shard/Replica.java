@@ -187,7 +187,7 @@ final class Replica {
             }
             case STATE_HASH ->
                 hashes.recordHash(NodeIds.getSite(link.getNode()), message.readVarLong(), message.readLong());
-            case CHANNEL_MESSAGE -> receiver.onMessage(link, ChannelMessage.readFrom(message));
+            case CHANNEL_MESSAGE -> receiver.onMessage(link, message);
             case RELAYED_MESSAGE -> receiver.onRelayedMessage(link, ChannelMessage.readFrom(message));
             case CHANNEL_PROBE -> receiver.onProbe(link, message.readVarInt());
             case CHANNEL_POSITION ->
