@@ -21,8 +21,8 @@ settings were changed together, so their separate gains are unknown.
 - **Socket writes.** Each worker wrote to each node of its site in every cycle. `WritePacer` now gives the shard lane 4,000 writes
   per second per node, whatever the number of peers. The expected gain did not appear. On 5 x 10 at 1,600,000/s, the worst p99 of the
   same four generators was 501 ms with the pacer and 492 ms without; nodes used 2.40 and 2.41 cores, and machines 3.98 and 4.07. At
-  1,000,000/s it was 507 and 474 ms. The workers' adaptive interval probably limits the writes already. The pacer stays only as a bound for
-  larger sites, where it is unmeasured.
+  1,000,000/s it was 507 and 474 ms. The workers' adaptive interval probably limits the writes already. The pacer does gain
+  [with short worker cycles](#from-33-to-about-80-of-linear-scaling).
 - **Connections and probes.** Every node keeps a connection to every other, and polls every shard of its site. Idle CPU per node grows
   only from 0.16 cores with 5 nodes to 0.21 with 50, so these were left alone.
 - **Worker balance.** A node hosts runs of five shards, so `shard % workerCount` split them 3:2 between two workers whenever the nodes
@@ -35,7 +35,7 @@ reached, where shards start to borrow. Each of a shard's up to 256 pending claim
 shards drained it, and the next claim recalled every shard's allowance. Now only a shard's first pending claim gets a surplus, and
 all 400 M accounts take about a minute.
 
-## Every scale-out run
+## The first scale-out runs
 
 Rate in thousands per second: the worst generator's p99 in ms. "Refused" means that some requests got 429.
 
@@ -75,6 +75,79 @@ A temporary build changed four intervals every 7 s under `transfers` at 2,200,00
 
 The best row gains 25 ms over the last, and the first and last rows, which are the same setting, differ by 20 ms. That does not
 justify three more settings for one kind of network, so the defaults stay.
+
+## From 33% to about 80% of linear scaling
+
+The 33% compared the worst generator's p99, which on 5 x 10 is about 20 ms above that of all requests. `bench --merge` now adds the
+histograms. These runs also differ from the first ones in ways whose separate gains are unknown: 4 participants per generator, a young
+generation of 2 or 4 GiB, data on the root disk, and a page cache that was filled beforehand, because the first touch of a guest page
+costs about 4 s per GB. The CPU savings of [throughput.md](throughput.md) arrived during the series.
+
+### Where the milliseconds go
+
+A temporary build timed pings between workers and entries from proposal to apply, and changed the intervals every 11 s. These are mean
+milliseconds beyond the configured delays, on 5 x 10 with 4 workers and the default intervals.
+
+| Rate | Commit (3 per transfer) | Hop inside a site (up to 4) | Forward to the owner (1) | Wait in a worker's queue, within each | p50 |
+|---|---|---|---|---|---|
+| 1,800,000/s | 12.7 | 8.0 | 6.8 | 2.2 | 336 |
+| 3,200,000/s, routed by shard | 21.1 | 11.1 | 9.9 | 3.8 | 365 |
+
+On a 4-core node at 1,000,000/s, results to clients were the largest source of packets: 3,600/s, against 2,300 to other sites and 2,000
+inside the site. Peer connections carry data one way, so each adds one acknowledgement per two packets. Sharing a socket between the
+two directions would save those, and was not tried.
+
+### Each change by itself
+
+| Change | Rate | p50 / p99 before, ms | After | Decision |
+|---|---|---|---|---|
+| Results written every 6 to 8 ms instead of 1 ms | 1.8 M | 336 / 465 | 329 / 459; 9,600 packets/s sent instead of 14,000 | Kept: they follow the batch interval |
+| | 2.8 M | 389 / 641 | 384 / 563 | |
+| | 3.2 M, twice | 365 / 532, 367 / 558 | 358 / 515, 361 / 534 | |
+| The client routes by shard | 1.8 M | 323 / 445 | 312 / 433; 12% fewer bytes | Kept, as `--route-by-shard` |
+| | 2.4 M | 336 / 465 | 320 / 440 | |
+| No `WritePacer` (and consensus at 1 ms instead of 2), workers at 1 ms | 1.8 M | 324 / 445 | 329 / 470; 22,000 packets/s instead of 7,400 | The pacer stays |
+| 0.7 ms per paced write instead of 0.4 | 1.8 M | 324 / 445 | 329 / 461 | Rejected |
+| Workers fixed at 1 ms, consensus at 2 ms | 1.8 M | 329 / 459 | 324 / 445 | Rejected: worse near saturation |
+| | 3.2 M | 379 / 544 | 369 / 647 | |
+| Workers at 3 ms, consensus at 1.5 ms, sockets not paced | 3.2 M, twice | 358 / 515, 361 / 534 | 338 / 498, 345 / 541 | Rejected: gains p50, but not reliably p99 |
+| 2 workers (the default) instead of 4 | | 55% of linear | 77% | See below |
+
+Fewer workers make nothing faster: 5 x 1 falls from 440,000/s to 260,000, and 5 x 10 from 2,400,000 to 2,000,000. With two, the workers
+saturate at every size. With four, 5 x 10 runs out of latency first, with half of its cores idle: its p99 is 535 to 538 ms from
+3,200,000 to 3,600,000/s.
+
+### What failed
+
+- **4-core machines** were expected to make the product the limit instead of the tunnel. The opposite happened: the tunnel takes a core at
+  a higher priority, and the workers spent 0.4 cores waiting to run. 5 x 1 reached 130,000 to 180,000/s, or 180,000 to 200,000 with
+  fewer packets. 5 x 10 had a p99 of 504 ms at 1,000,000/s with the best of six settings, and 700 ms or more at 1,400,000.
+- **One machine with high CPU steal** decides the tail. With one at 2.6 cores, 5 x 10 on `28090c3` had a p99 of 520 ms at 1,200,000/s
+  and 801 ms at 1,800,000. At 2,100,000 it refused up to 10%, and that node lost its majority three times and took its shards back in
+  between. Nothing keeps shards away from a machine that is slow but reachable. This also spoiled a comparison of shorter intervals, apart
+  from their p50 of 363 to 384 ms against 385 to 389.
+- **Overload.** With 4 workers, 4,000,000/s had a p99 of 1.5 s and 4,400,000 was partly refused. One node lost its majority at 4,000,000/s,
+  and that run had 12 changes of owner.
+- **Intervals at 60,000/s.** On 5 x 3, eight settings from 0.1 to 1 ms gave `peak` 289 to 301 / 437 to 480 ms, like the default, while one
+  machine had 3 cores of steal. After replacing it and a generator, the default gave 275 to 282 / 389 to 395 ms, workers at 0.3 ms
+  274 / 388, and routing by shard 277 to 280 / 391 to 398.
+- **A 4 GiB young generation** with 40 M accounts paused for 50 to 190 ms, against 17 to 40 ms with 1 GiB in the following run.
+
+### The runs behind the current figures
+
+Rate in thousands per second: p99 in ms. All are routed by shard. "Before" is `8814f37` plus the change that became `28090c3`. Fifteen
+machines with 4 to 40% of steal were replaced before the series, and three more before the last 5 x 10 run. All sizes use the same pool.
+
+| Size | Workers | Build | Results |
+|---|---|---|---|
+| 5 x 1, four clusters | 2 | Before | 240: 444, 444, 491, 461; 260: 450, 454, 509, 801; 280, the highest rate: 492, 456, 911, 582 |
+| | 2 | `28090c3` | 240: 454, 454, 469, 467; 260: 468, 464, 510, 482; 280: 576, 798, 797, 497; 300: 886, 521, 847, 1,051 |
+| 5 x 3, two clusters | 2 | Before | 600: 459, 462; 660: 479, 473; 720: 546, 498; 780: 1,006, 709 |
+| | 2 | `28090c3` | 600: 476, 472; 660: 486, 638; 720: 658, 513; 780: refused, 710 |
+| 5 x 10 | 2 | Before | 1,500: 471; 1,800: 499; 2,000: 497; 2,200: 588; 2,400: 835 |
+| | 2 | `28090c3` | 1,500: 459; 1,800: 500; 2,000: 496; 2,100: 493; 2,200: 526 |
+| 5 x 1, five clusters | 4 | Before | 400: 741, 450, 461, 473, 492; 440: refused, 453, 489, 497, 509; 480: 2,933, 486, 514, refused, 603 |
+| 5 x 10 | 4 | Before | 900: 440; 2,400: 478; 3,200: 535; 3,600: 538; 4,000: 1,501 |
 
 ## The storm
 
