@@ -2,7 +2,8 @@
 
 These are single runs of `peak` with 4 M or 10 M accounts unless stated. Other work used 2 to 17 of the host's 32 cores
 throughout, so they show directions, not sizes. The alternating comparisons on a quiet host are in
-[trade-offs.md](trade-offs.md) and [baseline.md](baseline.md).
+[trade-offs.md](trade-offs.md) and [baseline.md](baseline.md). The work continues in
+[full-size-throughput.md](full-size-throughput.md).
 
 ## What each change did
 
