@@ -117,7 +117,7 @@ final class DevCommand {
             @Option(names = "--directory", paramLabel = "DIRECTORY", required = true) Path directory,
             @Parameters(paramLabel = "NODE", arity = "1..*") List<String> nodeIds)
             throws IOException, InterruptedException {
-        new LocalMembership(LocalCluster.open(directory)).addNodes(nodeIds);
+        new LocalMembership(LocalCluster.open(directory).enableDetaching()).addNodes(nodeIds);
     }
 
     @Command(name = "replace-node", description = "Kill a node, and start it with an empty disk on new ports.")
@@ -125,7 +125,7 @@ final class DevCommand {
             @Option(names = "--directory", paramLabel = "DIRECTORY", required = true) Path directory,
             @Parameters(paramLabel = "NODE") String nodeId)
             throws IOException, InterruptedException {
-        new LocalMembership(LocalCluster.open(directory)).replaceNode(nodeId);
+        new LocalMembership(LocalCluster.open(directory).enableDetaching()).replaceNode(nodeId);
     }
 
     @Command(name = "down", description = "Stop the cluster and keep its data.")
