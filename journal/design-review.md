@@ -81,12 +81,20 @@ reused while the owner still has it and the answering replica does not, that rep
 
 ## Bugs in speed changes
 
-Reading each speed change found these before a release. Each has a test that fails without the fix.
+Reading each speed change found these before a release. The first two have regression tests; the third was checked on a local cluster.
 
 | Change | Bug |
 |---|---|
 | Event loops wrap their handler to pace polling | The gateway recognized NIO by the handler's class, so a node without the epoll library could not bind its port. |
 | UUID keys are parsed from their Latin-1 bytes | A surrogate pair becomes one byte. A UUID-shaped key with an emoji threw in `KeyCodec`, which runs on a worker and would halt the node. |
+| A watchdog ends a launcher's processes | `dev add-node` and `dev replace-node` did not detach their nodes, so the watchdog would kill them when the command exited. |
+
+The load generator now compares an unfinished answer with the outcome known when its request was sent. That is as strict as the
+promise: a read need not reflect an outcome that was acknowledged after it began.
+
+For compatibility, five nodes of 09e09ab wrote data at 200 transfers/s. Two were restarted on 42dc9a9 for a second run, one of them was
+rolled back, and a third was replaced by an empty node of the new version. The checks of both runs and the deep audit passed, and no
+node logged a state hash mismatch.
 
 ## Changed checks
 
