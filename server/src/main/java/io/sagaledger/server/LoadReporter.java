@@ -5,21 +5,16 @@ import io.sagaledger.placement.ClusterMap;
 import io.sagaledger.transport.Lane;
 import io.sagaledger.transport.PeerTransport;
 import java.time.Duration;
-import java.util.concurrent.Executor;
 
 /** Drives the {@link LoadShedder} of {@code localNode} and sends its reports. Without an overload it sends nothing. */
-record LoadReporter(int localNode, LoadShedder shedder, Executor apiLoops, PeerTransport transport) {
+record LoadReporter(int localNode, LoadShedder shedder, PeerTransport transport) {
     static final Duration INTERVAL = Duration.ofMillis(25);
 
     /** The worker address that marks a frame on {@link Lane#CONSOLE} as a load report. */
     static final int REPORT_WORKER = 1;
 
     void reportLoad(ClusterMap map) {
-        long nowNanos = System.nanoTime();
-        byte[] report = shedder.updateRefusals(map.topology(), nowNanos);
-        if (shedder.isOverloaded()) {
-            apiLoops.execute(() -> shedder.recordApiDelay(System.nanoTime() - nowNanos));
-        }
+        byte[] report = shedder.updateRefusals(map.topology(), System.nanoTime());
         if (report == null) {
             return;
         }

@@ -19,9 +19,6 @@ final class LoadShedder {
     private static final int PERCENT = 100;
     private static final long REPORT_LIFETIME_NANOS = Duration.ofSeconds(1).toNanos();
 
-    /** Without it, each pause in the refusals would admit another whole burst. */
-    private static final long OVERLOAD_RETENTION_NANOS = Duration.ofSeconds(8).toNanos();
-
     private record Report(byte[] percentagesByWorker, long receivedNanos) {}
 
     private record Refusals(Topology topology, byte[] percentagesByShard, int gatewayPercentage) {
@@ -34,9 +31,6 @@ final class LoadShedder {
     private final int localNode;
     private final List<RefusalController> controllers;
     private final Map<Integer, Report> reportsByNode = new ConcurrentHashMap<>();
-    private long overloadedUntilNanos = Long.MIN_VALUE;
-    private volatile boolean siteOverloaded;
-    private volatile long apiDelayNanos;
 
     /** Null unless a node of this site has reported an overload within the lifetime of a report. */
     private volatile @Nullable Refusals refusals;
@@ -50,17 +44,11 @@ final class LoadShedder {
 
     /** Called by {@code worker} after each cycle. */
     void recordQueueDelay(int worker, long delayNanos, long nowNanos) {
-        // A busy API thread alone is ordinary backpressure. Under overload it delays the refusals, so it counts too.
-        long effectiveDelayNanos = siteOverloaded ? Math.max(delayNanos, apiDelayNanos) : delayNanos;
-        controllers.get(worker).recordQueueDelay(effectiveDelayNanos, siteOverloaded, nowNanos);
-    }
-
-    void recordApiDelay(long delayNanos) {
-        apiDelayNanos = delayNanos;
+        controllers.get(worker).recordQueueDelay(delayNanos, isOverloaded(), nowNanos);
     }
 
     boolean isOverloaded() {
-        return siteOverloaded;
+        return refusals != null;
     }
 
     void recordReport(int node, byte[] percentagesByWorker, long nowNanos) {
@@ -85,10 +73,6 @@ final class LoadShedder {
         }
         reportsByNode.values().removeIf(report -> nowNanos - report.receivedNanos() > REPORT_LIFETIME_NANOS);
         refusals = reportsByNode.isEmpty() ? null : computeRefusals(topology, localPercentages);
-        if (!reportsByNode.isEmpty()) {
-            overloadedUntilNanos = nowNanos + OVERLOAD_RETENTION_NANOS;
-        }
-        siteOverloaded = nowNanos < overloadedUntilNanos;
         return reportsByNode.containsKey(localNode) ? localPercentages : null;
     }
 

@@ -274,7 +274,7 @@ public final class Node implements AutoCloseable {
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, health::pollHealth);
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, new ChangeLogger(health)::logChanges);
         threads.scheduleTask(Duration.ofNanos(config.tuning().auditIntervalNanos()), audit::startAudit);
-        LoadReporter reporter = new LoadReporter(node, shedder, apiLoops, transport);
+        LoadReporter reporter = new LoadReporter(node, shedder, transport);
         threads.scheduleTask(LoadReporter.INTERVAL, () -> reporter.reportLoad(membership.getMap()));
         metrics.registerHealth(health);
         metrics.registerAudit(audit);

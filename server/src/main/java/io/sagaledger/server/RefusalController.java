@@ -9,20 +9,15 @@ import java.util.concurrent.TimeUnit;
  * <p>The output is the negative logarithm of the admitted fraction, so the loop's gain does not grow with the offered load.
  */
 final class RefusalController {
-    private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
-    private static final long BURST_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long TARGET_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long BURST_TOLERANCE_NANOS = TimeUnit.SECONDS.toNanos(4);
-
-    /** In an overloaded site, how long the delay may exceed the target. Outlasts the queue that a collector pause leaves. */
-    private static final long OVERLOAD_TOLERANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
-
     private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final double NANOS_PER_SECOND = 1e9;
 
     /** Per second of delay. Higher gains oscillate, because an admitted saga loads the workers for three commits. */
-    private static final double PROPORTIONAL_GAIN = 2;
+    private static final double PROPORTIONAL_GAIN = 1.5;
 
-    private static final double INTEGRAL_GAIN = 2;
+    private static final double INTEGRAL_GAIN = 1;
 
     /** Admits 2%. */
     private static final double MAX_INTEGRAL = 4;
@@ -33,7 +28,6 @@ final class RefusalController {
     private static final double RELEASE_PER_SECOND = 0.5;
 
     private long previousCycleNanos;
-    private long belowBurstNanos;
     private long belowTargetNanos;
     private long aboveTargetNanos;
     private double integral;
@@ -41,7 +35,6 @@ final class RefusalController {
 
     RefusalController(long nowNanos) {
         previousCycleNanos = nowNanos;
-        belowBurstNanos = nowNanos;
         belowTargetNanos = nowNanos;
         aboveTargetNanos = nowNanos;
     }
@@ -49,30 +42,22 @@ final class RefusalController {
     /**
      * Called by the worker after each cycle.
      *
-     * @param siteOverloaded whether the site has refused requests recently, which shortens the tolerance
+     * @param siteOverloaded whether requests are already being refused, in which case no burst is tolerated
      */
     void recordQueueDelay(long delayNanos, boolean siteOverloaded, long nowNanos) {
         long elapsedNanos = nowNanos - previousCycleNanos;
         previousCycleNanos = nowNanos;
         // The queue delay after a pause of the process is a new burst, not a sustained overload.
-        if (elapsedNanos > PAUSE_NANOS || delayNanos <= BURST_DELAY_NANOS) {
-            belowBurstNanos = nowNanos;
-        }
-        if (delayNanos <= TARGET_DELAY_NANOS) {
+        if (elapsedNanos > PAUSE_NANOS || delayNanos <= TARGET_DELAY_NANOS) {
             belowTargetNanos = nowNanos;
         } else {
             aboveTargetNanos = nowNanos;
         }
-        if (nowNanos - belowBurstNanos > BURST_TOLERANCE_NANOS
-                || (siteOverloaded && (integral > 0 || nowNanos - belowTargetNanos > OVERLOAD_TOLERANCE_NANOS))) {
-            updateFraction(delayNanos, elapsedNanos, nowNanos);
-        } else {
+        if (!siteOverloaded && nowNanos - belowTargetNanos <= BURST_TOLERANCE_NANOS) {
             integral = 0;
             refusedFraction = 0;
+            return;
         }
-    }
-
-    private void updateFraction(long delayNanos, long elapsedNanos, long nowNanos) {
         double errorSeconds = (delayNanos - TARGET_DELAY_NANOS) / NANOS_PER_SECOND;
         double changePerSecond =
                 nowNanos - aboveTargetNanos > RELEASE_DELAY_NANOS ? -RELEASE_PER_SECOND : INTEGRAL_GAIN * errorSeconds;

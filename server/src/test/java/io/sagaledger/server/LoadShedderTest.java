@@ -65,21 +65,10 @@ class LoadShedderTest {
         assertThat(refusesTransfer(BUSY_ACCOUNT, OTHER_NODE_ACCOUNT)).isFalse();
     }
 
-    @Test
-    void countsApiDelayOnlyDuringOverload() {
-        busyShedder.recordApiDelay(SECOND);
-        runWithDelay(0);
-        assertThat(busyShedder.isOverloaded()).isFalse();
-
-        runWithDelay(SECOND);
-        assertThat(busyShedder.getGatewayRefusedFraction()).isOne();
-    }
-
-    /** Gives worker 0 of the busy node a constant delay for 20 s. */
+    /** Gives worker 0 of the busy node a constant delay for 12 s. */
     private void runWithDelay(long delayNanos) {
-        for (long endNanos = nowNanos + 20 * SECOND; nowNanos < endNanos; nowNanos += SECOND / 100) {
+        for (long endNanos = nowNanos + 12 * SECOND; nowNanos < endNanos; nowNanos += SECOND / 100) {
             busyShedder.recordQueueDelay(0, delayNanos, nowNanos);
-            busyShedder.recordQueueDelay(1, 0, nowNanos);
             byte[] report = busyShedder.updateRefusals(TOPOLOGY, nowNanos);
             if (report != null) {
                 gatewayShedder.recordReport(BUSY_NODE, report, nowNanos);

@@ -26,11 +26,9 @@ class RefusalControllerTest {
     }
 
     @Test
-    void toleratesOnlyCollectorPauseInOverloadedSite() {
-        recordDelay(SECOND / 10, true, SECOND / 4);
-        assertThat(controller.getRefusedFraction()).isZero();
+    void toleratesNoBurstInOverloadedSite() {
+        recordDelay(SECOND, true, CYCLE_NANOS);
 
-        recordDelay(SECOND / 10, true, SECOND / 4);
         assertThat(controller.getRefusedFraction()).isPositive();
     }
 
@@ -40,11 +38,11 @@ class RefusalControllerTest {
         while (nowNanos < 30 * SECOND) {
             double utilization = 2 * (1 - controller.getRefusedFraction());
             delayNanos = Math.max(0, delayNanos + Math.round((utilization - 1) * CYCLE_NANOS));
-            recordDelay(delayNanos, nowNanos > 5 * SECOND, CYCLE_NANOS);
+            recordDelay(delayNanos, controller.getRefusedFraction() > 0, CYCLE_NANOS);
         }
 
         assertThat(controller.getRefusedFraction()).isBetween(0.45, 0.55);
-        assertThat(delayNanos).isLessThan(SECOND / 20);
+        assertThat(delayNanos).isLessThan(SECOND / 8);
     }
 
     private void recordDelay(long delayNanos, boolean siteOverloaded, long durationNanos) {
