@@ -24,3 +24,56 @@ Resumption, one run each with 40 M accounts on a quiet host:
 
 The unpaced run met the 4 s target, but a new transfer waited more than 3 s for its acknowledgement. One pair cannot separate the
 difference from noise, so the default stays until values between the two have been compared in alternating runs.
+
+## Why the takeover was slow
+
+The runs below are single runs on 32-core virtual machines that ran nothing else. Those marked ‡ lost CPU to their host (steal).
+
+Per-thread CPU samples showed the cause. For 3 s after the fault the JIT compilers took 10 to 13 cores, and the workers 6. The
+takeover enters branches that compiled code had omitted, so 12 JVMs discard and recompile their hot methods at once.
+
+| Change, with 4 M accounts | Finished, s | Compiler cores, worst second | Cost |
+|---|---|---|---|
+| None | 4.96 | 12.5 | |
+| Small approval posts every 50 ms (kept below) | 5.11 | 12.9 | Up to 40 ms per approval; saves 1.4 cores |
+| No speculative compilation | 3.12 | 6.1 | 11% of worker CPU at 280,000/s |
+| Compiler threads at nice 19 ‡ | 3.82 | 8.9 | That run had a 434 ms safepoint |
+| Trap limits of 1 ‡ | 4.28 | 10.5 | |
+| `-XX:-C1ProfileBranches` | 4.60 | 11.6 | |
+| `-XX:FreqInlineSize=70 -XX:InlineSmallCode=700` ‡ | 3.41 | 5.0 | 8% of worker CPU at 300,000/s |
+
+The last four rows also have the shared resumption budget. The chosen limits are 120 and 700, which cost 2.5% of worker CPU and 6%
+of API CPU. With 40 M accounts, 70 finished in 2.80 s and 120 in 3.49 s.
+
+## Paced against unpaced resumption
+
+The first comparison misread its constant: the budget was per participant, so 256 per post already allowed 179,000 sagas/s per
+worker. The participants now share 640 per 10 ms. Unpaced is 28,672. With 40 M accounts, in the order of the runs:
+
+| Resumption | Finished, s | Slowest plain transfer, s | Slowest acknowledgement, s | Misses |
+|---|---|---|---|---|
+| Paced, at 8f57628 | 3.49 | 1.89 | 2.08 | 0 |
+| Unpaced | 3.02 | 1.77 | 2.74 | 0 |
+| Paced, at f07512c ‡ | 13.29 | 3.67 | 12.39 | 2,995 |
+| Unpaced ‡ | 4.09 | 2.20 | 3.13 | 0 |
+
+The second pair lost 4 to 5 cores on average, and had a p99 of 620 to 1,360 ms before the fault. The third pair was not run. Pacing
+stays, because on a quiet machine it has a margin of over 0.5 s on both targets. The comparison is not conclusive.
+
+## The return and the rebuild of a site
+
+The figure is the highest p99 of a second, from the return until the shards are back. A rebuild has 40 M accounts.
+
+| Change, cumulative | Return, ms | Rebuild, ms |
+|---|---|---|
+| Each node requests a shard every 700 ms | 758; 588 to 676 in the hand-overs (4 M) | |
+| The site's nodes take turns, one shard per second | 621; up to 556 in the hand-overs (4 M) | 709 |
+| No hand-over until the whole site serves; this row alone has no speculative compilation | 570 (40 M) | 606 ‡ |
+| A worker installs snapshots one after another; this row alone has `-XX:-C1ProfileBranches` | 714 (4 M) | 575; up to 471 during the installations |
+| Inlining limit of 70, and catch-up at 12 MB/s above the live rate (not separated) | 539 (40 M) | 449 |
+| Inlining limit of 120, at 8f57628 | 530 (40 M) | 507 |
+
+Downloading at 64 MiB/s instead of 150, with compilers at nice 19, doubled the rebuild's time and reached 1,134 ms ‡.
+
+Forwarding writes to the successor before it owns the shard was not built. By calculation it saves up to 75 ms for a third of the
+delayed transfers, and the seconds with a hand-over now have a p99 of at most 458 ms. The worst second is the first after the return.
