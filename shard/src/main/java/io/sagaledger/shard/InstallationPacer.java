@@ -14,16 +14,23 @@ final class InstallationPacer {
     private final ArrayDeque<Runnable> installations = new ArrayDeque<>();
 
     private long nextStartNanos = Long.MIN_VALUE;
+    private int unpacedCount;
 
     void addInstallation(Runnable installation) {
         installations.add(installation);
     }
 
-    void onInstallationFinished() {
+    /** After a failure the waiting installations start together, because they may all have to time out on the same source. */
+    void onInstallationFinished(boolean succeeded) {
+        unpacedCount = succeeded ? unpacedCount : installations.size();
         nextStartNanos = Long.MIN_VALUE;
     }
 
     void onTick(long nowNanos) {
+        while (unpacedCount > 0) {
+            unpacedCount--;
+            installations.remove().run();
+        }
         if (!installations.isEmpty() && nowNanos >= nextStartNanos) {
             nextStartNanos = nowNanos + MAX_DELAY_NANOS;
             installations.remove().run();

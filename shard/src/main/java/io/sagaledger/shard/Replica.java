@@ -278,7 +278,7 @@ final class Replica {
 
     private void finishInstallation(@Nullable ShardState installed) {
         installing = false;
-        context.getInstallations().onInstallationFinished();
+        context.getInstallations().onInstallationFinished(installed != null);
         if (closed) {
             return;
         }

@@ -10,6 +10,19 @@ class InstallationPacerTest {
     private static final long SECOND = 1_000_000_000L;
 
     @Test
+    void startsAllWaitingInstallationsAfterFailure() {
+        var pacer = new InstallationPacer();
+        List<Integer> startedShards = new ArrayList<>();
+        List.of(0, 1, 2).forEach(shard -> pacer.addInstallation(() -> startedShards.add(shard)));
+        pacer.onTick(0);
+
+        pacer.onInstallationFinished(false);
+        pacer.onTick(SECOND);
+
+        assertThat(startedShards).containsExactly(0, 1, 2);
+    }
+
+    @Test
     void startsNextInstallationWhenPreviousFinishesOrStalls() {
         var pacer = new InstallationPacer();
         List<Integer> startedShards = new ArrayList<>();
@@ -19,7 +32,7 @@ class InstallationPacerTest {
         pacer.onTick(SECOND);
         assertThat(startedShards).containsExactly(0);
 
-        pacer.onInstallationFinished();
+        pacer.onInstallationFinished(true);
         pacer.onTick(SECOND);
         pacer.onTick(2 * SECOND);
         assertThat(startedShards).containsExactly(0, 1);
