@@ -11,7 +11,6 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -32,11 +31,9 @@ public final class MappedWitness implements Witness {
     private static final int POSITION_OFFSET = 12;
 
     private final MappedByteBuffer mapping;
-    private final boolean synced;
 
-    private MappedWitness(MappedByteBuffer mapping, boolean synced) {
+    private MappedWitness(MappedByteBuffer mapping) {
         this.mapping = mapping;
-        this.synced = synced;
     }
 
     /** Returns the witness file of a node. Tools that delete a cluster should delete it too. */
@@ -45,24 +42,22 @@ public final class MappedWitness implements Witness {
     }
 
     /**
-     * Opens or creates a witness file. Every write is synced unless the file is on tmpfs, because an unsynced mark on a
-     * disk could be stale after a power failure.
+     * Opens or creates a witness file. Every write is synced, because an unsynced mark on a disk could be stale after a
+     * power failure. On tmpfs a sync returns at once.
      */
     public static MappedWitness open(Path directory, String clusterId, int node) throws IOException {
         LocalFileSystem.createDirectoriesDurably(directory.toAbsolutePath());
-        boolean synced = !Files.getFileStore(directory).type().equals("tmpfs");
+
         Path path = getPath(directory, clusterId, node);
         try (FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE, LinkOption.NOFOLLOW_LINKS)) {
             // Mapping would extend the file without allocating it, and a full file system would then raise SIGBUS.
             for (long size = channel.size(); size < FILE_BYTES; size = channel.size()) {
                 channel.write(ByteBuffer.allocate(FILE_BYTES - (int) size), size);
             }
-            if (synced) {
-                // Syncing the mapping does not make the file's directory entry durable.
-                channel.force(true);
-                LocalFileSystem.syncEntries(directory);
-            }
-            return new MappedWitness(channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES), synced);
+            // Syncing the mapping does not make the file's directory entry durable.
+            channel.force(true);
+            LocalFileSystem.syncEntries(directory);
+            return new MappedWitness(channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES));
         }
     }
 
@@ -91,8 +86,6 @@ public final class MappedWitness implements Witness {
         mapping.put(slotNumber * SLOT_BYTES, slot);
         VarHandle.storeStoreFence();
         mapping.put(SELECTOR_OFFSET, (byte) slotNumber);
-        if (synced) {
-            mapping.force();
-        }
+        mapping.force();
     }
 }
