@@ -22,7 +22,7 @@ sources named. None was tested with a real power failure.
 | No interrupt closes a data file | Every `interrupt`, `shutdownNow` and `cancel(true)` in this project | Holds: none reaches a node's threads. It must stay so, because a failed read counts as damage, and a damaged checkpoint is deleted. |
 | `ATOMIC_MOVE` replaces its target | `UnixFileSystem` of JDK 25 | Holds: it is one `rename`, with no fallback to a copy. The Javadoc leaves replacement open. |
 | A failed sync of the witness stops the node | `MappedMemoryUtils` of JDK 25 | Holds: it throws `UncheckedIOException`, which `TaskScope` treats as fatal. |
-| `Files.getFileStore` names the file system of a path | `LinuxFileStore` of JDK 25 | Not for stacked mounts: it returns the lowest. A disk mounted exactly over a tmpfs mount point would get an unsynced witness. Not fixed. |
+| `Files.getFileStore` names the file system of a path | `LinuxFileStore` of JDK 25 | Not for stacked mounts: it returns the lowest. A disk mounted exactly over a tmpfs mount point would get an unsynced witness. **Fixed** by syncing on every file system. |
 | The files of `init` are durable when it exits | fsync(2), as above | Wrong: certificates and the renames of `cluster.json` and the configuration were not synced. **Fixed**, without a test. |
 
 One assumption is not needed: that a torn write spares the rest of its block. WAL batches are padded to 4 KiB. History pages are 1 KiB,
