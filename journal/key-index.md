@@ -48,5 +48,20 @@ rounds alternated in one process, with the files in the page cache.
 | 86 M keys | 1.26, 0.90, 0.91, 0.67 | 7.44, 1.59, 1.90, 1.57 |
 
 The 7.44 is consistent with a merge into the oldest run, which the policy starts about once per 10 M keys; it was not profiled.
-Storage alone costs about twice as much when full, which adds 1 to 1.5 µs to a budget of 64 to 100 µs per transfer. Not measured: a
-preloaded cluster end to end, and false positives that miss the page cache.
+Storage alone costs about twice as much when full, which adds 1 to 1.5 µs to a budget of 64 to 100 µs per transfer.
+
+## A full shard in a cluster
+
+`bench --preload-keys` fills one shard through the API; [docs/scaling.md](../docs/scaling.md#a-days-keys) has the four runs, at 74 to 128%
+of the initial rate. They needed no change to the index. The preload takes 5 to 8 minutes and leaves 17 GB on each replica.
+
+- **Speed means the maximum rate.** Latency at a fixed rate is mostly round trips, and would hide a slower index.
+- **"Empty" is the first 4.3 M keys after a warm-up load** of 2 to 4 M, so that the comparison is not with a cold JVM.
+- **The owner's worker is the limit,** at 0.85 to 1.0 cores. Its reads after false positives take up to 0.15 cores on other threads.
+- **Noise exceeds the effect.** Within the four runs, the segments ranged over 204 to 252, 231 to 357, 260 to 362 and 156 to 305 thousand
+  transfers/s. The last run's slowest segments coincide with 3.6 cores of CPU steal on the owner.
+- **A page cache of about 1 GB** for a 1 GB index showed no loss. The host may cache the virtual disk, so this says little about physical disks.
+- **A follower that falls behind stays behind at these rates.** In both runs on `23ee575`, one replica installed snapshot after snapshot, each
+  slower than the last: 15, 34, 53 and 136 s. That suggests a download at about half of the 40 MB/s at which the history grew. The cause of
+  that download rate was not found. A shard's share of the peak is 1/250 of this load.
+- **After the preload's overload,** one run refused 4,139 requests in the first 5 s of the next warm-up.

@@ -158,6 +158,9 @@ machines with 4 to 40% of steal were replaced before the series, and three more 
    shed while the workers replayed 30 s of log. `Readiness` now ignores the first samples after a pause.
 3. With that, and with apply throttled during catch-up, there was no miss. One second of the return still had a p99 of 551 to 773 ms,
    as the site began to take its shards back.
+4. After the changes in [takeover.md](takeover.md), the return's worst second had a p99 of 516 ms on `afe86ce` and 481 ms on `393ba9b`. The
+   first run was owned in 1.24 s and finished in 2.54 s, but one of its generators started 11 s late. The second took up to 1.73 and 3.03 s.
+   Its three SIGSTOPs were up to a second apart, which is the likely cause: one node's shards moved 0.4 s after the others. It was not repeated.
 
 ## Simulating on many machines
 
