@@ -80,5 +80,43 @@ queue-delay limit of the two restarting JVMs, on saturated cores.
 
 Power loss and fsync, clock jumps, one-way partitions, TLS, forced recovery, and retention beyond a few minutes.
 
-The recorder makes no `consistency=local` read. Runs 1 to 3 therefore missed a bug that `verify` found and `bbc04b4` fixes: a restarted
+Up to run 4, the recorder made no `consistency=local` read. Runs 1 to 3 therefore missed a bug that `verify` found and `bbc04b4` fixes: a restarted
 node answered such a read with 401 for a valid token.
+
+## Second check: the upgrade from 0.1.0 and the speed changes
+
+Another model that had written none of the code extended the recorder. It read the `dev` commands and the state hash comparison, and
+no other product code. The recorder had never read the node logs, and had used only short ASCII keys and holds of at most 15 s.
+
+| Addition | Check |
+|---|---|
+| 800 one-hour holds, decided between and after the faults | A retry and a key lookup return each unchanged |
+| UUID keys, their upper-case forms, near-UUIDs with non-hex or non-ASCII characters, 255-character keys | Each is a distinct key; every acknowledged request is retried at the end |
+| Local reads | Each is a past state of its account, and none gets 401 or 404 |
+| Node logs and data directories | No error, state hash mismatch or divergence marker |
+| An old data directory that reaches only two stale sites | No new key is acknowledged |
+
+Fifteen corruptions of run 5's record, at least one for each of P1 to P9, were each detected.
+
+| Run | Commit | Faults | Requests | Transfers | Violations |
+|---|---|---|---|---|---|
+| 5 | `09e09ab` to `8c8ec0b` | Node-by-node upgrade after SIGKILL or SIGTERM; two old and later two new sites cut off; a wiped node rebuilt in each version; two nodes downgraded, one with its data; all killed | 72,865 | 13,142 | 0 |
+| 6 | `09e09ab` to `9ca635f` | Node-by-node upgrade after SIGKILL, with one node wiped; two old sites cut off; old data directory | 26,958 | 4,376 | 0 |
+| 7 | `aa40e99` | Beside `peak` at 60,000/s: a site and a node wiped, partition, pause, a site on old data directories, all killed. Then 8 s at 600,000/s. | 127,028 | 22,137 | 0 |
+
+Runs 5 and 6 used 5 nodes and 5 shards, with checkpoints, a WAL tail and the open holds written by 0.1.0. `9ca635f` has the code of
+`aa40e99`. After run 5 these documented behaviours also held: the shard formula (an independent komihash, compared with the account
+counts per shard for 200 ids), the refusal of three changed fixed settings and of a witness inside the data directory, the volume
+metrics, and a change of `worker_threads` after a drain.
+
+Run 7 ran once, on 15 nodes and all 32 cores with 4 M accounts. `bench` found no violation in 11,550,000 keys, nor in a 10% sample of
+the overload. All nodes were ready 23 s after the restart of the wiped ones, 19 s after the old-disk partition healed, and 23 s after
+the restart of all nodes. `peak` had no miss until the old-disk fault removed the majority. From then on, with two outages, it had
+2,487,485 misses by 429 and 60 with an unknown outcome.
+
+**P2 has almost no margin under overload.** During the overload a transfer with the maximum timeout of 25 s was released 4.9 s after
+its deadline, so it took 29.919 s of the permitted 30 s. The next two took 28.2 and 27.6 s. The cause was not diagnosed; shedding starts
+only after 4 s of queue delay, and the expiry probably waited behind that backlog. A steeper overload may break P2. This is not fixed.
+
+Besides the list above, this check did not cover an upgrade with several nodes per site, under high load, or with more than 65,536 keys
+per shard, nor backup and restore, `bench --merge`, `--preload-keys`, `--route-by-shard` or `peer_proxy_within_site`.
