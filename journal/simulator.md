@@ -72,3 +72,11 @@ among the faults.
 One seed in 200 is too few for the fixed seeds of the test suite: an early acknowledgement loses data only if the power
 fails within the few milliseconds before the fsync. `SYNCED_BEFORE_COMMIT` therefore checks each commit against the
 syncs that storage has reported. With it, that mutation fails 40 of 40 seeds.
+
+## Snapshots that never catch up
+
+Seeds 1002992 and 1054879 of 100,000 failed on `aa40e99`: a healed replica installed a snapshot every 1.3 s and never served. By the
+time one was installed, the leader had dropped the entries after it. Installing a worker's snapshots one after another made this more
+likely, and a real shard at 300,000 transfers/s had shown the same symptom. The leader now keeps the entries that a connected follower needs,
+up to eight replication windows. A scripted test installs nine snapshots without that and one with it, and all 100,000 seeds pass. The
+run at 300,000 transfers/s on one shard was not repeated.

@@ -100,6 +100,15 @@ final class FollowerProgress {
         state.sendMessage(site, new Message.Append(generation, commitIndex, lagging, slice));
     }
 
+    /** Returns the size of the entries in memory, up to {@code index}, that the follower lacks and is able to receive. */
+    long countNeededBytes(long index) {
+        ReplicaSummary summary = state.members.getSummary(site);
+        boolean receiving = state.members.getLink(site).isConnected()
+                && summary != null
+                && summary.health() != ReplicaSummary.Health.DISK_STALLED;
+        return receiving && ackedIndex < index ? log.countBytes(ackedIndex, index) : 0;
+    }
+
     /** Returns whether the whole log has been sent and all but its most recent entries are acknowledged. */
     boolean isCaughtUp() {
         return !probing

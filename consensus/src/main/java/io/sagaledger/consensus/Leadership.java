@@ -16,6 +16,9 @@ final class Leadership {
     /** Longer than the time in which all nodes detect a failure, so that a failed site causes no transfer. */
     private static final long CONNECTIVITY_DELAY_NANOS = 1_000 * Timeouts.MILLISECOND_NANOS;
 
+    /** Bounds the checkpointed entries that are kept for a follower, in replication windows. */
+    private static final int MAX_NEEDED_WINDOWS = 8;
+
     private final RaftState state;
     private final NodeContext node;
     private final CommitTracker commits;
@@ -48,6 +51,18 @@ final class Leadership {
 
     FollowerProgress getFollower(int site) {
         return followers[site];
+    }
+
+    /**
+     * Returns how many bytes of the entries up to {@code checkpointIndex} the followers need. Without them, a follower that installs
+     * a snapshot while the leader writes the next checkpoint would need another snapshot, indefinitely.
+     */
+    long countNeededBytes(long checkpointIndex) {
+        long neededBytes = 0;
+        for (FollowerProgress follower : followers) {
+            neededBytes = Math.max(neededBytes, follower.countNeededBytes(checkpointIndex));
+        }
+        return Math.min(neededBytes, MAX_NEEDED_WINDOWS * node.config.windowBytes());
     }
 
     void resetFollower(int site) {

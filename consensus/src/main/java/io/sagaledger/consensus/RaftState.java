@@ -131,9 +131,10 @@ final class RaftState {
         return checkpointIndex;
     }
 
-    void compactLog(long index) {
+    /** Keeps at least {@code neededBytes} of the entries up to {@code index} in memory. */
+    void compactLog(long index, long neededBytes) {
         checkpointIndex = index;
-        log.evictEntries(index, node.config.retainedLogBytes());
+        log.evictEntries(index, Math.max(neededBytes, node.config.retainedLogBytes()));
     }
 
     /** Continues the log from {@code checkpoint}. Matching later entries stay, because they may be acknowledged. */
@@ -144,7 +145,7 @@ final class RaftState {
             node.wal.appendLogReset(group, id);
         }
         advanceCommitIndex(id.index());
-        compactLog(id.index());
+        compactLog(id.index(), 0);
     }
 
     void appendEntry(LogEntry entry) {

@@ -251,7 +251,7 @@ final class Replica {
         if (index > state.getCheckpointIndex()
                 && index <= delivery.getDelivered().index()) {
             onApplied(index);
-            state.compactLog(index);
+            state.compactLog(index, leadership == null ? 0 : leadership.countNeededBytes(index));
         }
     }
 

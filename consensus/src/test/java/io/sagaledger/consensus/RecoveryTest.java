@@ -122,10 +122,30 @@ class RecoveryTest {
     }
 
     @Test
+    void catchesUpFromOneSnapshotWhileTheLeaderKeepsCompacting() {
+        TestNode leader = cluster.getNode(0);
+        TestNode follower = cluster.getNode(4);
+        follower.crashProcess();
+        cluster.payloadBytes = 100;
+        cluster.startLoad(5, 8_000);
+        for (int step = 0; step < 160; step++) {
+            if (step == 40) {
+                follower.startProcess();
+            }
+            leader.writeCheckpoint(0);
+            cluster.runFor(50);
+        }
+        assertThat(follower.snapshotCount).isEqualTo(1);
+        cluster.runUntil(cluster::isConverged);
+    }
+
+    @Test
     void restartsTwiceDirectlyAfterSnapshotInstallation() {
         TestNode follower = members.get(4);
         follower.crashProcess();
         cluster.commitEntries(0, 300);
+        // The leader keeps the entries of a follower that it still considers connected.
+        cluster.runFor(1_000);
         members.subList(0, 4).forEach(node -> node.writeCheckpoint(0));
         follower.startProcess();
         cluster.runUntil(() -> follower.snapshotCount == 1);
