@@ -120,3 +120,17 @@ only after 4 s of queue delay, and the expiry probably waited behind that backlo
 
 Besides the list above, this check did not cover an upgrade with several nodes per site, under high load, or with more than 65,536 keys
 per shard, nor backup and restore, `bench --merge`, `--preload-keys`, `--route-by-shard` or `peer_proxy_within_site`.
+
+## Third check: log retention for followers
+
+A third model that had written none of the code repeated run 7 once on `5bb1d49`, with the harness unchanged. The harness draws the
+faulted sites at random. The record has 127,998 requests, 24,154 transfers and no violation of P1 to P9. `bench` found none in 11,550,000
+keys, nor in a 10% sample of the overload. `peak` had no miss until the old-disk fault removed the majority, and then 1,809,317, all by 429.
+
+The slowest saga, counted from the majority's return where it spans an outage, took 25.194 s: a 25 s timeout that expired during the
+overload. This does not show that P2's margin has improved. The cluster completed 471,008 of the 600,000 transfers/s, against 179,734 in
+run 7, so it was much less overloaded. The difference was not diagnosed.
+
+Reading the commit found no safety problem. It only delays eviction from memory, up to 64 MiB per led shard and until a later checkpoint,
+and WAL release still follows the checkpoint. `restartsTwiceDirectlyAfterSnapshotInstallation` gained a 1 s wait in its setup. It still
+requires exactly one snapshot, and restarts the follower directly after it.
