@@ -45,3 +45,21 @@ hypervisor for a total of 224, 8 and 45 s in the baseline's runs, and 31, 67 and
   and all three of `e7a9048` met the target at their last rate, so their limits were not reached and the ratios are approximate.
 - An 8 s window can fall between periodic work such as checkpoints, and this workload has few accounts and no reads. These figures
   are not sustained rates: `peak` with 40 M accounts [misses the target at 300,000/s](trade-offs.md#peak-workload-with-40-m-accounts).
+
+## After the full-size work
+
+The same method, with `e09dd28` as the later build. The first pair lost about half of its cores to the hypervisor, and both builds
+refused requests at every rate. The table has the second and third pairs, which had no miss. No run had a violation.
+
+| Build | Rate | p50 | p99 | Node CPU | Most cores in I/O wait |
+|---|---|---|---|---|---|
+| Baseline | 100,000 | 282, 278 | 393, 388 | 180, 184 | |
+| Baseline | 160,000 | 301, 285 | 472, 398 | 123, 126 | |
+| Baseline | 200,000 | 323, 292 | 620, 408 | 98, 101 | |
+| `e09dd28` | 200,000 | 297, 293 | 411, 406 | 89, 94 | 3.4, 2.8 |
+| `e09dd28` | 350,000 | 340, 337 | 463, 462 | 53, 56 | 1.9, 1.8 |
+| `e09dd28` | 400,000 | 569, 709 | 949, 1,191 | 46, 51 | 6.8, 5.6 |
+| `e09dd28` | 450,000 | 383, 692 | 1,097, 1,747 | 47, 53 | 5.5, 6.1 |
+
+At the one common rate the later build needs 8% less node CPU. The baseline was not offered more than 200,000/s and held that once, so
+its limit is again unknown. From 400,000/s the later build waits for the disk while a quarter of the cores are unused.

@@ -97,4 +97,11 @@ Latency used to rise for seconds at a time. Four causes were measured.
    to 2 s. All five sites share that disk.
 4. **Other tenants.** A run with 3.4 cores of steal needed 108 µs per transfer instead of 80, and carried only 250,000/s.
 
-The product cannot remove the last two, so `bench` now reports steal and I/O wait.
+`bench` now reports steal and I/O wait, so that a run shows the last two.
+
+## Final runs
+
+On the machine of all runs above, `peak` at 300,000/s with 40 M accounts had a p99 of 501 ms on `9f8aa3d`, 526 ms just before `23ee575` and
+500.3 ms on `5bb1d49`. Fresh machines without steal gave 1.6 to 2.4 s, with six cores in I/O wait. A plain write test on another such
+machine found the disk falling from 1,900 to about 490 MB/s for 20 s at a time, below the 550 MB/s that the load writes. All tuning had been
+for CPU, because the first machine's disk seldom did that. Writing fewer bytes, for example by compressing the WAL, has not been tried.

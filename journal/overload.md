@@ -39,3 +39,7 @@ The bold rows are the present design. In both, the following rate of 200,000/s h
 - The cause of the 10 owner changes in one bold row is unknown. Its longest safepoint was 179 ms, and its logs were not kept.
 - Admission still oscillates: a site that stops refusing for 1 s tolerates another 4 s burst. Decisions then take 2 s at the median.
 - The generator needs 5 to 6 cores for the retry storm and competes with the nodes, so a 429's latency includes its own delay.
+- On `aa40e99`, with a scheduling group per process, the generator fell 12 s behind at 600,000/s and 247,000 sagas/s finished. Its
+  first rate, 300,000/s, stayed overloaded from the warm-up on, at 256,000/s.
+- A burst delayed an expiry by 4.9 s in the [promise check](promise-check.md). One untested explanation: lease renewals reach a worker
+  through its queue, so a backlogged owner considers its lease expired and proposes nothing.
