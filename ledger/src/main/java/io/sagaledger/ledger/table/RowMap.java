@@ -24,8 +24,10 @@ public final class RowMap {
     private static final int MIN_GROWTH_ROWS = 4;
     private static final int PREFETCHED_BUCKET_COUNT = 4;
 
-    /** Limits the buckets that an invalid snapshot can allocate. A page with more rows grows as they are restored. */
-    private static final int MAX_RESTORED_CAPACITY = 1 << 18;
+    /** These limit the buckets that an invalid snapshot can allocate. A page with more rows grows as they are restored. */
+    private static final int MAX_RESTORED_PAGE_CAPACITY = 1 << 14;
+
+    private static final int MAX_RESTORED_SMALL_TABLE_CAPACITY = 128 * MAX_RESTORED_PAGE_CAPACITY;
 
     private final int columnCount;
     private final PageDirectory pages;
@@ -196,13 +198,14 @@ public final class RowMap {
 
     /** A snapshot can have more pages than this table. Pages whose indexes have the same low bits then merge. */
     private void readCapacities(ByteReader reader) {
+        int maxCapacity = Math.max(MAX_RESTORED_PAGE_CAPACITY, MAX_RESTORED_SMALL_TABLE_CAPACITY / capacities.length);
         long[] totals = new long[capacities.length];
         for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
             totals[getPageIndex(reader.readVarInt())] += reader.readVarInt();
         }
         for (int pageIndex = 0; pageIndex < totals.length; pageIndex++) {
             if (totals[pageIndex] > 0) {
-                resizePage(pageIndex, (int) Math.min(totals[pageIndex], MAX_RESTORED_CAPACITY));
+                resizePage(pageIndex, (int) Math.min(totals[pageIndex], maxCapacity));
             }
         }
     }
