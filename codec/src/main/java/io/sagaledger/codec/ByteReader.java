@@ -27,6 +27,11 @@ public final class ByteReader {
         this.limit = offset + length;
     }
 
+    /** Returns an independent reader over the remaining bytes, without copying them. */
+    public ByteReader duplicate() {
+        return new ByteReader(bytes, position, getRemaining());
+    }
+
     public byte[] getArray() {
         return bytes;
     }

@@ -34,7 +34,7 @@ final class Prefetcher {
             collectRequest(request);
         }
         for (ByteReader message : messages) {
-            collectMessage(new ByteReader(message.getArray(), message.getPosition(), message.getRemaining()));
+            collectMessage(message.duplicate());
         }
         sink = readRows();
     }

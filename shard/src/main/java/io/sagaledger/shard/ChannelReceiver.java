@@ -58,8 +58,7 @@ final class ChannelReceiver {
             deferredMessages.add(encoded, context.getNowNanos());
             return;
         }
-        ChannelMessage message = ChannelMessage.readFrom(
-                new ByteReader(encoded.getArray(), encoded.getPosition(), encoded.getRemaining()));
+        ChannelMessage message = ChannelMessage.readFrom(encoded.duplicate());
         if (fromOwnSite && owner != null && tryPropose(owner, message)) {
             deferredMessages.add(encoded, context.getNowNanos());
             return;

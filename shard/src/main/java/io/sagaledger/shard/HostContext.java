@@ -75,9 +75,9 @@ final class HostContext {
         return Math.floorDiv(nowNanos, 1_000_000) + clusterTimeOffsetMillis;
     }
 
-    /** Records that a serving replica applied an entry of {@code timeMillis}. */
-    void recordEntryTime(long timeMillis) {
-        maxEntryAgeMillis = Math.max(maxEntryAgeMillis, getClusterTimeMillis() - timeMillis);
+    /** Records that a serving replica applied an entry that was {@code ageMillis} old. */
+    void recordEntryAge(long ageMillis) {
+        maxEntryAgeMillis = Math.max(maxEntryAgeMillis, ageMillis);
     }
 
     long takeMaxEntryAgeMillis() {

@@ -215,10 +215,11 @@ final class Replica {
             ownership.updateOwner();
             writes.onEpochStarted(entry.term());
         }
+        long ageMillis = context.getClusterTimeMillis() - entry.timeMillis();
         if (serving) {
-            context.recordEntryTime(entry.timeMillis());
+            context.recordEntryAge(ageMillis);
         }
-        if (!servingPolicy.recordAppliedEntry(entry) && serving) {
+        if (!servingPolicy.recordAppliedEntry(ageMillis) && serving) {
             stopServing();
         }
         publishSettings();

@@ -1,7 +1,6 @@
 package io.sagaledger.shard;
 
 import io.sagaledger.consensus.GroupStatus;
-import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.consensus.NodeIds;
 
@@ -32,9 +31,8 @@ final class ServingPolicy {
         return isAvailable(status);
     }
 
-    /** Records an applied entry, and returns whether a serving replica may continue. */
-    boolean recordAppliedEntry(LogEntry entry) {
-        long ageMillis = context.getClusterTimeMillis() - entry.timeMillis();
+    /** Records the age of an applied entry, and returns whether a serving replica may continue. */
+    boolean recordAppliedEntry(long ageMillis) {
         replayingUntilNanos = ageMillis > MAX_CAUGHT_UP_AGE_MILLIS
                 ? context.getNowNanos() + REPLAY_END_TIMEOUT_NANOS
                 : Long.MIN_VALUE;
