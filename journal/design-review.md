@@ -114,3 +114,12 @@ The four corrections in [simulator.md](simulator.md) and two changed tests were 
 It took 16 minutes on six cores of a host with a load average of 70 to 140, with two test clusters at a time. One test failed:
 `ClientCommandsTest.managesAccounts` got `outcome_unknown` after its 10 s of retries, while the nodes' logs show them losing their quorum
 repeatedly. CPU starvation is the likely cause. The timeout is unchanged; the build now runs one cluster per eight cores.
+
+## Two test failures on a loaded host
+
+`NodeTest.answersOpenRequestBeforeGracefulStopEnds` once got a 504 at idle priority. Stopping its JVM for 1.0 or 1.5 s while the request is
+open gives the same failure, and 0.3 s does not. A pause beyond the 700 ms failure timeout makes a stopping node give up the request, with an
+answer that the API permits. The original failure has no record of a pause. The test is unchanged.
+
+`DistributionIT.runsTheDemo` once failed at idle priority and a load average of 65. Its cause is not established. It passed in every later run
+of the suite, one of them on two cores.

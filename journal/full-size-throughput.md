@@ -90,7 +90,7 @@ Latency used to rise for seconds at a time. Four causes were measured.
 1. **New pages.** The hypervisor takes free memory back, so each new page of the page cache faults. That was 51% of the storage writers'
    samples. They now evict what they have written, and reuse the pages.
 2. **One scheduler group.** Linux schedules a session as a group. With all processes in one session at normal priority, a generator thread
-   was up to 1.4 s late while seven cores were idle, and p99 was 892 ms. With a session per process (`23ee575`), the next run had 35 and 477 ms.
+   was up to 1.4 and 0.6 s late in two runs, while seven cores were idle, and p99 was 812 and 892 ms. With a session per process (`23ee575`), the next run had 35 and 477 ms.
    The first guess was thread priority (`f2b5b41`). It gained 16 ± 4 ms in one group, but only 4 ± 7 ms in separate ones, and needs a privilege.
    Short time slices for the socket threads gained 9 ± 4 ms in one group and were not adopted.
 3. **The disk.** Under `transfers` at 450,000/s, which writes 740 MB/s, the mean write latency once rose from 0.5 to 53 ms for three seconds, and p99
@@ -101,7 +101,18 @@ Latency used to rise for seconds at a time. Four causes were measured.
 
 ## Final runs
 
-On the machine of all runs above, `peak` at 300,000/s with 40 M accounts had a p99 of 501 ms on `9f8aa3d`, 526 ms just before `23ee575` and
-500.3 ms on `5bb1d49`. Fresh machines without steal gave 1.6 to 2.4 s, with six cores in I/O wait. A plain write test on another such
+On the machine of all runs above, the runs of `peak` at 300,000/s with 40 M accounts after the page cache eviction were, in order:
+
+| Build or condition | p99, ms |
+|---|---|
+| Just before `afe86ce`, with a profiler and other work | 580 |
+| `9f8aa3d` | 501 |
+| Three sites with lower inlining limits | 583 |
+| `f2b5b41`, one scheduler group at normal priority | 812 |
+| A group per process, just before `23ee575` | 526 |
+| 3.4 cores of steal, with changing thread priorities | 11.8 M refusals |
+| `5bb1d49` | 500.3 |
+
+Fresh machines without steal gave 1.6 to 2.4 s, with six cores in I/O wait. A plain write test on another such
 machine found the disk falling from 1,900 to about 490 MB/s for 20 s at a time, below the 550 MB/s that the load writes. All tuning had been
 for CPU, because the first machine's disk seldom did that. Writing fewer bytes, for example by compressing the WAL, has not been tried.
