@@ -126,7 +126,7 @@ final class FileShardStore implements ShardStore, Closeable {
     @Override
     public List<HistoryReader.IndexedRecord> findRecentRecords(long keyHash) {
         IndexView indexView = index.prepareView();
-        return new ViewReader(history.createMemoryView(), indexView)
+        return new ViewReader(history.createMemoryView(), indexView, history.findFirstUnexpiredOffset(retentionMillis))
                 .readMatches(keyHash, indexView.findRecentOffsets(keyHash));
     }
 
@@ -149,9 +149,11 @@ final class FileShardStore implements ShardStore, Closeable {
     public <T> void readHistory(Function<HistoryReader, T> task, Consumer<T> onResult, Runnable onFailure) {
         HistoryView historyView = history.createView();
         IndexView indexView = index.prepareView();
+        long firstUnexpiredOffset = history.findFirstUnexpiredOffset(retentionMillis);
         ReadTracker.Generation generation = context.readTracker().beginRead();
         context.submitTask(context.queues().reads(), () -> {
-            Runnable callback = runRead(task, new ViewReader(historyView, indexView), onResult, onFailure);
+            Runnable callback =
+                    runRead(task, new ViewReader(historyView, indexView, firstUnexpiredOffset), onResult, onFailure);
             context.postToWorker(() -> {
                 context.readTracker().endRead(generation);
                 callback.run();

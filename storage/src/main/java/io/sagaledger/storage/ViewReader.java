@@ -15,7 +15,14 @@ final class ViewReader implements HistoryReader {
     private final IndexView index;
     private final RecordCursor cursor;
 
-    ViewReader(HistoryView history, IndexView index) {
+    /**
+     * Replicas delete expired records at different times. Key lookups skip the records below this offset, which depends on
+     * log time, so that the owner never reports a key as used whose record the answering replica has deleted.
+     */
+    private final long firstKeyOffset;
+
+    ViewReader(HistoryView history, IndexView index, long firstUnexpiredOffset) {
+        this.firstKeyOffset = Math.max(history.getFirstOffset(), firstUnexpiredOffset);
         this.history = history;
         this.index = index;
         this.cursor = new RecordCursor(history);
@@ -39,7 +46,7 @@ final class ViewReader implements HistoryReader {
     List<IndexedRecord> readMatches(long keyHash, List<Long> offsets) {
         List<IndexedRecord> records = new ArrayList<>(offsets.size());
         for (long offset : offsets) {
-            if (offset >= history.getFirstOffset() && offset < history.endOffset()) {
+            if (offset >= firstKeyOffset && offset < history.endOffset()) {
                 moveToRecord(offset);
                 if (cursor.isIndexed() && cursor.readKeyHash() == keyHash) {
                     records.add(new IndexedRecord(keyHash, cursor.readContent()));

@@ -50,6 +50,7 @@ public final class NodeProcess {
     private final TaskGroup tasks;
     private final TaskGroup walThread;
     private final TaskGroup readThreads;
+    private final TaskGroup writeThreads;
     private final List<TaskGroup> threads = new ArrayList<>();
     private final List<ShardWorker> workers = new ArrayList<>();
     private final EventLoop consensusLoop;
@@ -67,6 +68,7 @@ public final class NodeProcess {
         walThread = createThread("wal");
         readThreads = createThread("storage-read");
         consensusLoop = createLoop("consensus");
+        writeThreads = createThread("storage-write");
         storage = openStorage(bootNonce);
         wal = new CheckedWalWriter(storage.getWal(), context.checker(), node);
         consensus = createConsensus(bootNonce);
@@ -98,6 +100,10 @@ public final class NodeProcess {
 
     public TaskGroup getReadThreads() {
         return readThreads;
+    }
+
+    public TaskGroup getWriteThreads() {
+        return writeThreads;
     }
 
     public TaskGroup getWalThread() {
@@ -172,7 +178,7 @@ public final class NodeProcess {
                 node.getDisk().mount(tasks::isAlive),
                 node.getWitness(),
                 walThread.createExecutor(delayNanos),
-                createThread("storage-write").createExecutor(delayNanos),
+                writeThreads.createExecutor(delayNanos),
                 readThreads.createExecutor(delayNanos),
                 node.getClock()::getMonotonicNanos,
                 (destination, frame) -> sendFrame(

@@ -21,6 +21,7 @@ public final class Scheduler {
 
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private long nowNanos;
+    private long skippedWallMillis;
     private long eventCount;
 
     public long getNowNanos() {
@@ -29,7 +30,12 @@ public final class Scheduler {
 
     /** Returns the true wall time, from which the nodes' clocks deviate. */
     public long getWallMillis() {
-        return WALL_ORIGIN_MILLIS + nowNanos / MILLISECOND;
+        return WALL_ORIGIN_MILLIS + skippedWallMillis + nowNanos / MILLISECOND;
+    }
+
+    /** Advances the true wall time without running events, so that a scenario can reach the retention period. */
+    public void skipWallTime(long durationMillis) {
+        skippedWallMillis += durationMillis;
     }
 
     public long getEventCount() {

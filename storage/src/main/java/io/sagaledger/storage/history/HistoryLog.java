@@ -193,16 +193,26 @@ public final class HistoryLog {
 
     /** Returns the state for a checkpoint, without the segments whose records are all older than {@code retentionMillis}. */
     public HistoryState captureState(long retentionMillis) {
-        long retainedPage = firstPage;
+        int pageStart = buffer.getPageStart(currentPage);
+        byte[] tailPage = Arrays.copyOfRange(buffer.bytes(), pageStart, pageStart + Pages.PAGE_BYTES);
+        return new HistoryState(firstPage, getNextOffset(), tailPage, segmentEnds)
+                .dropPagesBefore(findFirstUnexpiredPage(retentionMillis));
+    }
+
+    /** Returns the offset below which a checkpoint at the current log time drops the records. */
+    public long findFirstUnexpiredOffset(long retentionMillis) {
+        return Pages.getStartOffset(findFirstUnexpiredPage(retentionMillis));
+    }
+
+    private long findFirstUnexpiredPage(long retentionMillis) {
+        long page = firstPage;
         for (HistoryState.SegmentEnd segmentEnd : segmentEnds) {
             if (timeMillis - segmentEnd.timeMillis() <= retentionMillis) {
                 break;
             }
-            retainedPage = segmentEnd.endPage();
+            page = segmentEnd.endPage();
         }
-        int pageStart = buffer.getPageStart(currentPage);
-        byte[] tailPage = Arrays.copyOfRange(buffer.bytes(), pageStart, pageStart + Pages.PAGE_BYTES);
-        return new HistoryState(firstPage, getNextOffset(), tailPage, segmentEnds).dropPagesBefore(retainedPage);
+        return page;
     }
 
     /** Deletes expired segments. The durable checkpoint must not include them. */
