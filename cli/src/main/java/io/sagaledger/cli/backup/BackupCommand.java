@@ -3,6 +3,7 @@ package io.sagaledger.cli.backup;
 import io.sagaledger.cli.api.ConnectionOptions;
 import io.sagaledger.client.ClientConfig;
 import io.sagaledger.server.backup.BackupManifest;
+import io.sagaledger.storage.file.LocalFileSystem;
 import io.sagaledger.storage.file.OwnerOnly;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -55,7 +56,8 @@ public final class BackupCommand implements Callable<Integer> {
     }
 
     private void createOutputDirectory() throws IOException {
-        try (Stream<Path> entries = Files.list(Files.createDirectories(outputDirectory))) {
+        LocalFileSystem.createDirectoriesDurably(outputDirectory.toAbsolutePath());
+        try (Stream<Path> entries = Files.list(outputDirectory)) {
             if (entries.findAny().isPresent()) {
                 throw new IllegalArgumentException("--output=%s is not empty".formatted(outputDirectory));
             }

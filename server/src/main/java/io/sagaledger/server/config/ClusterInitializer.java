@@ -14,6 +14,9 @@ import io.sagaledger.storage.file.StorageFileSystem;
 import io.sagaledger.storage.file.Witness;
 import io.sagaledger.transport.CertificateAuthority;
 import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -89,7 +92,7 @@ public final class ClusterInitializer {
     }
 
     private void writeFiles() throws IOException, GeneralSecurityException {
-        Files.createDirectories(directory);
+        LocalFileSystem.createDirectoriesDurably(directory);
         String config = formatConfig();
         for (NodeAddress node : nodes) {
             Path nodeDirectory = Files.createDirectory(getNodeDirectory(node), OwnerOnly.DIRECTORY);
@@ -143,8 +146,7 @@ public final class ClusterInitializer {
 
     /** The private key that is written next syncs the directory. */
     private static void writeCertificate(Path file, String pem) throws IOException {
-        Files.writeString(
-                file, pem, StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.SYNC);
+        writeAndSync(file, pem);
     }
 
     private String formatConfig() {
@@ -213,8 +215,16 @@ public final class ClusterInitializer {
     /** Durably creates or atomically replaces {@code file}, readable only by its owner. */
     static void writePrivateFile(Path file, String content) throws IOException {
         Path temporaryFile = Files.createTempFile(file.resolveSibling("."), "sagaledger", ".tmp", OwnerOnly.FILE);
-        Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+        writeAndSync(temporaryFile, content);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         LocalFileSystem.syncEntries(file.resolveSibling("."));
+    }
+
+    private static void writeAndSync(Path file, String content) throws IOException {
+        try (FileChannel channel = FileChannel.open(
+                file, StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.WRITE)) {
+            Channels.newOutputStream(channel).write(content.getBytes(StandardCharsets.UTF_8));
+            channel.force(true);
+        }
     }
 }

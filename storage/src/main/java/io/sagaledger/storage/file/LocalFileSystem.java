@@ -34,7 +34,8 @@ public final class LocalFileSystem implements StorageFileSystem {
         syncDirectory("..");
     }
 
-    static void createDirectoriesDurably(Path directory) throws IOException {
+    /** Creates the absolute path {@code directory} and its missing ancestors, and syncs their entries. */
+    public static void createDirectoriesDurably(Path directory) throws IOException {
         Path parent = directory.getParent();
         if (parent != null && !Files.isDirectory(directory)) {
             createDirectoriesDurably(parent);

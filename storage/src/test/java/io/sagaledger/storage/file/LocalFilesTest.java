@@ -2,16 +2,23 @@ package io.sagaledger.storage.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LocalFilesTest {
+    private static final Path MAPPINGS_FILE = Path.of("/proc/self/smaps");
+
     @TempDir
     Path directory;
 
@@ -66,5 +73,40 @@ class LocalFilesTest {
             Files.write(path, damaged);
             assertThat(witness.readMark()).isIn(lastMark, null);
         }
+    }
+
+    @Test
+    void leavesNoDirtyPageAfterWritingWitnessMarkToDisk() throws IOException {
+        assumeTrue(canObserveSync(), "needs a temporary directory on a disk, under Linux");
+        Witness witness = MappedWitness.open(directory, "test", 0);
+        Witness.Mark mark = new Witness.Mark(5, 10);
+
+        witness.writeMark(mark);
+
+        assertThat(hasDirtyPage(MappedWitness.getPath(directory, "test", 0))).isFalse();
+        assertThat(witness.readMark()).isEqualTo(mark);
+    }
+
+    /** Returns false on tmpfs, whose pages stay dirty after a sync. */
+    private boolean canObserveSync() throws IOException {
+        Path file = Files.write(directory.resolve("control"), new byte[1]);
+        try (FileChannel channel = FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE);
+                Arena arena = Arena.ofConfined()) {
+            channel.map(FileChannel.MapMode.READ_WRITE, 0, 1, arena)
+                    .fill((byte) 1)
+                    .force();
+            return Files.exists(MAPPINGS_FILE) && !hasDirtyPage(file);
+        }
+    }
+
+    /** Reads the fields {@code Shared_Dirty} and {@code Private_Dirty} of this process's mapping of {@code file}. */
+    private static boolean hasDirtyPage(Path file) throws IOException {
+        String name = file.toRealPath().toString();
+        List<String> fields = Files.readAllLines(MAPPINGS_FILE).stream()
+                .dropWhile(line -> !line.endsWith(name))
+                .filter(line -> line.startsWith("Shared_Dirty:") || line.startsWith("Private_Dirty:"))
+                .limit(2)
+                .toList();
+        return fields.isEmpty() || !fields.stream().allMatch(field -> field.endsWith(" 0 kB"));
     }
 }

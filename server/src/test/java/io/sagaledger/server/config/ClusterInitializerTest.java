@@ -1,0 +1,80 @@
+package io.sagaledger.server.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Observes the writes and syncs of {@code init} with the JDK Flight Recorder. No node starts, so the host is never dialed. */
+class ClusterInitializerTest {
+    private static final InitOptions OPTIONS = new InitOptions(1, 5, 2, 7100, List.of("node.example"), true, null);
+    private static final String WRITE_EVENT = "jdk.FileWrite";
+    private static final String SYNC_EVENT = "jdk.FileForce";
+
+    @TempDir
+    private static Path root;
+
+    private static Map<Path, Instant> lastWriteTimes;
+    private static Map<Path, Instant> lastSyncTimes;
+
+    @BeforeAll
+    static void recordInitialization(@TempDir Path recordingDirectory) throws Exception {
+        Path recordingFile = recordingDirectory.resolve("init.jfr");
+        try (Recording recording = new Recording()) {
+            recording.enable(WRITE_EVENT).withoutThreshold();
+            recording.enable(SYNC_EVENT).withoutThreshold();
+            recording.start();
+            ClusterInitializer.initializeCluster(root.resolve("new/cluster"), OPTIONS);
+            recording.dump(recordingFile);
+        }
+        List<RecordedEvent> events = RecordingFile.readAllEvents(recordingFile);
+        lastWriteTimes = findLastTimes(events, WRITE_EVENT);
+        lastSyncTimes = findLastTimes(events, SYNC_EVENT);
+    }
+
+    @Test
+    void syncsEachFileAndItsDirectoryAfterTheLastWrite() {
+        assertThat(lastWriteTimes).containsKey(root.resolve("new/cluster/s1n1/" + TlsFiles.CERTIFICATE_FILE));
+        lastWriteTimes.forEach((file, writeTime) -> {
+            assertThat(lastSyncTimes.get(file)).as("sync of %s", file).isAfter(writeTime);
+            assertThat(lastSyncTimes.get(file.getParent()))
+                    .as("sync of the directory of %s", file)
+                    .isAfter(writeTime);
+        });
+    }
+
+    @Test
+    void syncsTheParentOfEachNewFileAndDirectory() throws IOException {
+        try (Stream<Path> paths = Files.walk(root)) {
+            assertThat(paths.skip(1).map(Path::getParent).distinct()).isSubsetOf(lastSyncTimes.keySet());
+        }
+    }
+
+    private static Map<Path, Instant> findLastTimes(List<RecordedEvent> events, String eventName) {
+        Map<Path, Instant> times = new HashMap<>();
+        for (RecordedEvent event : events) {
+            if (event.getEventType().getName().equals(eventName) && event.getString("path") != null) {
+                times.merge(
+                        Path.of(event.getString("path")).normalize(),
+                        event.getEndTime(),
+                        BinaryOperator.maxBy(Comparator.naturalOrder()));
+            }
+        }
+        times.keySet().removeIf(path -> !path.startsWith(root));
+        return times;
+    }
+}
