@@ -1,5 +1,6 @@
 package io.sagaledger.devcluster;
 
+import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sagaledger.client.ClientConfig;
@@ -33,7 +34,18 @@ public final class ClusterFile {
     /** Reads {@code path}, which is the file or its directory. */
     public static ClusterFile readFrom(Path path) throws IOException {
         Path file = (Files.isDirectory(path) ? path.resolve("cluster.json") : path).toAbsolutePath();
-        return new ClusterFile(file, MAPPER.readValue(file.toFile(), ObjectNode.class));
+        try {
+            if (MAPPER.readTree(file.toFile()) instanceof ObjectNode root) {
+                return new ClusterFile(file, root);
+            }
+            throw new IOException("the cluster file %s does not contain a JSON object".formatted(file));
+        } catch (JsonParseException exception) {
+            // The parser's message can quote the operator token.
+            throw new IOException(
+                    "the cluster file %s has invalid JSON at line %d"
+                            .formatted(file, exception.getLocation().getLineNr()),
+                    exception);
+        }
     }
 
     public String getOperatorToken() {

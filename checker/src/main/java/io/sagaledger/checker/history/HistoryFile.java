@@ -1,5 +1,7 @@
 package io.sagaledger.checker.history;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.MappingIterator;
 import java.io.BufferedWriter;
 import java.io.FileWriter;
@@ -19,8 +21,16 @@ public final class HistoryFile implements AutoCloseable {
     }
 
     public static List<Event> readEvents(Path path) throws IOException {
-        try (MappingIterator<Event> events = Json.MAPPER.readerFor(Event.class).readValues(path.toFile())) {
+        try (MappingIterator<Event> events = Json.MAPPER
+                .readerFor(Event.class)
+                .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+                .readValues(path.toFile())) {
             return events.readAll();
+        } catch (JsonProcessingException exception) {
+            String line = exception.getLocation() == null
+                    ? ""
+                    : " line " + exception.getLocation().getLineNr();
+            throw new IOException("%s%s: %s".formatted(path, line, exception.getOriginalMessage()), exception);
         }
     }
 
