@@ -10,7 +10,7 @@ import io.sagaledger.checker.history.Transfer;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Checks authorization, status codes, signatures, refund totals, and that a refused request has no effect. */
+/** Checks authorization, responses, signatures, refund totals, and that a refused request has no effect. */
 final class ApiContractCheck implements Check {
     @Override
     public String getName() {
@@ -27,6 +27,25 @@ final class ApiContractCheck implements Check {
                     call.request(),
                     call.result().error());
         }
+        history.forEachObservation((call, transfer) -> {
+            violations.requireThat(
+                    isRequestedTransfer(call.request(), transfer),
+                    "a response has another transfer than the requested one",
+                    call,
+                    call.request(),
+                    transfer);
+            violations.requireThat(
+                    transfer.hasTerminated() || mayBeInFlight(call.request(), transfer),
+                    "a response precedes the state for which its request waits",
+                    call,
+                    call.request(),
+                    transfer);
+        });
+        checkApprovalCalls(history, violations);
+        checkFinalTransfers(history, violations);
+    }
+
+    private static void checkApprovalCalls(History history, Violations violations) {
         for (ApprovalCall call : history.approvalCalls) {
             Transfer transfer = history.finalTransfers.get(call.transferId());
             violations.requireThat(call.signatureValid(), "invalid signature", call);
@@ -36,6 +55,9 @@ final class ApiContractCheck implements Check {
                     call,
                     transfer);
         }
+    }
+
+    private static void checkFinalTransfers(History history, Violations violations) {
         Map<String, Long> refundedAmounts = new HashMap<>();
         for (Transfer transfer : history.finalTransfers.values()) {
             violations.requireThat(
@@ -66,6 +88,24 @@ final class ApiContractCheck implements Check {
                 }
             }
         }
+    }
+
+    /** {@link IdempotencyCheck} compares the response to a creation with its request. */
+    private static boolean isRequestedTransfer(Request request, Transfer transfer) {
+        return switch (request.operation()) {
+            case GET_TRANSFER, ACCEPT, REJECT, VERDICT -> transfer.id().equals(request.transferId());
+            case FIND_TRANSFER -> transfer.toScopedKey().equals(request.toScopedKey());
+            default -> true;
+        };
+    }
+
+    private static boolean mayBeInFlight(Request request, Transfer transfer) {
+        return switch (request.operation()) {
+            case TRANSFER -> "accepted".equals(request.query().get("wait"));
+            case HOLD -> !transfer.state().equals("approving");
+            case VERDICT, GET_TRANSFER, FIND_TRANSFER -> true;
+            default -> false;
+        };
     }
 
     private static boolean isStatusAllowed(Call call) {

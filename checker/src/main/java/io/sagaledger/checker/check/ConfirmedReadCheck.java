@@ -71,8 +71,11 @@ final class ConfirmedReadCheck implements Check {
         });
         for (Call call : confirmedCalls) {
             long minimum = switch (call.request().operation()) {
-                case GET_TRANSFER -> versionsById.getMarkBefore(call.request().transferId(), call.startMicros());
-                case FIND_TRANSFER -> versionsByKey.getMarkBefore(call.request().toScopedKey(), call.startMicros());
+                case GET_TRANSFER, ACCEPT, REJECT, VERDICT ->
+                    versionsById.getMarkBefore(call.request().transferId(), call.startMicros());
+                // A retry must return the current state of its transfer.
+                case FIND_TRANSFER, TRANSFER, HOLD, REFUND, DEPOSIT, WITHDRAWAL ->
+                    versionsByKey.getMarkBefore(call.request().toScopedKey(), call.startMicros());
                 default -> 0;
             };
             if (minimum > 0 && (call.hasSucceeded() || call.status() == 404)) {

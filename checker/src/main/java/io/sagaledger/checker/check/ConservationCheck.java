@@ -97,6 +97,11 @@ final class ConservationCheck implements Check {
                     audit,
                     totals);
             violations.requireThat(
+                    audit.finalRead() ? totals.openHolds() == 0 : totals.openHolds() >= 0,
+                    "open_holds is negative, or not 0 in the final state",
+                    audit,
+                    totals);
+            violations.requireThat(
                     totals.issued() >= minimum && totals.issued() <= maximum,
                     "issued is outside its bounds",
                     audit,

@@ -3,6 +3,7 @@ package io.sagaledger.checker.check;
 import io.sagaledger.checker.history.Call;
 import io.sagaledger.checker.history.Operation;
 import io.sagaledger.checker.history.Transfer;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -38,6 +39,6 @@ final class DurabilityCheck implements Check {
                 && earlier.payee() == later.payee()
                 && earlier.amount() == later.amount()
                 && earlier.deadline().equals(later.deadline())
-                && later.steps().containsAll(earlier.steps());
+                && Collections.indexOfSubList(later.steps(), earlier.steps()) == 0;
     }
 }

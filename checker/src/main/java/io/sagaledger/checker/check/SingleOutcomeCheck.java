@@ -1,6 +1,5 @@
 package io.sagaledger.checker.check;
 
-import io.sagaledger.checker.history.Operation;
 import io.sagaledger.checker.history.Transfer;
 import java.util.Optional;
 
@@ -26,6 +25,7 @@ final class SingleOutcomeCheck implements Check {
                         observed);
             }
         });
+        OutcomeCauses causes = new OutcomeCauses(history);
         for (Transfer transfer : history.finalTransfers.values()) {
             violations.requireThat(transfer.hasTerminated(), "a saga never ended", transfer);
             if (transfer.hasTwoAccounts()) {
@@ -33,9 +33,11 @@ final class SingleOutcomeCheck implements Check {
                         transfer.steps().getLast().parseTimeMicros() <= computeLimit(history, transfer),
                         "a saga ended after its time limit",
                         transfer);
-                violations.requireThat(
-                        hasCause(history, transfer), "no request or deadline caused the outcome", transfer);
             }
+            violations.requireThat(
+                    !transfer.hasTerminated() || causes.hasCause(transfer),
+                    "no request or deadline caused the outcome",
+                    transfer);
         }
     }
 
@@ -43,31 +45,5 @@ final class SingleOutcomeCheck implements Check {
         Optional<Transfer.Step> start = transfer.findStep(transfer.kind().equals("hold") ? "accept" : "check");
         return history.computeCompletionLimit(
                 start.map(Transfer.Step::parseTimeMicros).orElseGet(transfer::parseDeadlineMicros));
-    }
-
-    private static boolean hasCause(History history, Transfer transfer) {
-        if (transfer.hasCompleted()) {
-            return transfer.kind().equals("hold")
-                    ? wasAcceptedInTime(history, transfer)
-                    : transfer.capturedAmount() == transfer.amount();
-        }
-        return switch (String.valueOf(transfer.reason())) {
-            case "rejected" ->
-                history.streamDecisions(transfer, Operation.REJECT).findAny().isPresent();
-            case "expired" -> transfer.steps().getLast().parseTimeMicros() >= transfer.parseDeadlineMicros();
-            case "payee_not_found" -> !history.setup.listAccounts().contains(transfer.payee());
-            case "currency_mismatch" ->
-                !history.setup.getGroup(transfer.payer()).containsAccount(transfer.payee());
-            default -> true;
-        };
-    }
-
-    private static boolean wasAcceptedInTime(History history, Transfer hold) {
-        return hold.findStep("accept")
-                        .filter(step -> step.parseTimeMicros() <= hold.parseDeadlineMicros())
-                        .isPresent()
-                && history.streamDecisions(hold, Operation.ACCEPT)
-                        .anyMatch(request ->
-                                request.body().path("amount").asLong(hold.amount()) == hold.capturedAmount());
     }
 }

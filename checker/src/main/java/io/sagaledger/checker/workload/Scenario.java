@@ -40,7 +40,7 @@ final class Scenario {
         this.random = new Random(seed);
     }
 
-    void run() throws IOException, InterruptedException {
+    void sendRequests() throws IOException, InterruptedException {
         List<TaskGroup.Task> weighted = new ArrayList<>();
         weighted.addAll(Collections.nCopies(30, this::runTransfer));
         weighted.addAll(Collections.nCopies(25, this::runHold));

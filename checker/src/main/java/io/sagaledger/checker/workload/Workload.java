@@ -79,7 +79,7 @@ public final class Workload {
                 Scenario scenario = new Scenario(api, history, client, setup, random.nextLong());
                 scenarios.startTask(() -> {
                     try {
-                        scenario.run();
+                        scenario.sendRequests();
                     } finally {
                         permits.release();
                     }

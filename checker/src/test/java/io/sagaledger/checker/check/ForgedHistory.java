@@ -36,16 +36,16 @@ final class ForgedHistory {
         events.add(new Setup(
                 1, sites, new AccountGroup("QMA", PAYER, 2, 100, 0, 0), new AccountGroup("QMB", 10, 0, 0, 0, 0), 0));
         addCall(REQUEST, "s1", 10, 200, wrapTransfer(transfer));
-        Entry opening = new Entry(1, null, "opening", 100, 100, 0, "");
+        Entry opening = new Entry(1, null, "opening", 100, 100, 0, formatTime(1));
         for (String site : sites) {
             addCall(Request.createLookup(REQUEST.toScopedKey()), site, FINAL_SECOND, 200, wrapTransfer(transfer));
             addFinalAccount(
                     site,
                     PAYER,
-                    new Entry(3, "t1", "settle", 30, 70, 0, ""),
-                    new Entry(2, "t1", "hold", 30, 70, 30, ""),
+                    new Entry(3, "t1", "settle", 30, 70, 0, formatTime(10)),
+                    new Entry(2, "t1", "hold", 30, 70, 30, formatTime(10)),
                     opening);
-            addFinalAccount(site, PAYEE, new Entry(2, "t1", "credit", 30, 130, 0, ""), opening);
+            addFinalAccount(site, PAYEE, new Entry(2, "t1", "credit", 30, 130, 0, formatTime(10)), opening);
         }
         for (long account : List.of(PAYER, PAYEE)) {
             addCall(Request.create(Operation.LIST_EVENTS, account), "s1", 90, 200, wrapTransfer(transfer));
@@ -59,6 +59,25 @@ final class ForgedHistory {
                         stepNames[index], "s3", 2, formatTime(index == stepNames.length - 1 ? lastSecond : 10)))
                 .toList();
         return new Transfer(id, "transfer", "key", PAYER, PAYEE, 30, 0, state, 30, null, formatTime(20), null, steps);
+    }
+
+    /** Creates a transfer that is declined at second 5, when its payer has the opening balance. */
+    static Transfer createDecline(String reason, long amount) {
+        List<Transfer.Step> steps = List.of(new Transfer.Step("check", "s3", 2, formatTime(5)));
+        return new Transfer(
+                "t1",
+                "transfer",
+                "key",
+                PAYER,
+                PAYEE,
+                amount,
+                0,
+                "compensated",
+                0,
+                reason,
+                formatTime(20),
+                null,
+                steps);
     }
 
     static Result wrapTransfer(Transfer transfer) {

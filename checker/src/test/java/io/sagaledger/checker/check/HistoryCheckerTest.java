@@ -1,6 +1,7 @@
 package io.sagaledger.checker.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.sagaledger.checker.history.ApprovalCall;
 import io.sagaledger.checker.history.Caller;
@@ -13,11 +14,16 @@ import io.sagaledger.checker.history.Result;
 import io.sagaledger.checker.history.RunFailure;
 import io.sagaledger.checker.history.Transfer;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HistoryCheckerTest {
     private static final Request REQUEST = ForgedHistory.REQUEST;
@@ -42,6 +48,15 @@ class HistoryCheckerTest {
         }
         assertThat(HistoryChecker.checkEvents(HistoryFile.readEvents(path)))
                 .isEqualTo(HistoryChecker.checkEvents(history.events));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{\"event\":\"Setup\"}", "{\"event\":\"Call\",\"si"})
+    void namesFileAndLineOfIncompleteEvent(String line, @TempDir Path directory) throws IOException {
+        Path path = Files.writeString(directory.resolve("history.ndjson"), "\n" + line);
+        assertThatIOException()
+                .isThrownBy(() -> HistoryFile.readEvents(path))
+                .withMessageStartingWith(path + " line 2");
     }
 
     @Test
@@ -190,6 +205,71 @@ class HistoryCheckerTest {
     void reportsNodeExit() {
         history.events.add(new RunFailure("node=s1n1 exited by itself"));
         assertViolation("Nodes: the run had failures");
+    }
+
+    @ParameterizedTest
+    @NullSource
+    @ValueSource(strings = {"declined", "limit_exceeded", "payer_frozen", "payee_closed", "refund_exceeds_captured"})
+    void detectsCompensationWithoutCause(String reason) {
+        history = new ForgedHistory(ForgedHistory.createDecline(reason, 30));
+        assertViolation("P2: no request or deadline caused");
+    }
+
+    @Test
+    void permitsInsufficientFundsOnlyAboveTheBalanceAtThatTime() {
+        history = new ForgedHistory(ForgedHistory.createDecline("insufficient_funds", 101));
+        assertThat(history.formatViolations()).doesNotContain("P2:");
+        history = new ForgedHistory(ForgedHistory.createDecline("insufficient_funds", 100));
+        assertViolation("P2: no request or deadline caused");
+    }
+
+    @Test
+    void detectsReorderedSteps() {
+        history.addCall(
+                LOOKUP,
+                "s1",
+                9,
+                200,
+                ForgedHistory.wrapTransfer(ForgedHistory.createTransfer("t1", "crediting", 10, "check", "hold")));
+        assertViolation("P1: a site lost or changed");
+    }
+
+    @Test
+    void detectsOpenHoldsInFinalAudit() {
+        history.addCall(
+                Request.create(Operation.AUDIT),
+                "s1",
+                ForgedHistory.FINAL_SECOND,
+                200,
+                Result.ofAudit(Map.of("QMA", new Result.Totals(200, 170, 30))));
+        assertViolation("P5: open_holds is");
+    }
+
+    @Test
+    void detectsNegativeOpenHolds() {
+        addResponse(Request.create(Operation.AUDIT), Result.ofAudit(Map.of("QMA", new Result.Totals(200, 230, -30))));
+        assertViolation("P5: open_holds is");
+    }
+
+    @Test
+    void detectsStaleAnswerToRetry() {
+        addResponse(REQUEST.withQuery("wait", "accepted"), ForgedHistory.CREDITING);
+        assertViolation("P6: a read misses");
+        assertThat(history.formatViolations()).doesNotContain("API:");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"TRANSFER", "REFUND", "ACCEPT", "REJECT"})
+    void detectsAnswerBeforeTerminalState(Operation operation) {
+        addResponse(Request.create(operation).withTransferId("t1"), ForgedHistory.CREDITING);
+        assertViolation("API: a response precedes the state");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"GET_TRANSFER", "FIND_TRANSFER", "ACCEPT", "REJECT", "VERDICT"})
+    void detectsAnswerWithAnotherTransfer(Operation operation) {
+        addResponse(Request.create(operation).withTransferId("t2").withKey("other"), ForgedHistory.COMPLETED);
+        assertViolation("API: a response has another transfer");
     }
 
     private void addCut(long payerBalance, long payeeBalance) {
