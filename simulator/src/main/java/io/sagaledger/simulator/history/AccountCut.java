@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.sagaledger.protocol.AccountEntry;
 import io.sagaledger.protocol.Response;
+import io.sagaledger.protocol.TransferKind;
 import io.sagaledger.protocol.TransferState;
 import java.util.Collection;
 import java.util.List;
@@ -31,6 +32,19 @@ final class AccountCut {
                         && accountsById.containsKey(transfer.payer())
                         && accountsById.containsKey(transfer.payee()))
                 .toList();
+    }
+
+    /** Returns the amount that {@code payer} holds at the cut and eventually pays to accounts that were not read. */
+    long sumUnsettledExternalAmounts(long payer) {
+        return ledger.getTransfers().stream()
+                .filter(transfer -> transfer.state() == TransferState.COMPLETED
+                        && transfer.kind() != TransferKind.WITHDRAWAL
+                        && transfer.payer() == payer
+                        && !accountsById.containsKey(transfer.payee()))
+                .filter(transfer -> includesStep(transfer, AccountEntry.Type.HOLD)
+                        && !includesStep(transfer, AccountEntry.Type.SETTLE))
+                .mapToLong(Response.Transfer::capturedAmount)
+                .sum();
     }
 
     boolean includesStep(Response.Transfer transfer, AccountEntry.Type type) {

@@ -111,16 +111,13 @@ final class ResponseChecker {
                 creditedAmounts.merge(transfer.payer(), transfer.capturedAmount(), Long::sum);
             }
         }
-        boolean complete = cut.getAccounts().size() == ledger.getAccounts().size();
         for (Response.Account account : cut.getAccounts()) {
-            long creditedAmount = creditedAmounts.getOrDefault(account.id(), 0L);
-            if (!complete) {
-                // Credits to accounts outside the read can reduce the held amount further.
-                creditedAmount = Math.max(
-                        creditedAmount,
-                        ledger.getEntry(account.id(), account.sequence()).held() - account.held());
-            }
-            checkAccount(operation, account, creditedAmount);
+            long minCreditedAmount = creditedAmounts.getOrDefault(account.id(), 0L);
+            // The read does not show whether a payee outside it has been credited.
+            long maxCreditedAmount = minCreditedAmount + cut.sumUnsettledExternalAmounts(account.id());
+            long omittedAmount =
+                    ledger.getEntry(account.id(), account.sequence()).held() - account.held();
+            checkAccount(operation, account, Math.clamp(omittedAmount, minCreditedAmount, maxCreditedAmount));
         }
     }
 
