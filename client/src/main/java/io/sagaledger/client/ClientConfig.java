@@ -23,6 +23,8 @@ public record ClientConfig(
         Duration retryTimeout,
         int maxOutstanding,
         @Nullable SSLContext sslContext) {
+    private static final int MAX_PORT = 65_535;
+
     public ClientConfig {
         if (nodes.isEmpty()) {
             throw new IllegalArgumentException("nodes must contain at least one URL");
@@ -31,6 +33,12 @@ public record ClientConfig(
             if (node.getHost() == null || !Set.of("http", "https").contains(String.valueOf(node.getScheme()))) {
                 throw new IllegalArgumentException("node=%s is not an http or https URL".formatted(node));
             }
+            if (node.getPort() > MAX_PORT) {
+                throw new IllegalArgumentException("node=%s has a port above %d".formatted(node, MAX_PORT));
+            }
+        }
+        if (maxOutstanding < 1) {
+            throw new IllegalArgumentException("maxOutstanding=%d must be at least 1".formatted(maxOutstanding));
         }
         if (!token.matches("[!-~]+")) {
             throw new IllegalArgumentException("token must consist of printable ASCII characters without spaces");

@@ -1,6 +1,7 @@
 package io.sagaledger.client;
 
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
@@ -58,7 +59,7 @@ final class NodeConnection {
             HttpResponse<InputStream> response = http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
             try (InputStream body = response.body()) {
                 if (response.statusCode() != 200) {
-                    throw SagaledgerException.fromProblem(response.statusCode(), ApiJson.MAPPER.readTree(body));
+                    throw readProblem(response.statusCode(), body);
                 }
                 try (JsonParser parser = ApiJson.MAPPER.createParser(body)) {
                     reader.readBody(parser);
@@ -74,6 +75,15 @@ final class NodeConnection {
         } finally {
             openExchanges.remove(Thread.currentThread());
         }
+    }
+
+    private static SagaledgerException readProblem(int status, InputStream body) throws IOException {
+        JsonNode problem = ApiJson.MAPPER.readTree(body);
+        // A proxy can answer 503 after it has forwarded the request, so only a node's own 503 rules out an effect.
+        if (status == 503 && !problem.path("code").asText().equals("no_quorum")) {
+            throw new IOException("status=503 without code=no_quorum");
+        }
+        return SagaledgerException.fromProblem(status, problem);
     }
 
     void probeReadiness() {

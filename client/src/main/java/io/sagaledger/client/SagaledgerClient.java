@@ -30,11 +30,11 @@ public final class SagaledgerClient implements AutoCloseable {
     }
 
     public CompletableFuture<Account> createAccount(NewAccount account) {
-        return write(new CreationLine("create_account", account, null), Account.class);
+        return submitWrite(new CreationLine("create_account", account, null), Account.class);
     }
 
     public CompletableFuture<Account> getAccount(long id) {
-        return read(createLine("get_account").put("id", id), Account.class);
+        return submitRead(createLine("get_account").put("id", id), Account.class);
     }
 
     /** Reads up to 1,000 accounts at one consistent cut. */
@@ -52,49 +52,51 @@ public final class SagaledgerClient implements AutoCloseable {
     }
 
     public CompletableFuture<Transfer> deposit(long account, String key, long amount) {
-        return write(createLine("deposit").put("id", account).put("key", key).put("amount", amount), Transfer.class);
+        return submitWrite(
+                createLine("deposit").put("id", account).put("key", key).put("amount", amount), Transfer.class);
     }
 
     public CompletableFuture<Transfer> withdraw(long account, String key, long amount) {
-        return write(createLine("withdraw").put("id", account).put("key", key).put("amount", amount), Transfer.class);
+        return submitWrite(
+                createLine("withdraw").put("id", account).put("key", key).put("amount", amount), Transfer.class);
     }
 
     /** Lists entries, newest first; {@code cursor} is null for the first page. */
     public CompletableFuture<EntryPage> listEntries(long account, int limit, @Nullable String cursor) {
         ObjectNode line = createLine("list_entries").put("id", account).put("limit", limit);
-        return read(cursor == null ? line : line.put("cursor", cursor), EntryPage.class);
+        return submitRead(cursor == null ? line : line.put("cursor", cursor), EntryPage.class);
     }
 
     /** Completes when the transfer is terminal. */
     public CompletableFuture<Transfer> createTransfer(NewTransfer transfer) {
-        return write(new CreationLine("create_transfer", transfer, null), Transfer.class);
+        return submitWrite(new CreationLine("create_transfer", transfer, null), Transfer.class);
     }
 
     /** Completes after the transfer's first commit, from which on it survives the loss of a site. */
     public CompletableFuture<Transfer> startTransfer(NewTransfer transfer) {
-        return write(new CreationLine("create_transfer", transfer, "accepted"), Transfer.class);
+        return submitWrite(new CreationLine("create_transfer", transfer, "accepted"), Transfer.class);
     }
 
     /** Completes when the hold is held or terminal. */
     public CompletableFuture<Transfer> createHold(NewTransfer hold) {
-        return write(new CreationLine("create_hold", hold, null), Transfer.class);
+        return submitWrite(new CreationLine("create_hold", hold, null), Transfer.class);
     }
 
     public CompletableFuture<Transfer> acceptHold(String id) {
-        return write(createLine("accept_transfer").put("id", id), Transfer.class);
+        return submitWrite(createLine("accept_transfer").put("id", id), Transfer.class);
     }
 
     /** Captures {@code amount} and releases the rest. */
     public CompletableFuture<Transfer> acceptHold(String id, long amount) {
-        return write(createLine("accept_transfer").put("id", id).put("amount", amount), Transfer.class);
+        return submitWrite(createLine("accept_transfer").put("id", id).put("amount", amount), Transfer.class);
     }
 
     public CompletableFuture<Transfer> rejectHold(String id) {
-        return write(createLine("reject_transfer").put("id", id), Transfer.class);
+        return submitWrite(createLine("reject_transfer").put("id", id), Transfer.class);
     }
 
     public CompletableFuture<Transfer> submitVerdict(String id, boolean approved, long epoch) {
-        return write(
+        return submitWrite(
                 createLine("submit_verdict")
                         .put("id", id)
                         .put("approved", approved)
@@ -103,15 +105,16 @@ public final class SagaledgerClient implements AutoCloseable {
     }
 
     public CompletableFuture<Transfer> createRefund(String id, String key, long amount) {
-        return write(createLine("create_refund").put("id", id).put("key", key).put("amount", amount), Transfer.class);
+        return submitWrite(
+                createLine("create_refund").put("id", id).put("key", key).put("amount", amount), Transfer.class);
     }
 
     public CompletableFuture<Transfer> getTransfer(String id) {
-        return read(createLine("get_transfer").put("id", id), Transfer.class);
+        return submitRead(createLine("get_transfer").put("id", id), Transfer.class);
     }
 
     public CompletableFuture<Transfer> getTransferByKey(long payer, String key) {
-        return read(createLine("get_transfer").put("payer", payer).put("key", key), Transfer.class);
+        return submitRead(createLine("get_transfer").put("payer", payer).put("key", key), Transfer.class);
     }
 
     /** Sums all currencies at one consistent cut; if {@code deep}, from the account and hold records themselves. */
@@ -165,11 +168,11 @@ public final class SagaledgerClient implements AutoCloseable {
                 Account.class);
     }
 
-    private <T> CompletableFuture<T> read(Object line, Class<T> type) {
+    private <T> CompletableFuture<T> submitRead(Object line, Class<T> type) {
         return submitLine(line, Operation.Kind.READ, type);
     }
 
-    private <T> CompletableFuture<T> write(Object line, Class<T> type) {
+    private <T> CompletableFuture<T> submitWrite(Object line, Class<T> type) {
         return submitLine(line, Operation.Kind.IDEMPOTENT_WRITE, type);
     }
 

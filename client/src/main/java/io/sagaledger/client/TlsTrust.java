@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -35,6 +36,9 @@ public record TlsTrust(TrustManagerFactory trustManagers, SSLContext sslContext)
                     CertificateFactory.getInstance("X.509").generateCertificates(input)) {
                 store.setCertificateEntry("ca-" + store.size(), certificate);
             }
+        }
+        if (store.size() == 0) {
+            throw new CertificateException("the file is empty");
         }
         return store;
     }

@@ -2,6 +2,8 @@ package io.sagaledger.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -11,6 +13,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
@@ -22,6 +26,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class SagaledgerClientTest {
@@ -36,7 +43,7 @@ class SagaledgerClientTest {
     void startServer() throws IOException {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/v1/batch", this::answerBatch);
-        server.createContext("/readyz", exchange -> sendResponse(exchange, "ready"));
+        server.createContext("/readyz", exchange -> sendResponse(exchange, 200, "ready"));
         server.start();
         serverUrl = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     }
@@ -107,6 +114,39 @@ class SagaledgerClientTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"'', true", "'{\"message\":\"upstream reset\"}', true", "'{\"code\":\"no_quorum\"}', false"})
+    void trustsOnlyTheClustersOwn503(String body, boolean expectedUnknown) {
+        server.createContext("/v1/fees", exchange -> sendResponse(exchange, 503, body));
+        try (var client =
+                new SagaledgerClient(new ClientConfig(List.of(serverUrl), "token").withRetryTimeout(Duration.ZERO))) {
+            assertThat(getFailure(client.putFee(new FeeSchedule("EUR", 1, 0))).isOutcomeUnknown())
+                    .isEqualTo(expectedUnknown);
+        }
+    }
+
+    @Test
+    void rejectsPortOutOfRange() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> new ClientConfig(List.of(URI.create("http://127.0.0.1:71000")), "token"))
+                .withMessageContaining("port above 65535");
+    }
+
+    @Test
+    void rejectsMaxOutstandingOfZero() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> new ClientConfig(List.of(serverUrl), "token", Duration.ZERO, 0, null))
+                .withMessageContaining("maxOutstanding=0");
+    }
+
+    @Test
+    void rejectsEmptyCertificateFile(@TempDir Path directory) throws IOException {
+        Path pemFile = Files.createFile(directory.resolve("ca.pem"));
+        assertThatIOException()
+                .isThrownBy(() -> TlsTrust.loadAuthorities(pemFile))
+                .withMessageContaining("has no valid certificate");
+    }
+
     private static SagaledgerClient createClient(URI... nodes) {
         return new SagaledgerClient(new ClientConfig(List.of(nodes), "token").withRetryTimeout(Duration.ofSeconds(30)));
     }
@@ -127,12 +167,12 @@ class SagaledgerClientTest {
             results.append("{\"index\":%d,\"status\":%d,\"body\":{\"key\":\"%s\",\"state\":\"completed\"}}\n"
                     .formatted(index, status, key));
         }
-        sendResponse(exchange, results.toString());
+        sendResponse(exchange, 200, results.toString());
     }
 
-    private static void sendResponse(HttpExchange exchange, String body) throws IOException {
+    private static void sendResponse(HttpExchange exchange, int status, String body) throws IOException {
         try (exchange) {
-            exchange.sendResponseHeaders(200, 0);
+            exchange.sendResponseHeaders(status, 0);
             exchange.getResponseBody().write(body.getBytes(UTF_8));
         }
     }
