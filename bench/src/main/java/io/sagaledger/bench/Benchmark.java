@@ -228,6 +228,7 @@ final class Benchmark {
                 nodes.getFirst().usesTls(),
                 nodes.size(),
                 Runtime.getRuntime().availableProcessors(),
+                System.currentTimeMillis(),
                 firstPhase.measureSecond(),
                 firstPhase.getDurationSeconds());
     }

@@ -68,17 +68,19 @@ final class LoadRun {
                     environment.cluster(),
                     faults.isEmpty() && cluster.isExclusive() ? STATUS_INTERVAL : STATUS_INTERVAL_WITH_FAULTS);
             faultRunner.startFaults(faults, this::onFault);
-            CompletableFuture<Void> traffic =
-                    environment.workers().startActivities(workerIndex -> driver.createActivity(workerIndex, run));
+            // The report has whole seconds, so the loop outlasts the second that has the last answer or miss.
+            CompletableFuture<Integer> lastActiveSecond = environment
+                    .workers()
+                    .startActivities(workerIndex -> driver.createActivity(workerIndex, run))
+                    .thenApply(_ -> clock.getSecondIndex(System.nanoTime()));
             int elapsedSeconds = -1;
             do {
                 RunClock.sleepUntil(clock.getStartOfSecond(++elapsedSeconds));
                 resources.recordSample();
                 printProgress(elapsedSeconds - PROGRESS_DELAY_SECONDS, status);
             } while (!faultRunner.isFinished()
-                    || !traffic.isDone()
-                    || elapsedSeconds < phases.getLast().endSecond());
-            traffic.join();
+                    || !lastActiveSecond.isDone()
+                    || elapsedSeconds < Math.max(phases.getLast().endSecond(), lastActiveSecond.join() + 1));
             List<Metrics> seconds = IntStream.range(0, elapsedSeconds)
                     .mapToObj(this::collectMetrics)
                     .toList();

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import io.sagaledger.bench.metrics.LatencySummary;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The figures of one offered rate. docs/benchmarking.md defines each field. */
 public record RateReport(
@@ -29,7 +30,14 @@ public record RateReport(
     /** Returns true if p99, with misses as infinitely slow, is within the target for the workload's main kind of saga. */
     @JsonProperty("meets_p99_target")
     public boolean meetsP99Target() {
-        LatencySummary main = latencyMs.count() > 0 ? latencyMs : otherLatencyMs.getOrDefault("decision", latencyMs);
-        return main.count() > 0 && !main.exceedsP99(TARGET_P99_MILLIS);
+        if (latencyMs.count() > 0) {
+            return isWithinTarget(latencyMs);
+        }
+        // A waiting saga that is refused has no decision, so its miss is among the acknowledgements.
+        return isWithinTarget(otherLatencyMs.get("acknowledgement")) && isWithinTarget(otherLatencyMs.get("decision"));
+    }
+
+    private static boolean isWithinTarget(@Nullable LatencySummary latency) {
+        return latency != null && !latency.exceedsP99(TARGET_P99_MILLIS);
     }
 }

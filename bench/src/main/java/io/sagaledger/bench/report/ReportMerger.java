@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -19,12 +20,16 @@ public final class ReportMerger {
     /** The sums and percentiles of all generators for one element of {@code rates}. */
     public record MergedRate(double offeredPerS, double terminalPerS, LatencySummary latencyMs, long missCount) {}
 
+    private static final int MAX_START_SPREAD_PERCENT = 10;
+
     private ReportMerger() {}
 
     public static List<MergedRate> mergeReports(List<Path> reportFiles) throws IOException {
         var ratesByReport = new ArrayList<JsonNode>();
+        var reports = new ArrayList<JsonNode>();
         for (Path file : reportFiles) {
-            JsonNode rates = readRates(file);
+            reports.add(readReport(file));
+            JsonNode rates = reports.getLast().path("rates");
             ratesByReport.add(rates);
             if (rates.size() != ratesByReport.getFirst().size()) {
                 throw new IOException("%s has %d rates, but %s has %d"
@@ -35,19 +40,36 @@ public final class ReportMerger {
                                 ratesByReport.getFirst().size()));
             }
         }
+        checkSimultaneous(reports);
         return IntStream.range(0, ratesByReport.getFirst().size())
                 .mapToObj(index -> mergeRates(
                         ratesByReport.stream().map(rates -> rates.get(index)).toList()))
                 .toList();
     }
 
-    private static JsonNode readRates(Path file) throws IOException {
+    /** The sum of rates that were measured at different times would overstate the throughput. */
+    private static void checkSimultaneous(List<JsonNode> reports) throws IOException {
+        LongSummaryStatistics startTimes = reports.stream()
+                .map(report -> report.path("start_unix_ms"))
+                .filter(JsonNode::isNumber)
+                .mapToLong(JsonNode::asLong)
+                .summaryStatistics();
+        long spreadMillis = startTimes.getCount() == 0 ? 0 : startTimes.getMax() - startTimes.getMin();
+        long durationSeconds = reports.getFirst().path("duration_s").asLong();
+        if (100 * spreadMillis > MAX_START_SPREAD_PERCENT * TimeUnit.SECONDS.toMillis(durationSeconds)) {
+            throw new IOException(
+                    "the generators started %d ms apart, above %d%% of duration_s=%d; align them with --start-at"
+                            .formatted(spreadMillis, MAX_START_SPREAD_PERCENT, durationSeconds));
+        }
+    }
+
+    private static JsonNode readReport(Path file) throws IOException {
         try {
-            JsonNode rates = AdminClient.JSON.readTree(Files.readAllBytes(file)).path("rates");
-            if (!rates.at("/0/latency_counts_by_ms").isObject()) {
+            JsonNode report = AdminClient.JSON.readTree(Files.readAllBytes(file));
+            if (!report.at("/rates/0/latency_counts_by_ms").isObject()) {
                 throw new IOException(file + " is not a bench report with the field latency_counts_by_ms");
             }
-            return rates;
+            return report;
         } catch (JsonProcessingException exception) {
             throw new IOException(file + " is not JSON: " + exception.getOriginalMessage(), exception);
         }

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
  * The parameters of a run, as the report states them.
  *
  * @param network null for a cluster that the generator did not start
+ * @param startUnixMs the wall time at which the load was started
  * @param warmupS the time before each rate's measured interval, which its figures exclude
  */
 public record RunSettings(
@@ -17,5 +18,6 @@ public record RunSettings(
         boolean tls,
         int nodeCount,
         int hostCores,
+        long startUnixMs,
         int warmupS,
         int durationS) {}

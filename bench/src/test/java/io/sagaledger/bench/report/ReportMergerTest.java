@@ -43,6 +43,20 @@ class ReportMergerTest {
         assertThatIOException().isThrownBy(() -> mergeWithFastReport(content)).withMessageContaining(expectedMessage);
     }
 
+    @Test
+    void addsOnlyRatesThatWereMeasuredAtTheSameTime() throws IOException {
+        assertThat(ReportMerger.mergeReports(List.of(writeReport(100_000), writeReport(102_000))))
+                .hasSize(1);
+        assertThatIOException()
+                .isThrownBy(() -> ReportMerger.mergeReports(List.of(writeReport(130_000), writeReport(100_000))))
+                .withMessageContaining("started 30000 ms apart");
+    }
+
+    private Path writeReport(long startUnixMillis) throws IOException {
+        String settings = "{\"start_unix_ms\": %d, \"duration_s\": 60, ".formatted(startUnixMillis);
+        return Files.writeString(directory.resolve(startUnixMillis + ".json"), settings + FAST_REPORT.substring(1));
+    }
+
     private List<ReportMerger.MergedRate> mergeWithFastReport(String content) throws IOException {
         return ReportMerger.mergeReports(List.of(
                 Files.writeString(directory.resolve("fast.json"), FAST_REPORT),
