@@ -46,7 +46,7 @@ public final class AccountCommand {
             throws IOException {
         return ids.size() == 1
                 ? api.runAccount(client -> client.getAccount(ids.getFirst()))
-                : api.run(client -> client.getAccounts(ids), ResultTables::formatAccounts, _ -> true);
+                : api.runOperation(client -> client.getAccounts(ids), ResultTables::formatAccounts, _ -> true);
     }
 
     @Command(name = "set-status", description = "Make an account open, frozen or closed.")
@@ -83,6 +83,7 @@ public final class AccountCommand {
             @Option(names = "--limit", paramLabel = "COUNT", defaultValue = "20") int limit,
             @Option(names = "--cursor", paramLabel = "CURSOR") @Nullable String cursor)
             throws IOException {
-        return api.run(client -> client.listEntries(id, limit, cursor), ResultTables::formatEntries, _ -> true);
+        return api.runOperation(
+                client -> client.listEntries(id, limit, cursor), ResultTables::formatEntries, _ -> true);
     }
 }

@@ -30,7 +30,7 @@ public final class ApiInvocation {
     @Option(names = "--json", description = "Print JSON instead of a table.")
     private boolean json;
 
-    public <T> int run(
+    public <T> int runOperation(
             Function<SagaledgerClient, CompletableFuture<T>> operation,
             Function<T, String> formatter,
             Predicate<T> isSuccess)
@@ -53,10 +53,11 @@ public final class ApiInvocation {
     }
 
     int runTransfer(Function<SagaledgerClient, CompletableFuture<Transfer>> operation) throws IOException {
-        return run(operation, ResultTables::formatTransfer, transfer -> transfer.state() != Transfer.State.COMPENSATED);
+        return runOperation(
+                operation, ResultTables::formatTransfer, transfer -> transfer.state() != Transfer.State.COMPENSATED);
     }
 
     int runAccount(Function<SagaledgerClient, CompletableFuture<Account>> operation) throws IOException {
-        return run(operation, account -> ResultTables.formatAccounts(List.of(account)), _ -> true);
+        return runOperation(operation, account -> ResultTables.formatAccounts(List.of(account)), _ -> true);
     }
 }

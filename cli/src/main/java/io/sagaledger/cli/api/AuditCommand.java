@@ -18,6 +18,6 @@ public final class AuditCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        return api.run(client -> client.getAudit(deep), ResultTables::formatAudit, Audit::conservesMoney);
+        return api.runOperation(client -> client.getAudit(deep), ResultTables::formatAudit, Audit::conservesMoney);
     }
 }

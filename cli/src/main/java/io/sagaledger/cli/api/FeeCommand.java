@@ -24,7 +24,7 @@ public final class FeeCommand {
                             description = "Ten-thousandths of the captured amount.")
                     int basisPoints)
             throws IOException {
-        return api.run(
+        return api.runOperation(
                 client -> client.putFee(new FeeSchedule(currency, fixed, basisPoints)),
                 fee -> formatFees(List.of(fee)),
                 _ -> true);
@@ -32,7 +32,7 @@ public final class FeeCommand {
 
     @Command(name = "list", description = "List the fees of all currencies.")
     int listFees(@Mixin ApiInvocation api) throws IOException {
-        return api.run(SagaledgerClient::listFees, FeeCommand::formatFees, _ -> true);
+        return api.runOperation(SagaledgerClient::listFees, FeeCommand::formatFees, _ -> true);
     }
 
     private static String formatFees(List<FeeSchedule> fees) {

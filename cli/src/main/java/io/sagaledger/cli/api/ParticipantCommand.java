@@ -21,7 +21,7 @@ public final class ParticipantCommand {
     static final class TokenCommand {
         @Command(name = "create", description = "Create a token. It is shown only once.")
         int createToken(@Mixin ApiInvocation api, @Parameters(paramLabel = "NAME") String name) throws IOException {
-            return api.run(client -> client.createToken(name), ParticipantCommand::formatToken, _ -> true);
+            return api.runOperation(client -> client.createToken(name), ParticipantCommand::formatToken, _ -> true);
         }
 
         @Command(name = "revoke", description = "Revoke a token.")
@@ -30,7 +30,7 @@ public final class ParticipantCommand {
                 @Parameters(paramLabel = "NAME") String name,
                 @Parameters(paramLabel = "TOKEN_ID") int tokenId)
                 throws IOException {
-            return api.run(
+            return api.runOperation(
                     client -> client.revokeToken(name, tokenId),
                     revocation -> "Remaining token ids: " + revocation.remainingTokenIds(),
                     _ -> true);
@@ -53,7 +53,7 @@ public final class ParticipantCommand {
             throw new IllegalArgumentException("--approval-url and --no-approval are mutually exclusive");
         }
         boolean keepsUrl = approvalUrl == null && !noApproval;
-        return api.run(
+        return api.runOperation(
                 client -> keepsUrl ? putWithCurrentUrl(client, name) : client.putParticipant(name, approvalUrl),
                 ParticipantCommand::formatParticipant,
                 _ -> true);
@@ -73,7 +73,7 @@ public final class ParticipantCommand {
 
     @Command(name = "list", description = "List the participants and their token ids.")
     int listParticipants(@Mixin ApiInvocation api) throws IOException {
-        return api.run(SagaledgerClient::listParticipants, ParticipantCommand::formatSummaries, _ -> true);
+        return api.runOperation(SagaledgerClient::listParticipants, ParticipantCommand::formatSummaries, _ -> true);
     }
 
     private static String formatParticipant(Participant participant) {

@@ -19,7 +19,7 @@ public final class StatusCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        return api.run(
+        return api.runOperation(
                 SagaledgerClient::getStatus,
                 listShards ? ResultTables::formatShards : ResultTables::formatSites,
                 StatusCommand::isHealthy);

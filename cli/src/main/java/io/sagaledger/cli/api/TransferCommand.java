@@ -57,7 +57,7 @@ public final class TransferCommand {
 
     @Command(name = "reject", description = "Release a hold.")
     int rejectHold(@Mixin ApiInvocation api, @Parameters(paramLabel = "ID") String id) throws IOException {
-        return api.run(
+        return api.runOperation(
                 client -> client.rejectHold(id),
                 ResultTables::formatTransfer,
                 transfer -> transfer.state() == Transfer.State.COMPENSATED);
@@ -75,7 +75,7 @@ public final class TransferCommand {
             @Parameters(paramLabel = "ID_OR_KEY") String idOrKey,
             @Option(names = "--payer", paramLabel = "ID") @Nullable Long payer)
             throws IOException {
-        return api.run(
+        return api.runOperation(
                 client -> payer == null ? client.getTransfer(idOrKey) : client.getTransferByKey(payer, idOrKey),
                 ResultTables::formatTransfer,
                 _ -> true);

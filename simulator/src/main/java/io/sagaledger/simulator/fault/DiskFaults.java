@@ -30,10 +30,10 @@ final class DiskFaults {
     List<Fault> listFaults() {
         return List.of(
                 new Fault("full-disk", DiskFaults::fillDisk),
-                new Fault("failed-fsync", node -> failSync(selectVictim(node))),
-                new Fault("bit-flip", node -> flipBits(selectVictim(node))),
-                new Fault("wipe-disk", node -> wipeDisk(selectVictim(node))),
-                new Fault("roll-back-disk", node -> copyDisk(selectVictim(node))));
+                new Fault("failed-fsync", node -> failSync(selectTarget(node))),
+                new Fault("bit-flip", node -> flipBits(selectTarget(node))),
+                new Fault("wipe-disk", node -> wipeDisk(selectTarget(node))),
+                new Fault("roll-back-disk", node -> copyDisk(selectTarget(node))));
     }
 
     private static Runnable fillDisk(SimulatedNode node) {
@@ -65,7 +65,7 @@ final class DiskFaults {
         List<SimulatedDisk.Image> images = imagesByNode.computeIfAbsent(node.getId(), _ -> new ArrayList<>());
         images.add(node.getDisk().takeImage());
         return () -> {
-            if (selectVictim(node).equals(node)) {
+            if (selectTarget(node).equals(node)) {
                 stopNode(node);
                 node.restoreDisk(Randoms.drawElement(random, images));
                 node.startProcess();
@@ -87,7 +87,7 @@ final class DiskFaults {
     }
 
     /** Returns {@code node}, or another node if one more damaged replica would exceed the limit. */
-    private SimulatedNode selectVictim(SimulatedNode node) {
+    private SimulatedNode selectTarget(SimulatedNode node) {
         if (!damageableSites.contains(node.getSite())) {
             return Randoms.drawElement(random, cluster.getNodesOfSites(damageableSites));
         }
