@@ -2,12 +2,13 @@
 
 ## Method
 
-There were two reviews. The first read the manual for caveats and defaults, followed one transfer through the gateway, `shard` and `saga`, and read the
+There were three reviews. The first read the manual for caveats and defaults, followed one transfer through the gateway, `shard` and `saga`, and read the
 configuration, restore, approval and transport code. It also searched for repeated code, unreferenced members, and names in the manual
 that the code lacks. It did not reread the consensus algorithm, the WAL or the key index, and it measured no speed.
 The second read all of `consensus`, `storage`, `shard`, `saga`, `ledger`, `placement`, `server` and `gateway`, most of `transport`, and the
 retry and backup code of the client and the commands. It followed the runbook's full-disk, approval, 429 and audit procedures on five
-local nodes. Neither read `bench`, `checker` or `simulator` in full. [assumptions.md](assumptions.md) has the checks against the platform.
+local nodes. The third read the production Java code of `bench`, `checker`, `simulator`, `cli` and `client`, and ran 16 commands with bad
+input. It did not read the HTML report template, most of `devcluster`, or most tests. [assumptions.md](assumptions.md) has the checks against the platform.
 
 ## Unsafe defaults
 
@@ -76,8 +77,53 @@ Reading consensus, the WAL, checkpoints, history and the key index found no safe
 | Pages of a failed snapshot installation corrupt the history | History is identical on all replicas, and a start truncates it to the checkpoint. |
 | A disk that fills damages the node | On a 12 MiB tmpfs the node halted, was restarted twice while full, and rejoined as `INTACT` once there was space. |
 
-One delay remains, found by reading. Replicas drop expired history at their own checkpoints. If a key beyond the retention period is
-reused while the owner still has it and the answering replica does not, that replica repeats the write for 8 s before the next is tried.
+## A key that is reused just after its retention period
+
+Replicas drop expired history at their own checkpoints. If the owner still had the key and the answering replica did not, that replica
+repeated the write for 8 s before the next was tried. `RetentionScenarioTest` reproduces the stall by suspending the owner's checkpoints.
+
+| Option | Verdict |
+|---|---|
+| The answering replica fails over after a few repetitions | Not built. A failover diverts the shard's other requests for 200 ms, and a key reservation that stored nothing causes the same repetition. |
+| Key lookups skip the segments that a checkpoint at the current log time would drop | Chosen. Apply never looks a key up, and no file or message changes. |
+
+A key now expires up to one checkpoint interval sooner, and still never within the retention period. The stall remains possible while nodes
+have different values of `retention_hours`, or while the owner runs an older version.
+
+## Defects in the tools
+
+Each has a test. Except for the last two rows, the test was seen to fail before the fix. The stricter checks found no server bug in 600
+simulator seeds and one `verify` run of 100 s on five nodes.
+
+| Module | Defect |
+|---|---|
+| `checker` | Only four reasons for a compensation needed a cause. A takeover that cancelled sagas as `declined` or `insufficient_funds` would have passed P2. |
+| `checker` | A lookup or decision could return another transfer, a reject could return an open hold, and a retry could return an old state. |
+| `checker` | Steps could change their order, and `open_holds` could be negative, or positive at the end. |
+| `simulator` | A read of some of the accounts could show any `held` below the true one, even a negative one. |
+| `client` | A 503 with an empty or foreign JSON body counted as "no effect". A proxy can send one after it has forwarded the request. |
+| `client` | A port above 65535, `maxOutstanding=0` and an empty certificate file were accepted. |
+| `bench` | In `approval`, `meets_p99_target` ignored refused sagas, so a rate with 90% refusals could become the headline. |
+| `bench` | `--merge` added rates that were measured at different times. Older reports have no start time and are still merged unchecked. |
+| `server` | `init` did not sync the entry of a new output directory. `backup` had the same omission; its fix has no test. |
+| `checker` | An incomplete history gave a stack trace, or an error without the file's name. |
+| `devcluster` | The same for a malformed `cluster.json`. |
+
+One more fix has no test: `bench` dropped answers and misses that arrived between the start of its last second and its check for the end of the load.
+
+The two sync tests need no switch in the server. `ClusterInitializerTest` reads the JDK Flight Recorder's write and sync events, and found the
+missing directory sync above. `LocalFilesTest` reads the dirty page count of the witness mapping; it fails without `force()`, and is skipped
+if the temporary directory is a tmpfs.
+
+These were found by reading and left as they are:
+
+- Without a warm-up, `completed_per_s` includes the sagas that finish after the load, so it equals the offered rate however slow the cluster is.
+  Dividing by the whole time would understate every short or `approval` run. The manual now says so.
+- `refused_ms_by_site` charges the waiting time of only the first 503, and a probe that is accepted later does not reset the count of refusals.
+- The generator logs a duplicate or malformed batch result and fails over, without counting a violation.
+- The `refusal` latency starts when the attempt is sent, not when it was scheduled.
+- The simulator does not notice a saga that skips its approval without calling the endpoint, or a hold above the amount plus the fee.
+  `verify` checks both.
 
 ## Bugs in speed changes
 
