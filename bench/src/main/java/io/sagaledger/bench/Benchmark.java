@@ -65,7 +65,13 @@ final class Benchmark {
                 var health = new NodeHealth(access, admin);
                 var workers = new WorkerPool(
                         options.participantCount,
-                        new ClientContext(access, health, homeSiteIndex, readShardDirectory(admin), history));
+                        new ClientContext(
+                                access,
+                                health,
+                                homeSiteIndex,
+                                readShardDirectory(admin),
+                                history,
+                                findings::addViolation));
                 EventFollower events = options.followEvents ? new EventFollower(access, health, findings) : null) {
             admin.checkReachable();
             var environment = new Scenario.Environment(access, admin, workers, findings);

@@ -3,6 +3,7 @@ package io.sagaledger.bench.client;
 import io.sagaledger.bench.cluster.ClusterAccess;
 import io.sagaledger.bench.cluster.NodeHealth;
 import io.sagaledger.bench.cluster.ShardDirectory;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,4 +17,5 @@ public record ClientContext(
         NodeHealth health,
         int homeSiteIndex,
         @Nullable ShardDirectory shards,
-        @Nullable HistoryFile history) {}
+        @Nullable HistoryFile history,
+        Consumer<String> violationSink) {}

@@ -25,6 +25,9 @@ abstract class Connection {
     /** Receives a connection's events on its event loop. */
     interface Listener {
         void onAttemptResult(Node node, Operation operation, Result result, long nowNanos);
+
+        /** Reports a result that is not valid JSON or that answers no outstanding operation. */
+        void onInvalidResult(Node node, String message);
     }
 
     private final Node node;
@@ -114,14 +117,15 @@ abstract class Connection {
         if (operation != null) {
             listener.onAttemptResult(node, operation, result, nowNanos);
         } else if (!closed) {
-            throw new IllegalStateException("index=%d matches no outstanding operation: %s".formatted(index, result));
+            listener.onInvalidResult(node, "index=%d matches no outstanding operation: %s".formatted(index, result));
         }
     }
 
     final void closeAfterFailure(Throwable cause) {
         // Socket errors are expected under faults, and the report counts the resulting failovers.
-        boolean socketError = cause instanceof IOException && !(cause instanceof JacksonException);
-        if (!closed && !socketError) {
+        if (cause instanceof JacksonException) {
+            listener.onInvalidResult(node, cause.toString());
+        } else if (!closed && !(cause instanceof IOException)) {
             LOGGER.warn("Closing the connection to node={}: {}", node.id(), cause.toString());
         }
         close();

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ public final class FailoverClient {
     private final long operationTimeoutNanos;
     private final NodeHealth health;
     private final NodeSelector selector;
+    private final Consumer<String> violationSink;
     private final @Nullable SslContext sslContext;
     private final HistoryFile.@Nullable Recorder history;
     private final @Nullable Connection[] connections;
@@ -52,6 +54,7 @@ public final class FailoverClient {
         this.config = config;
         operationTimeoutNanos = config.operationTimeout().toNanos();
         health = context.health();
+        violationSink = context.violationSink();
         selector = new NodeSelector(context.cluster().getSites(), health, context.homeSiteIndex(), context.shards());
         int nodesPerSite = context.cluster().getSites().getFirst().size();
         flushesPerWrite = context.shards() == null ? 1 : Math.ceilDiv(nodesPerSite, MAX_ROUTED_WRITES_PER_FLUSH);
@@ -122,23 +125,13 @@ public final class FailoverClient {
         Connection connection = connections[node.index()];
         if (connection == null || connection.isClosed()) {
             connection = switch (config.protocol()) {
-                case BATCH -> new BatchConnection(node, config, history != null, this::onAttemptResult);
-                case HTTP2 -> new Http2Connection(node, config, this::onAttemptResult);
+                case BATCH -> new BatchConnection(node, config, history != null, new ConnectionListener());
+                case HTTP2 -> new Http2Connection(node, config, new ConnectionListener());
             };
             connections[node.index()] = connection;
             connection.openChannel(eventLoop, sslContext);
         }
         return connection;
-    }
-
-    private void onAttemptResult(Node node, Operation operation, Result result, long nowNanos) {
-        if (history != null) {
-            history.recordAttempt(node, operation, result, nowNanos);
-        }
-        if (!result.isUnavailable() || !scheduleRetry(node, operation, result.status, nowNanos)) {
-            outstandingCount--;
-            operation.onResult(result, nowNanos);
-        }
     }
 
     /** Returns false if the operation gets no further attempt. */
@@ -160,5 +153,23 @@ public final class FailoverClient {
             retries.add(new Retry(operation.attemptStartNanos + MIN_ATTEMPT_INTERVAL_NANOS, operation));
         }
         return canRetry;
+    }
+
+    private final class ConnectionListener implements Connection.Listener {
+        @Override
+        public void onAttemptResult(Node node, Operation operation, Result result, long nowNanos) {
+            if (history != null) {
+                history.recordAttempt(node, operation, result, nowNanos);
+            }
+            if (!result.isUnavailable() || !scheduleRetry(node, operation, result.status, nowNanos)) {
+                outstandingCount--;
+                operation.onResult(result, nowNanos);
+            }
+        }
+
+        @Override
+        public void onInvalidResult(Node node, String message) {
+            violationSink.accept("node=%s sent an invalid result: %s".formatted(node.id(), message));
+        }
     }
 }

@@ -14,13 +14,16 @@ public final class RefusalProbe implements Activity {
     private static final long PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final long MAX_DURATION_NANOS = TimeUnit.SECONDS.toNanos(5);
     /** The nodes of a site take turns, so one refusal does not show that all of them refuse. */
-    private static final int REQUIRED_REFUSAL_COUNT = 20;
+    private static final long REQUIRED_REFUSAL_NANOS = 20 * PROBE_INTERVAL_NANOS;
+
+    private static final long MAX_REFUSAL_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final FailoverClient client;
     private final int siteIndex;
     private final long faultNanos;
     private long nextProbeNanos;
-    private int refusalCount;
+    /** The send time of the latest probe that was refused at once. */
+    private long lastRefusedNanos;
     /** The send time of the latest probe that was accepted, or refused only after waiting. */
     private long lastAcceptedNanos;
 
@@ -30,6 +33,7 @@ public final class RefusalProbe implements Activity {
         this.faultNanos = faultNanos;
         nextProbeNanos = faultNanos;
         lastAcceptedNanos = faultNanos;
+        lastRefusedNanos = faultNanos;
     }
 
     @Override
@@ -38,14 +42,18 @@ public final class RefusalProbe implements Activity {
             nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
             client.submitOperation(new Probe(nowNanos), nowNanos);
         }
-        return refusalCount >= REQUIRED_REFUSAL_COUNT || nowNanos - faultNanos > MAX_DURATION_NANOS;
+        return isRefusing() || nowNanos - faultNanos > MAX_DURATION_NANOS;
     }
 
     /** Returns the time from the fault until every probe was refused, or null if that did not happen. */
     public @Nullable Long getRefusedMillis() {
-        return refusalCount < REQUIRED_REFUSAL_COUNT
+        return !isRefusing()
                 ? null
                 : TimeUnit.NANOSECONDS.toMillis(lastAcceptedNanos + PROBE_INTERVAL_NANOS - faultNanos);
+    }
+
+    private boolean isRefusing() {
+        return lastRefusedNanos - lastAcceptedNanos >= REQUIRED_REFUSAL_NANOS;
     }
 
     /** A transfer from an account that does not exist, so it has no effect even if it arrives after the heal. */
@@ -69,10 +77,10 @@ public final class RefusalProbe implements Activity {
 
         @Override
         protected void onResult(Result result, long nowNanos) {
-            if (result.status != Result.NO_QUORUM) {
+            if (result.status != Result.NO_QUORUM || nowNanos - getScheduledNanos() > MAX_REFUSAL_LATENCY_NANOS) {
                 lastAcceptedNanos = Math.max(lastAcceptedNanos, getScheduledNanos());
-            } else if (refusalCount++ == 0) {
-                lastAcceptedNanos = Math.max(lastAcceptedNanos, nowNanos - PROBE_INTERVAL_NANOS);
+            } else {
+                lastRefusedNanos = Math.max(lastRefusedNanos, getScheduledNanos());
             }
         }
     }
