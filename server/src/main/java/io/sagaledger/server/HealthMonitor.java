@@ -55,6 +55,9 @@ final class HealthMonitor {
     void pollHealth() {
         List.of(clusterView, replicas, allShardsReachable, settingsCurrent, blockedShards)
                 .forEach(Poller::refreshResult);
+        if (siteCatchingUp) {
+            readiness.recordSiteCatchUp(System.nanoTime());
+        }
         readiness.recordSample(getClusterView().hasQuorum(), servesAllShards(), System.nanoTime());
         // An owner takes channel messages from the replicas in its own site, so one that is behind would delay it.
         if (siteCatchingUp || !isReady()) {
