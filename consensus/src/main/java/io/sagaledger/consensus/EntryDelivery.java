@@ -87,7 +87,11 @@ final class EntryDelivery {
     boolean isLagging() {
         return isAwaitingSnapshot()
                 || getBacklogBytes() > node.config.unappliedBytes()
-                || state.log.getTimeSpanMillis(appliedIndex, state.getCommitIndex()) > MAX_APPLY_LAG_MILLIS;
+                || getApplyLagMillis() > MAX_APPLY_LAG_MILLIS;
+    }
+
+    long getApplyLagMillis() {
+        return state.log.getTimeSpanMillis(appliedIndex, state.getCommitIndex());
     }
 
     boolean isBacklogFull() {

@@ -16,4 +16,12 @@ public record GroupStatus(
         boolean hasQuorum,
         boolean recovering,
         long commitIndex,
-        boolean lagging) {}
+        boolean lagging) {
+    /** Returns this status with the lease of the later status {@code latest}, if both describe the same leadership. */
+    public GroupStatus withLeaseOf(GroupStatus latest) {
+        return latest.term == term && latest.leaderNode == leaderNode
+                ? new GroupStatus(
+                        term, leaderNode, latest.leaseExpiryNanos, hasQuorum, recovering, commitIndex, lagging)
+                : this;
+    }
+}

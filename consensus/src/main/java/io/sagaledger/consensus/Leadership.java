@@ -16,6 +16,9 @@ final class Leadership {
     /** Longer than the time in which all nodes detect a failure, so that a failed site causes no transfer. */
     private static final long CONNECTIVITY_DELAY_NANOS = 1_000 * Timeouts.MILLISECOND_NANOS;
 
+    /** Above the backlog that an overload causes before it is shed, and within the 5 s by which an expiry may be late. */
+    private static final long MAX_APPLY_LAG_MILLIS = 2_000;
+
     /** Bounds the checkpointed entries that are kept for a follower, in replication windows. */
     private static final int MAX_NEEDED_WINDOWS = 8;
 
@@ -93,7 +96,7 @@ final class Leadership {
         }
     }
 
-    void onTick() {
+    void onTick(long applyLagMillis) {
         if (isTransferring() && node.time.hasElapsed(transferStartNanos, TRANSFER_TIMEOUT_NANOS)) {
             transferSite = NodeIds.NONE;
         }
@@ -104,7 +107,9 @@ final class Leadership {
         } else if (node.time.hasElapsed(bestConnectedNanos, CONNECTIVITY_DELAY_NANOS)) {
             startTransfer(betterConnectedSite);
         }
-        if (node.wal.isStalled() || state.isDrained()) {
+        // A leader decides from its applied state, so a slow one would delay all sagas of the group.
+
+        if (node.wal.isStalled() || state.isDrained() || applyLagMillis > MAX_APPLY_LAG_MILLIS) {
             startTransfer(findSuccessor(QUORUM_SIZE));
         }
     }

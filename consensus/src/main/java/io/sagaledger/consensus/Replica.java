@@ -201,7 +201,7 @@ final class Replica {
             observePeer(site);
         }
         if (leadership != null) {
-            leadership.onTick();
+            leadership.onTick(delivery.getApplyLagMillis());
             if (leadership.hasFailed()) {
                 becomeFollower();
             }

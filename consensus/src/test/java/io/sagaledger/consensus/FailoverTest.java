@@ -130,6 +130,18 @@ class FailoverTest {
     }
 
     @Test
+    void movesLeadershipAwayFromLaggingApplyAndBackAfterItCatchesUp() {
+        var cluster = TestCluster.startBalanced(5, 1);
+        cluster.startLoad(20, 20_000);
+
+        cluster.getNode(0).applyPaused = true;
+        assertThat(awaitOwnersOtherThan(cluster, 0)).isBetween(2_000L, 3_000L);
+
+        cluster.getNode(0).applyPaused = false;
+        cluster.runUntil(() -> cluster.findOwner(0) == 0);
+    }
+
+    @Test
     void replacesLeaderThatSendsButCannotReceive() {
         var cluster = TestCluster.startBalanced(6, 1);
 

@@ -1,6 +1,5 @@
 package io.sagaledger.server;
 
-import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.placement.ClusterMap;
 import io.sagaledger.transport.Lane;
 import io.sagaledger.transport.PeerTransport;
@@ -19,7 +18,7 @@ record LoadReporter(int localNode, LoadShedder shedder, PeerTransport transport)
             return;
         }
         for (int node : map.nodes()) {
-            if (node != localNode && NodeIds.getSite(node) == NodeIds.getSite(localNode)) {
+            if (node != localNode) {
                 transport.sendFrame(node, Lane.CONSOLE, REPORT_WORKER, report);
             }
         }

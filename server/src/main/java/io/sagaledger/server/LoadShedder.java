@@ -4,107 +4,98 @@ import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.protocol.Request;
 import io.sagaledger.shard.Topology;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses new requests for the shards of overloaded workers. A worker's load comes from every gateway, so the nodes of a site
- * exchange reports: one byte per worker, with the percentage to refuse. Thread-safe, so that a refusal waits in no queue.
+ * Refuses new requests at the gateway during an overload. Every replica applies the writes of all sites, so all nodes exchange their
+ * workers' queue delays and derive the same fraction to refuse. A worker that stays behind nevertheless has a hot shard, and its site
+ * refuses more of that worker's requests. A refusal is decided on the caller's thread, so it waits in no queue.
  */
 final class LoadShedder {
-    private static final int PERCENT = 100;
-    private static final long REPORT_LIFETIME_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final long CLUSTER_TARGET_NANOS = Duration.ofMillis(60).toNanos();
+    private static final long WORKER_TARGET_NANOS = Duration.ofMillis(200).toNanos();
 
-    private record Report(byte[] percentagesByWorker, long receivedNanos) {}
+    /** A node reports for this long after its last refusal, so that a brief underload does not admit a new burst. */
+    private static final long RECOVERY_NANOS = Duration.ofSeconds(4).toNanos();
 
-    private record Refusals(Topology topology, byte[] percentagesByShard, int gatewayPercentage) {
+    /** A longer interval between two updates is a pause of this process. */
+    private static final long MAX_UPDATE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+
+    private record Refusals(Topology topology, double gatewayFraction, double[] fractionsByShard) {
         /** A transfer id can name a shard that does not exist. */
-        int getPercentage(int shard) {
-            return shard >= 0 && shard < percentagesByShard.length ? percentagesByShard[shard] : 0;
+        double getFraction(int shard) {
+            return shard >= 0 && shard < fractionsByShard.length ? fractionsByShard[shard] : 0;
+        }
+
+        boolean refusesAny() {
+            return gatewayFraction > 0 || Arrays.stream(fractionsByShard).anyMatch(fraction -> fraction > 0);
         }
     }
 
     private final int localNode;
-    private final List<RefusalController> controllers;
-    private final Map<Integer, Report> reportsByNode = new ConcurrentHashMap<>();
+    private final List<WorkerDelay> workers;
+    private final LoadReports reports;
 
-    /** Null unless a node of this site has reported an overload within the lifetime of a report. */
+    /** Null unless something is being refused. */
     private volatile @Nullable Refusals refusals;
+
+    /** Exists while any node reports. It and the next field belong to the thread that calls {@link #updateRefusals}. */
+    private @Nullable Overload overload;
+
+    private long reportingUntilNanos = Long.MIN_VALUE;
 
     LoadShedder(int localNode, int workerCount, long nowNanos) {
         this.localNode = localNode;
-        controllers = Stream.generate(() -> new RefusalController(nowNanos))
+        workers = Stream.generate(() -> new WorkerDelay(nowNanos))
                 .limit(workerCount)
                 .toList();
+        reports = new LoadReports(workerCount);
     }
 
     /** Called by {@code worker} after each cycle. */
     void recordQueueDelay(int worker, long delayNanos, long nowNanos) {
-        controllers.get(worker).recordQueueDelay(delayNanos, isOverloaded(), nowNanos);
+        workers.get(worker).recordCycle(delayNanos, nowNanos);
     }
 
-    boolean isOverloaded() {
-        return refusals != null;
+    void recordReport(int node, byte[] report, long nowNanos) {
+        reports.recordReport(node, report, nowNanos);
     }
 
-    void recordReport(int node, byte[] percentagesByWorker, long nowNanos) {
-        reportsByNode.put(node, new Report(percentagesByWorker, nowNanos));
-    }
-
-    /** Recomputes what to refuse, and returns the report for the site's other nodes, or null if no local worker is overloaded. */
+    /** Recomputes what to refuse, and returns the report for the other nodes, or null if there is nothing to report. */
     byte @Nullable [] updateRefusals(Topology topology, long nowNanos) {
-        byte[] localPercentages = new byte[controllers.size()];
-        boolean overloaded = false;
-        for (int worker = 0; worker < localPercentages.length; worker++) {
-            localPercentages[worker] =
-                    (byte) Math.round(PERCENT * controllers.get(worker).getRefusedFraction());
-            overloaded |= localPercentages[worker] > 0;
+        reports.removeExpiredReports(nowNanos);
+        byte[] report = shouldReport(nowNanos) ? LoadReports.encodeReport(workers) : null;
+        if (report != null) {
+            reports.recordReport(localNode, report, nowNanos);
         }
-        // Zero percentages replace the previous report but keep its time, so that it expires.
-        Report previous = reportsByNode.get(localNode);
-        if (overloaded) {
-            recordReport(localNode, localPercentages, nowNanos);
-        } else if (previous != null) {
-            recordReport(localNode, localPercentages, previous.receivedNanos());
+        if (reports.isEmpty()) {
+            overload = null;
+        } else if (overload == null) {
+            overload = new Overload(topology.sharding().getGroupCount(), nowNanos);
         }
-        reportsByNode.values().removeIf(report -> nowNanos - report.receivedNanos() > REPORT_LIFETIME_NANOS);
-        refusals = reportsByNode.isEmpty() ? null : computeRefusals(topology, localPercentages);
-        return reportsByNode.containsKey(localNode) ? localPercentages : null;
+        refusals = overload == null ? null : overload.computeRefusals(topology, nowNanos);
+        if (refusals != null) {
+            reportingUntilNanos = nowNanos + RECOVERY_NANOS;
+        }
+        return report;
     }
 
-    /** A request passes through the local worker of its shard, and then the worker of the site's replica. */
-    private Refusals computeRefusals(Topology topology, byte[] localPercentages) {
-        byte[] percentagesByShard = new byte[topology.sharding().getGroupCount()];
-        for (int shard = 0; shard < percentagesByShard.length; shard++) {
-            int worker = topology.getWorker(shard);
-            Report report = reportsByNode.get(topology.getNode(shard, NodeIds.getSite(localNode)));
-            percentagesByShard[shard] = (byte)
-                    Math.max(localPercentages[worker], report == null ? 0 : report.percentagesByWorker()[worker]);
-        }
-        return new Refusals(topology, percentagesByShard, computeGatewayPercentage());
-    }
-
-    /** Returns the second highest percentage in the site, so that a single busy worker refuses only its own shards' requests. */
-    private int computeGatewayPercentage() {
-        int highest = 0;
-        int secondHighest = 0;
-        for (Report report : reportsByNode.values()) {
-            for (byte percentage : report.percentagesByWorker()) {
-                secondHighest = Math.max(secondHighest, Math.min(highest, percentage));
-                highest = Math.max(highest, percentage);
-            }
-        }
-        return secondHighest;
+    /** The first report needs a sustained delay. From then on no burst is tolerated. */
+    private boolean shouldReport(long nowNanos) {
+        return nowNanos < reportingUntilNanos
+                || workers.stream()
+                        .anyMatch(worker ->
+                                reports.isEmpty() ? worker.isOverloaded() : worker.getNanos() > CLUSTER_TARGET_NANOS);
     }
 
     /** Returns the fraction that the gateway refuses cheaply, before it knows a request's shard. */
     double getGatewayRefusedFraction() {
         Refusals current = refusals;
-        return current == null ? 0 : (double) current.gatewayPercentage() / PERCENT;
+        return current == null ? 0 : current.gatewayFraction();
     }
 
     /** Decides on a request that the gateway has admitted. */
@@ -113,13 +104,12 @@ final class LoadShedder {
         if (current == null || !isNewWork(request)) {
             return false;
         }
-        int percentage = current.getPercentage(current.topology().getShard(request));
+        double fraction = current.getFraction(current.topology().getShard(request));
         if (request instanceof Request.CreateTransfer transfer) {
             int payeeShard = current.topology().sharding().getShard(transfer.payee());
-            percentage = Math.max(percentage, current.getPercentage(payeeShard));
+            fraction = Math.max(fraction, current.getFraction(payeeShard));
         }
-        return percentage > current.gatewayPercentage()
-                && ThreadLocalRandom.current().nextInt(current.gatewayPercentage(), PERCENT) < percentage;
+        return ThreadLocalRandom.current().nextDouble() < fraction;
     }
 
     /** Decisions and the local reads that authorize them finish admitted sagas, and an operator must reach an overloaded cluster. */
@@ -130,5 +120,45 @@ final class LoadShedder {
                             && (read instanceof Request.ForAccount || read instanceof Request.ForTransfer));
         }
         return request instanceof Request.ForAccount || request instanceof Request.GetAccounts;
+    }
+
+    /** The controllers of one overload. */
+    private final class Overload {
+        private final RefusalController clusterController = new RefusalController(CLUSTER_TARGET_NANOS);
+        private final List<RefusalController> shardControllers;
+        private long updateNanos;
+
+        Overload(int groupCount, long nowNanos) {
+            shardControllers = Stream.generate(() -> new RefusalController(WORKER_TARGET_NANOS))
+                    .limit(groupCount)
+                    .toList();
+            updateNanos = nowNanos;
+        }
+
+        @Nullable
+        Refusals computeRefusals(Topology topology, long nowNanos) {
+            long elapsedNanos = Math.min(nowNanos - updateNanos, MAX_UPDATE_INTERVAL_NANOS);
+            updateNanos = nowNanos;
+            double[] fractions = new double[shardControllers.size()];
+            Arrays.setAll(fractions, shard -> updateShardFraction(topology, shard, elapsedNanos));
+            var computed = new Refusals(
+                    topology,
+                    clusterController.updateFraction(reports.computeClusterDelayNanos(), elapsedNanos),
+                    fractions);
+            return computed.refusesAny() ? computed : null;
+        }
+
+        /** A request passes through the local worker of its shard, and then the worker of the site's replica. */
+        private double updateShardFraction(Topology topology, int shard, long elapsedNanos) {
+            int worker = topology.getWorker(shard);
+            int replicaNode = topology.getNode(shard, NodeIds.getSite(localNode));
+            long delayNanos = Math.max(
+                    reports.getWorkerDelayNanos(localNode, worker), reports.getWorkerDelayNanos(replicaNode, worker));
+            RefusalController controller = shardControllers.get(shard);
+            if (!reports.hasReport(replicaNode)) {
+                controller.resetIntegral();
+            }
+            return controller.updateFraction(delayNanos, elapsedNanos);
+        }
     }
 }

@@ -247,7 +247,8 @@ public final class Node implements AutoCloseable {
                     config.cluster().keyHashSeed(),
                     tuning.entryIntervalNanos(),
                     tuning.checkpointLogBytes(),
-                    tuning.maxInFlightSagas());
+                    tuning.maxInFlightSagas(),
+                    HostConfig.DEFAULT_INITIAL_WRITE_WINDOW);
             worker.startThread(
                     new ShardHost(hostConfig, membership.getMap().topology(), new WorkerEnvironment(worker, outputs)),
                     (host, queueDelayNanos) -> {

@@ -6,10 +6,20 @@ import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.shard.ShardHost;
 import io.sagaledger.shard.Topology;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /** Carries the output of consensus to the worker of each shard. A shard's worker does not depend on its placement. */
-record QueuedConsensusListener(Topology topology, List<? extends Mailbox<ShardHost>> workers)
-        implements ConsensusListener {
+final class QueuedConsensusListener implements ConsensusListener {
+    private final Topology topology;
+    private final List<? extends Mailbox<ShardHost>> workers;
+    private final AtomicReferenceArray<GroupStatus> latestStatuses;
+
+    QueuedConsensusListener(Topology topology, List<? extends Mailbox<ShardHost>> workers) {
+        this.topology = topology;
+        this.workers = workers;
+        latestStatuses = new AtomicReferenceArray<>(topology.sharding().getGroupCount());
+    }
+
     @Override
     public void onCommitted(int group, LogEntry entry) {
         getWorker(group).postTask(host -> host.onCommitted(group, entry));
@@ -17,7 +27,9 @@ record QueuedConsensusListener(Topology topology, List<? extends Mailbox<ShardHo
 
     @Override
     public void onStatusChanged(int group, GroupStatus status) {
-        getWorker(group).postTask(host -> host.onStatusChanged(group, status));
+        latestStatuses.set(group, status);
+        // A renewal that expired in the queue would keep a backlogged owner from finishing any saga.
+        getWorker(group).postTask(host -> host.onStatusChanged(group, status.withLeaseOf(latestStatuses.get(group))));
     }
 
     @Override

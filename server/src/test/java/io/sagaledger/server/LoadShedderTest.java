@@ -32,27 +32,66 @@ class LoadShedderTest {
     }
 
     @Test
+    void refusesAtIdleSiteOnlyWhenTwoOtherSitesAreOverloaded() {
+        byte[] report = {30, 30};
+        gatewayShedder.recordReport(NodeIds.parse("s2n1"), report, 0);
+        gatewayShedder.recordReport(NodeIds.parse("s2n2"), report, 0);
+        gatewayShedder.recordReport(NodeIds.parse("s3n1"), new byte[] {30, 0}, 0);
+        gatewayShedder.updateRefusals(TOPOLOGY, 0);
+        assertThat(gatewayShedder.getGatewayRefusedFraction()).isZero();
+
+        gatewayShedder.recordReport(NodeIds.parse("s3n1"), report, 0);
+        gatewayShedder.updateRefusals(TOPOLOGY, 0);
+        assertThat(gatewayShedder.getGatewayRefusedFraction()).isPositive();
+    }
+
+    @Test
+    void reportsNoShortBurstUnlessAnotherNodeIsOverloaded() {
+        for (; nowNanos < 3 * SECOND; nowNanos += SECOND / 100) {
+            busyShedder.recordQueueDelay(0, SECOND, nowNanos);
+            assertThat(busyShedder.updateRefusals(TOPOLOGY, nowNanos)).isNull();
+        }
+        assertThat(refusesAny(busyShedder, new Request.GetAccount(BUSY_ACCOUNT, true)))
+                .isFalse();
+
+        busyShedder.recordReport(GATEWAY_NODE, new byte[] {0, 20}, nowNanos);
+
+        assertThat(busyShedder.updateRefusals(TOPOLOGY, nowNanos)).containsExactly(100, 0);
+        assertThat(refusesAny(busyShedder, new Request.GetAccount(BUSY_ACCOUNT, true)))
+                .isTrue();
+    }
+
+    @Test
+    void reportsNothingAfterProcessPause() {
+        busyShedder.recordQueueDelay(0, 30 * SECOND, 30 * SECOND);
+
+        assertThat(busyShedder.updateRefusals(TOPOLOGY, 30 * SECOND)).isNull();
+    }
+
+    @Test
     void refusesConfirmedReadsButNotDecisionsOrStatus() {
         var holdId = new TransferId(TOPOLOGY.sharding().getShard(BUSY_ACCOUNT), 1, 2);
 
         runWithDelay(SECOND);
 
-        assertThat(busyShedder.shouldRefuse(new Request.GetTransfer(holdId, true)))
+        assertThat(refusesAny(busyShedder, new Request.GetTransfer(holdId, true)))
                 .isTrue();
-        assertThat(busyShedder.shouldRefuse(new Request.GetTransfer(holdId, false)))
+        assertThat(refusesAny(busyShedder, new Request.GetTransfer(holdId, false)))
                 .isFalse();
-        assertThat(busyShedder.shouldRefuse(new Request.GetAccount(BUSY_ACCOUNT, false)))
+        assertThat(refusesAny(busyShedder, new Request.GetAccount(BUSY_ACCOUNT, false)))
                 .isFalse();
-        assertThat(busyShedder.shouldRefuse(new Request.AcceptHold(holdId, 0))).isFalse();
-        assertThat(busyShedder.shouldRefuse(new Request.GetStatus())).isFalse();
+        assertThat(refusesAny(busyShedder, new Request.AcceptHold(holdId, 0))).isFalse();
+        assertThat(refusesAny(busyShedder, new Request.GetStatus())).isFalse();
     }
 
     @Test
     void stopsRefusingAndReportingAfterTheQueueDrains() {
         runWithDelay(SECOND);
         runWithDelay(0);
+        runWithDelay(0);
 
-        assertThat(gatewayShedder.isOverloaded()).isFalse();
+        assertThat(refusesTransfer(BUSY_ACCOUNT, OTHER_NODE_ACCOUNT)).isFalse();
+
         assertThat(busyShedder.updateRefusals(TOPOLOGY, nowNanos)).isNull();
     }
 
@@ -78,8 +117,12 @@ class LoadShedderTest {
     }
 
     private boolean refusesTransfer(long payer, long payee) {
-        return gatewayShedder.shouldRefuse(
-                new Request.CreateTransfer(payer, "key", payee, 5, 10_000, null, false, true));
+        return refusesAny(
+                gatewayShedder, new Request.CreateTransfer(payer, "key", payee, 5, 10_000, null, false, true));
+    }
+
+    private static boolean refusesAny(LoadShedder shedder, Request request) {
+        return LongStream.range(0, 1_000).anyMatch(_ -> shedder.shouldRefuse(request));
     }
 
     private static long findAccount(int node, int worker) {

@@ -28,6 +28,10 @@ final class IdMap<V> {
     private long maxOverflowId = Long.MIN_VALUE;
     private int size;
 
+    int size() {
+        return size;
+    }
+
     boolean isEmpty() {
         return size == 0;
     }

@@ -345,6 +345,7 @@ final class Replica {
     /** Passes the batched work to consensus, and returns when to call again. */
     long flushOutput() {
         reads.flushReads();
+        writes.admitWaitingWrites();
         Owner owner = getOwner();
         return owner == null ? Long.MAX_VALUE : owner.flushDecisions();
     }

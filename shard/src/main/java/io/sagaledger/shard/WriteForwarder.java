@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class WriteForwarder {
     private static final long COMMIT_TIMEOUT_NANOS = 8_000_000_000L;
     private static final Refusal[] REFUSALS = Refusal.values();
-    private static final Reply OVERLOADED =
+    static final Reply OVERLOADED =
             Reply.createProblem(ErrorCode.OVERLOADED, "The shard is at its capacity. The request had no effect.");
 
     private final HostContext context;
@@ -28,39 +28,49 @@ final class WriteForwarder {
     /** Writes that are certainly not in the log. */
     private final ArrayDeque<PendingWrite> unsentWrites = new ArrayDeque<>();
 
+    private final WriteWindow window;
+    private final AdmissionQueue waitingWrites = new AdmissionQueue();
+
     private @Nullable PeerLink monitoredLink;
     private int interruptionCount;
     private long lastRequestId;
-
-    private static final class PendingWrite {
-        final Principal principal;
-        final Request.Write write;
-        final Consumer<Reply> callback;
-        final long deadlineNanos;
-        long epoch;
-
-        PendingWrite(Principal principal, Request.Write write, Consumer<Reply> callback, long deadlineNanos) {
-            this.principal = principal;
-            this.write = write;
-            this.callback = callback;
-            this.deadlineNanos = deadlineNanos;
-        }
-    }
 
     WriteForwarder(HostContext context, Replica replica, OutcomeWaiters waiters) {
         this.context = context;
         this.replica = replica;
         this.waiters = waiters;
+        this.window = new WriteWindow(context.getConfig().initialWriteWindow());
         this.lastRequestId = context.createIdOrigin();
     }
 
+    /** Decisions finish admitted sagas and settings come from the operator, so only writes to accounts wait for the window. */
     void submitWrite(Principal principal, Request.Write write, Consumer<Reply> callback) {
-        forwardWrite(new PendingWrite(principal, write, callback, context.getNowNanos() + COMMIT_TIMEOUT_NANOS));
+        var pending = new PendingWrite(principal, write, callback, context.getNowNanos());
+        if (write instanceof Request.ForAccount && (waitingWrites.size() > 0 || isWindowFull())) {
+            waitingWrites.add(pending);
+        } else {
+            forwardWrite(pending);
+        }
+    }
+
+    /** Forwards the writes for which the window has room. A replica that does not serve returns all of them to their routers. */
+    void admitWaitingWrites() {
+        while (waitingWrites.size() > 0 && !(replica.isServing() && isWindowFull())) {
+            forwardWrite(waitingWrites.remove());
+        }
+    }
+
+    private boolean isWindowFull() {
+        return getOutstandingCount() >= window.getSize();
+    }
+
+    private int getOutstandingCount() {
+        return forwardedWrites.size() + unsentWrites.size();
     }
 
     private void forwardWrite(PendingWrite pending) {
         GroupStatus status = replica.getGroupStatus();
-        if (!replica.isServing() || context.getNowNanos() > pending.deadlineNanos) {
+        if (!replica.isServing() || context.getNowNanos() > pending.arrivalNanos + COMMIT_TIMEOUT_NANOS) {
             pending.callback.accept(Reply.Failed.NOT_SERVING);
             return;
         }
@@ -69,6 +79,7 @@ final class WriteForwarder {
             return;
         }
         pending.epoch = status.term();
+        pending.forwardedNanos = context.getNowNanos();
         var forwarded = new ForwardedWrite(
                 context.getConfig().node(), ++lastRequestId, pending.epoch, pending.principal, pending.write);
         forwardedWrites.add(forwarded.requestId(), pending);
@@ -112,7 +123,7 @@ final class WriteForwarder {
     }
 
     void onWriteApplied(long requestId, Answer answer) {
-        PendingWrite pending = forwardedWrites.remove(requestId);
+        PendingWrite pending = removeAppliedWrite(requestId);
         if (pending == null) {
             return;
         }
@@ -128,12 +139,21 @@ final class WriteForwarder {
     }
 
     void onRetryApplied(long requestId) {
-        PendingWrite pending = forwardedWrites.remove(requestId);
+        PendingWrite pending = removeAppliedWrite(requestId);
         if (pending == null) {
             return;
         }
         Answer answer = replica.getMachine().resolveRetry(pending.principal, (Request.KeyedWrite) pending.write);
         replica.getAnswers().resolveAnswer(answer, response -> onOriginalRead(pending, response), pending.callback);
+    }
+
+    private @Nullable PendingWrite removeAppliedWrite(long requestId) {
+        PendingWrite pending = forwardedWrites.remove(requestId);
+        if (pending != null) {
+            window.recordLatency(
+                    context.getNowNanos() - pending.forwardedNanos, getOutstandingCount() + waitingWrites.size());
+        }
+        return pending;
     }
 
     private void onOriginalRead(PendingWrite pending, Response response) {
@@ -158,12 +178,15 @@ final class WriteForwarder {
             }
         }
         forwardUnsentWrites();
+        admitWaitingWrites();
+        waitingWrites.refuseOverdueWrites(context.getNowNanos());
     }
 
     /** Fails the writes whose deadline is not after {@code timeNanos}. */
     void expireWrites(long timeNanos) {
-        interruptWrites(pending -> pending.deadlineNanos <= timeNanos);
+        interruptWrites(pending -> pending.arrivalNanos + COMMIT_TIMEOUT_NANOS <= timeNanos);
         forwardUnsentWrites();
+        admitWaitingWrites();
     }
 
     private void interruptWrites(Predicate<PendingWrite> predicate) {

@@ -18,7 +18,7 @@ class StateHashComparatorTest {
 
     private final StateHashComparator comparator = new StateHashComparator(
             new HostContext(
-                    new HostConfig(0, 0, 1, 1, 1, 1, 1), Topology.createUniform(5, 1, 1), new IdleEnvironment()),
+                    new HostConfig(0, 0, 1, 1, 1, 1, 1, 1), Topology.createUniform(5, 1, 1), new IdleEnvironment()),
             SHARD);
 
     @Test

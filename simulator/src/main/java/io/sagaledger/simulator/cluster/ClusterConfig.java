@@ -46,8 +46,10 @@ public record ClusterConfig(int nodesPerSite, int shardCount, int workerCount, D
             long retainedLogBytes,
             long unappliedBytes,
             long windowBytes,
-            long maxInFlightSagas) {
-        public static final Capacities DEFAULT = new Capacities(4096, 4096, 1 << 20, 1 << 20, 10_000);
+            long maxInFlightSagas,
+            long initialWriteWindow) {
+        public static final Capacities DEFAULT =
+                new Capacities(4096, 4096, 1 << 20, 1 << 20, 10_000, HostConfig.DEFAULT_INITIAL_WRITE_WINDOW);
 
         static Capacities createRandom(SplittableRandom random) {
             return new Capacities(
@@ -55,7 +57,8 @@ public record ClusterConfig(int nodesPerSite, int shardCount, int workerCount, D
                     Randoms.drawLogUniform(random, 64, 65_536),
                     Randoms.drawLogUniform(random, 256, 1 << 20),
                     Randoms.drawLogUniform(random, 4096, 1 << 20),
-                    Randoms.drawLogUniform(random, 3, 1000));
+                    Randoms.drawLogUniform(random, 3, 1000),
+                    Randoms.drawLogUniform(random, 1, 16));
         }
     }
 

@@ -216,7 +216,8 @@ public final class NodeProcess {
                 KEY_HASH_SEED,
                 config.delays().batchNanos(),
                 config.capacities().checkpointLogBytes(),
-                config.capacities().maxInFlightSagas());
+                config.capacities().maxInFlightSagas(),
+                config.capacities().initialWriteWindow());
         EventLoop loop = createLoop("worker-" + worker);
         return new ShardWorker(
                 new ShardHost(hostConfig, placement.getMap().topology(), new WorkerEnvironment(loop)), loop);

@@ -1,0 +1,22 @@
+package io.sagaledger.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class GroupStatusTest {
+    private final GroupStatus queued = new GroupStatus(3, 7, 100, true, false, 50, false);
+
+    @Test
+    void adoptsOnlyTheRenewedOrWithdrawnLeaseOfTheSameLeadership() {
+        assertThat(queued.withLeaseOf(createLaterStatus(3, 7, 900)))
+                .isEqualTo(new GroupStatus(3, 7, 900, true, false, 50, false));
+        assertThat(queued.withLeaseOf(createLaterStatus(3, 7, Long.MIN_VALUE)).leaseExpiryNanos())
+                .isEqualTo(Long.MIN_VALUE);
+        assertThat(queued.withLeaseOf(createLaterStatus(5, 7, 900))).isEqualTo(queued);
+    }
+
+    private static GroupStatus createLaterStatus(long term, int leaderNode, long leaseExpiryNanos) {
+        return new GroupStatus(term, leaderNode, leaseExpiryNanos, true, false, 80, true);
+    }
+}

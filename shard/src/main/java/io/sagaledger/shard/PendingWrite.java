@@ -1,0 +1,25 @@
+package io.sagaledger.shard;
+
+import io.sagaledger.protocol.Principal;
+import io.sagaledger.protocol.Request;
+import java.util.function.Consumer;
+
+/** A client's write from its arrival at a replica until that replica applies it. */
+final class PendingWrite {
+    final Principal principal;
+    final Request.Write write;
+    final Consumer<Reply> callback;
+    final long arrivalNanos;
+
+    /** The epoch and the time of the latest forwarding. */
+    long epoch;
+
+    long forwardedNanos;
+
+    PendingWrite(Principal principal, Request.Write write, Consumer<Reply> callback, long arrivalNanos) {
+        this.principal = principal;
+        this.write = write;
+        this.callback = callback;
+        this.arrivalNanos = arrivalNanos;
+    }
+}
