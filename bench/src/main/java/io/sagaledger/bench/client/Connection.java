@@ -116,7 +116,7 @@ abstract class Connection {
         Operation operation = outstanding.removeOperation(index);
         if (operation != null) {
             listener.onAttemptResult(node, operation, result, nowNanos);
-        } else if (!closed) {
+        } else if (!closed && result.status != Result.NO_RESPONSE) {
             listener.onInvalidResult(node, "index=%d matches no outstanding operation: %s".formatted(index, result));
         }
     }
