@@ -15,6 +15,7 @@ import io.sagaledger.storage.task.ReadTracker;
 import io.sagaledger.storage.task.ShardContext;
 import io.sagaledger.storage.task.TaskQueues;
 import io.sagaledger.storage.task.TaskScope;
+import io.sagaledger.storage.task.WritePacer;
 import io.sagaledger.storage.transfer.TransferService;
 import io.sagaledger.storage.wal.WriteAheadLog;
 import java.io.Closeable;
@@ -49,6 +50,7 @@ public final class NodeStorage implements Closeable {
     private final Closeable lock;
     private final TaskScope scope;
     private final TaskQueues queues;
+    private final WritePacer pacer;
     private final WriteAheadLog wal;
     private final TransferService transfers;
     private final StorageCounters counters = new StorageCounters();
@@ -62,7 +64,8 @@ public final class NodeStorage implements Closeable {
         this.lock = lock;
         scope = TaskScope.createRoot(ports.listener()::onFatalError);
         queues = TaskQueues.create(ports.writeExecutor(), ports.readExecutor());
-        wal = new WriteAheadLog(config, ports, scope, counters);
+        pacer = new WritePacer(ports.monotonicNanos());
+        wal = new WriteAheadLog(config, ports, scope, counters, pacer);
         transfers = new TransferService(
                 config,
                 ports,
@@ -140,6 +143,7 @@ public final class NodeStorage implements Closeable {
                 config.sizes(),
                 scope.createChild(),
                 queues,
+                pacer,
                 worker,
                 new ReadTracker(),
                 ports.listener()::onWarning);

@@ -94,7 +94,11 @@ public final class ShardArchive implements Closeable {
             segments.syncPages();
 
             ChunkWriter chunks = new ChunkWriter(
-                    target.createFile(CheckpointFiles.FILE_NAME), target.getSalt(), 0, sizes.syncIntervalBytes());
+                    target.createFile(CheckpointFiles.FILE_NAME),
+                    target.getSalt(),
+                    0,
+                    sizes.syncIntervalBytes(),
+                    _ -> {});
             chunks.writeSnapshot(snapshot);
             ByteWriter footer = new ByteWriter();
             new CheckpointMetadata(position, history, chunks.getPosition()).writeTo(footer);

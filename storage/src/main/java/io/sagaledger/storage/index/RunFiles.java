@@ -163,8 +163,8 @@ public final class RunFiles {
         boolean large = expectedKeyCount >= context.sizes().largeRunKeyCount();
         BloomFilter filter =
                 BloomFilter.create(expectedKeyCount, large ? LARGE_RUN_BITS_PER_KEY : SMALL_RUN_BITS_PER_KEY);
-        ChunkWriter chunks =
-                new ChunkWriter(file, getSalt(name), 0, context.sizes().syncIntervalBytes());
+        ChunkWriter chunks = new ChunkWriter(
+                file, getSalt(name), 0, context.sizes().syncIntervalBytes(), context.pacer()::awaitWrite);
         try {
             RunSummary summary = new RunWriter(chunks, filter, inputs).writeRun();
             directory.renameFile(temporaryName, name.toFileName());

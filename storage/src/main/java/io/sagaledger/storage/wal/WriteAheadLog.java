@@ -11,6 +11,7 @@ import io.sagaledger.storage.file.StorageFileSystem;
 import io.sagaledger.storage.file.Witness;
 import io.sagaledger.storage.task.SerialExecutor;
 import io.sagaledger.storage.task.TaskScope;
+import io.sagaledger.storage.task.WritePacer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -42,6 +43,7 @@ public final class WriteAheadLog implements WalWriter, Closeable {
     private final StoragePorts ports;
     private final TaskScope scope;
     private final StorageCounters counters;
+    private final WritePacer pacer;
     private final Executor commitQueue;
     private final WalFilePool pool;
     private final BatchWriter writer;
@@ -60,13 +62,15 @@ public final class WriteAheadLog implements WalWriter, Closeable {
     private boolean lostMarkerPresent;
     private boolean hasCommitted;
 
-    public WriteAheadLog(StorageConfig config, StoragePorts ports, TaskScope scope, StorageCounters counters)
+    public WriteAheadLog(
+            StorageConfig config, StoragePorts ports, TaskScope scope, StorageCounters counters, WritePacer pacer)
             throws IOException {
         this.directory = openDirectory(ports.fileSystem(), config.clusterId(), config.node());
         this.sizes = config.sizes();
         this.ports = ports;
         this.scope = scope;
         this.counters = counters;
+        this.pacer = pacer;
         this.commitQueue = new SerialExecutor(ports.walExecutor());
         Executor poolQueue = new SerialExecutor(ports.writeExecutor());
         this.pool = new WalFilePool(directory, config.bootNonce(), sizes, task -> scope.submitTask(poolQueue, task));
@@ -189,10 +193,11 @@ public final class WriteAheadLog implements WalWriter, Closeable {
         if (batch.recordCount() > 0) {
             ports.listener().onWalSynced(batch.lastPosition());
         }
-        updateCounters(batch, ports.monotonicNanos().getAsLong() - startNanos);
+        recordSync(batch, ports.monotonicNanos().getAsLong() - startNanos);
     }
 
-    private void updateCounters(BatchHeader batch, long elapsedNanos) throws IOException {
+    private void recordSync(BatchHeader batch, long elapsedNanos) throws IOException {
+        pacer.recordWalSync(elapsedNanos);
         counters.walSyncCount().incrementAndGet();
         counters.walSyncNanos().addAndGet(elapsedNanos);
         counters.walWrittenBytes().addAndGet(batch.payloadBytes());
