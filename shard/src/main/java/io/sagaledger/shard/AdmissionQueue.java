@@ -3,14 +3,15 @@ package io.sagaledger.shard;
 import java.util.ArrayDeque;
 
 /**
- * The new writes that wait for room in the {@link WriteWindow}. A burst waits here, where it holds no money and delays no admitted
- * saga. A long wait is an overload, during which the queue keeps only the writes that have just arrived.
+ * The new writes that wait for room in the {@link WriteWindow}. A burst, such as a large batch, waits here, where it holds no money
+ * and delays no admitted saga. When the wait grows long, further writes are refused on arrival and the queued ones are still served.
  */
 final class AdmissionQueue {
     /** Exceeds a takeover. */
-    private static final long BURST_WAIT_NANOS = 3_000_000_000L;
+    private static final long BURST_WAIT_NANOS = 2_000_000_000L;
 
     private static final long OVERLOADED_WAIT_NANOS = 100_000_000;
+    private static final long TIMEOUT_NANOS = 10_000_000_000L;
 
     /** An overload has ended after this long without a refusal. */
     private static final long RECOVERY_NANOS = 5_000_000_000L;
@@ -20,28 +21,33 @@ final class AdmissionQueue {
 
     private long overloadedUntilNanos = Long.MIN_VALUE;
 
-    void add(PendingWrite write) {
-
-        writes.add(write);
+    void addOrRefuse(PendingWrite write, long nowNanos) {
+        if (getWaitNanos(nowNanos) > (nowNanos < overloadedUntilNanos ? OVERLOADED_WAIT_NANOS : BURST_WAIT_NANOS)) {
+            overloadedUntilNanos = nowNanos + RECOVERY_NANOS;
+            write.callback.accept(WriteForwarder.OVERLOADED);
+        } else {
+            writes.add(write);
+        }
     }
 
-    PendingWrite remove() {
-        return writes.remove();
+    /** Removes the oldest write, whose commit timeout then starts. */
+    PendingWrite admitWrite(long nowNanos) {
+        PendingWrite write = writes.remove();
+        write.timerStartNanos = nowNanos;
+        return write;
     }
 
     int size() {
         return writes.size();
     }
 
-    void refuseOverdueWrites(long nowNanos) {
-
-        while (!writes.isEmpty() && nowNanos - writes.element().arrivalNanos > getMaxWaitNanos(nowNanos)) {
-            overloadedUntilNanos = nowNanos + RECOVERY_NANOS;
+    void expireWrites(long nowNanos) {
+        while (getWaitNanos(nowNanos) > TIMEOUT_NANOS) {
             writes.remove().callback.accept(WriteForwarder.OVERLOADED);
         }
     }
 
-    private long getMaxWaitNanos(long nowNanos) {
-        return nowNanos < overloadedUntilNanos ? OVERLOADED_WAIT_NANOS : BURST_WAIT_NANOS;
+    private long getWaitNanos(long nowNanos) {
+        return writes.isEmpty() ? 0 : nowNanos - writes.element().timerStartNanos;
     }
 }

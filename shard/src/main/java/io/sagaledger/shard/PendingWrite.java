@@ -9,7 +9,9 @@ final class PendingWrite {
     final Principal principal;
     final Request.Write write;
     final Consumer<Reply> callback;
-    final long arrivalNanos;
+
+    /** When the write arrived, or when it left the {@link AdmissionQueue}. */
+    long timerStartNanos;
 
     /** The epoch and the time of the latest forwarding. */
     long epoch;
@@ -20,6 +22,6 @@ final class PendingWrite {
         this.principal = principal;
         this.write = write;
         this.callback = callback;
-        this.arrivalNanos = arrivalNanos;
+        this.timerStartNanos = arrivalNanos;
     }
 }

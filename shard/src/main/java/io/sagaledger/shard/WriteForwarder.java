@@ -47,7 +47,7 @@ final class WriteForwarder {
     void submitWrite(Principal principal, Request.Write write, Consumer<Reply> callback) {
         var pending = new PendingWrite(principal, write, callback, context.getNowNanos());
         if (write instanceof Request.ForAccount && (waitingWrites.size() > 0 || isWindowFull())) {
-            waitingWrites.add(pending);
+            waitingWrites.addOrRefuse(pending, context.getNowNanos());
         } else {
             forwardWrite(pending);
         }
@@ -56,7 +56,7 @@ final class WriteForwarder {
     /** Forwards the writes for which the window has room. A replica that does not serve returns all of them to their routers. */
     void admitWaitingWrites() {
         while (waitingWrites.size() > 0 && !(replica.isServing() && isWindowFull())) {
-            forwardWrite(waitingWrites.remove());
+            forwardWrite(waitingWrites.admitWrite(context.getNowNanos()));
         }
     }
 
@@ -70,7 +70,7 @@ final class WriteForwarder {
 
     private void forwardWrite(PendingWrite pending) {
         GroupStatus status = replica.getGroupStatus();
-        if (!replica.isServing() || context.getNowNanos() > pending.arrivalNanos + COMMIT_TIMEOUT_NANOS) {
+        if (!replica.isServing() || context.getNowNanos() > pending.timerStartNanos + COMMIT_TIMEOUT_NANOS) {
             pending.callback.accept(Reply.Failed.NOT_SERVING);
             return;
         }
@@ -179,12 +179,12 @@ final class WriteForwarder {
         }
         forwardUnsentWrites();
         admitWaitingWrites();
-        waitingWrites.refuseOverdueWrites(context.getNowNanos());
+        waitingWrites.expireWrites(context.getNowNanos());
     }
 
     /** Fails the writes whose deadline is not after {@code timeNanos}. */
     void expireWrites(long timeNanos) {
-        interruptWrites(pending -> pending.arrivalNanos + COMMIT_TIMEOUT_NANOS <= timeNanos);
+        interruptWrites(pending -> pending.timerStartNanos + COMMIT_TIMEOUT_NANOS <= timeNanos);
         forwardUnsentWrites();
         admitWaitingWrites();
     }

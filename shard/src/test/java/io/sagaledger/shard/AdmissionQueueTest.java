@@ -15,31 +15,46 @@ class AdmissionQueueTest {
     private final List<Reply> replies = new ArrayList<>();
 
     @Test
-    void refusesOnlyAfterLongWaitAndThenKeepsOnlyNewWrites() {
+    void refusesOnArrivalAfterLongWaitAndKeepsTheQueuedWrites() {
         addWrite(0);
         addWrite(2 * SECOND);
-        queue.refuseOverdueWrites(3 * SECOND);
         assertThat(replies).isEmpty();
 
-        addWrite(4 * SECOND);
-        queue.refuseOverdueWrites(4 * SECOND);
+        addWrite(3 * SECOND);
 
-        assertThat(replies).containsExactly(WriteForwarder.OVERLOADED, WriteForwarder.OVERLOADED);
-        assertThat(queue.remove().arrivalNanos).isEqualTo(4 * SECOND);
+        assertThat(replies).containsExactly(WriteForwarder.OVERLOADED);
+        assertThat(queue.size()).isEqualTo(2);
     }
 
     @Test
-    void toleratesBurstAgainAfterTheOverload() {
+    void toleratesNoBurstUntilTheOverloadHasEnded() {
         addWrite(0);
-        queue.refuseOverdueWrites(4 * SECOND);
-
-        addWrite(10 * SECOND);
-        queue.refuseOverdueWrites(12 * SECOND);
-
+        addWrite(3 * SECOND);
+        queue.admitWrite(3 * SECOND);
+        addWrite(4 * SECOND);
+        addWrite(5 * SECOND);
         assertThat(queue.size()).isOne();
+
+        queue.admitWrite(5 * SECOND);
+        addWrite(10 * SECOND);
+        addWrite(11 * SECOND);
+        assertThat(queue.size()).isEqualTo(2);
     }
 
-    private void addWrite(long arrivalNanos) {
-        queue.add(new PendingWrite(Principal.OPERATOR, new Request.Deposit(1, "key", 1), replies::add, arrivalNanos));
+    @Test
+    void refusesWriteThatIsNeverAdmitted() {
+        addWrite(0);
+        addWrite(2 * SECOND);
+
+        queue.expireWrites(11 * SECOND);
+
+        assertThat(replies).containsExactly(WriteForwarder.OVERLOADED);
+        assertThat(queue.admitWrite(11 * SECOND).timerStartNanos).isEqualTo(11 * SECOND);
+    }
+
+    private void addWrite(long nowNanos) {
+        queue.addOrRefuse(
+                new PendingWrite(Principal.OPERATOR, new Request.Deposit(1, "key", 1), replies::add, nowNanos),
+                nowNanos);
     }
 }
