@@ -15,6 +15,10 @@
       </includes>
     </fileSet>
     <fileSet>
+      <directory>../devcluster/src/main/resources/jvm</directory>
+      <outputDirectory>jvm</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>

@@ -1,8 +1,6 @@
 package io.sagaledger.devcluster;
 
-import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,8 +12,6 @@ import org.jspecify.annotations.Nullable;
 /** Starts, finds and signals the JVMs of one local cluster. */
 final class JavaProcesses {
     static final String CLI_MAIN_CLASS = "io.sagaledger.cli.Main";
-
-    private static final long MAX_YOUNG_MEBIBYTES = 384;
 
     private static final boolean HAS_SETSID = Arrays.stream(
                     System.getenv().getOrDefault("PATH", "").split(":"))
@@ -123,53 +119,5 @@ final class JavaProcesses {
         } catch (IOException _) {
             return false;
         }
-    }
-
-    /** Divides half of the host's memory among {@code nodeCount} nodes. */
-    static long computeMaxHeapMebibytes(int nodeCount) {
-        long hostBytes =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        return Math.clamp((hostBytes >> 20) / 2 / nodeCount, 512, 16_384);
-    }
-
-    /** Returns the JVM options for one of {@code nodeCount} nodes that share this host. */
-    static List<String> createNodeOptions(int nodeCount) {
-        var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-        long heapMebibytes = computeMaxHeapMebibytes(nodeCount);
-        int processorCount = Math.max(2, 2 * system.getAvailableProcessors() / nodeCount);
-        List<String> options = new ArrayList<>(List.of(
-                "-Xmx" + heapMebibytes + "m",
-                "-XX:+UseG1GC",
-                // A young generation of constant size reuses its pages, so a collection seldom waits for page faults.
-                "-Xmn" + Math.min(MAX_YOUNG_MEBIBYTES, heapMebibytes / 8) + "m",
-                // What survives one collection, mostly log entries, lives until a checkpoint.
-                "-XX:MaxTenuringThreshold=1",
-                // A takeover deoptimizes the hot methods, and small ones recompile quickly (journal/takeover.md).
-                "-XX:FreqInlineSize=120",
-                "-XX:InlineSmallCode=700",
-                "-XX:ActiveProcessorCount=" + processorCount,
-                "-XX:+UseCompactObjectHeaders"));
-        if (system.getName().equals("Linux")) {
-            options.add("-XX:+UseTransparentHugePages");
-        }
-        if (system.getArch().equals("amd64")) {
-            // The default prefetch is too short for a memory latency above 200 ns, so allocation would wait for each
-            // cache line.
-            options.addAll(List.of(
-                    "-XX:AllocatePrefetchInstr=3",
-                    "-XX:AllocatePrefetchDistance=512",
-                    "-XX:AllocatePrefetchLines=4",
-                    "-XX:AllocateInstancePrefetchLines=2"));
-        }
-        if (system.getAvailableProcessors() < nodeCount) {
-            // The optimizing compilers of all nodes would take the few cores for minutes.
-            options.add("-XX:TieredStopAtLevel=1");
-        }
-        Arrays.stream(System.getenv()
-                        .getOrDefault("SAGALEDGER_NODE_JAVA_OPTIONS", "")
-                        .split(" "))
-                .filter(option -> !option.isEmpty())
-                .forEach(options::add);
-        return options;
     }
 }

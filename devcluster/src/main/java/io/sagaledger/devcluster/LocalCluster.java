@@ -84,7 +84,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Gives the nodes that this object starts a fixed, pre-touched heap, if the host has memory for it. */
     public void reserveNodeHeap(long mebibytes) throws IOException {
-        if (mebibytes <= JavaProcesses.computeMaxHeapMebibytes(getNodes().size())) {
+        if (mebibytes <= NodeJvmOptions.computeMaxHeapMebibytes(getNodes().size())) {
             addNodeJavaOptions(List.of(
                     "-Xms" + mebibytes + "m",
                     "-Xmx" + mebibytes + "m",

@@ -35,7 +35,7 @@ final class NodeLauncher {
 
     /** Starts one of {@code nodeCount} nodes that share this host, and returns its pid. */
     synchronized long startNode(String nodeId, int nodeCount) throws IOException {
-        List<String> javaOptions = new ArrayList<>(JavaProcesses.createNodeOptions(nodeCount));
+        List<String> javaOptions = new ArrayList<>(NodeJvmOptions.createNodeOptions(nodeCount));
         javaOptions.addAll(extraJavaOptions);
         if (clockOffsetsEnabled) {
             javaOptions.add("-javaagent:%s=%s"
