@@ -19,6 +19,7 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import io.sagaledger.gateway.api.HttpRouter;
 import io.sagaledger.gateway.http.ConnectionInitializer;
 import io.sagaledger.gateway.http.FlushQueue;
+import io.sagaledger.gateway.operation.CodecWarmUp;
 import io.sagaledger.gateway.operation.GatewayContext;
 import io.sagaledger.gateway.operation.GatewayMetrics;
 import java.io.IOException;
@@ -52,6 +53,7 @@ public final class Gateway implements AutoCloseable {
 
     /** Binds the address. {@code eventLoops} uses epoll or NIO and stays owned by the caller. */
     public static Gateway start(GatewayConfig config, Backend backend, EventLoopGroup eventLoops) throws IOException {
+        new CodecWarmUp().runSamples();
         ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
         GatewayContext context = GatewayContext.create(config, backend, connections::size);
         List<ExtraRoute> extraRoutes = backend.getExtraRoutes();
