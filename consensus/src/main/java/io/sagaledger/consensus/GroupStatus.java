@@ -17,11 +17,10 @@ public record GroupStatus(
         boolean recovering,
         long commitIndex,
         boolean lagging) {
-    /** Returns this status with the lease of the later status {@code latest}, if both describe the same leadership. */
+    /** Returns this status with the lease of the later status {@code latest}, or without a lease if the leadership has ended. */
     public GroupStatus withLeaseOf(GroupStatus latest) {
-        return latest.term == term && latest.leaderNode == leaderNode
-                ? new GroupStatus(
-                        term, leaderNode, latest.leaseExpiryNanos, hasQuorum, recovering, commitIndex, lagging)
-                : this;
+        long expiryNanos =
+                latest.term == term && latest.leaderNode == leaderNode ? latest.leaseExpiryNanos : Long.MIN_VALUE;
+        return new GroupStatus(term, leaderNode, expiryNanos, hasQuorum, recovering, commitIndex, lagging);
     }
 }

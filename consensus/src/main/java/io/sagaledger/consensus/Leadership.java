@@ -19,6 +19,9 @@ final class Leadership {
     /** Above the backlog that an overload causes before it is shed, and within the 5 s by which an expiry may be late. */
     private static final long MAX_APPLY_LAG_MILLIS = 2_000;
 
+    /** The entries that commit after an outage span its duration, and count as lag until they are applied. */
+    private static final long APPLY_LAG_DELAY_NANOS = 500 * Timeouts.MILLISECOND_NANOS;
+
     /** Bounds the checkpointed entries that are kept for a follower, in replication windows. */
     private static final int MAX_NEEDED_WINDOWS = 8;
 
@@ -31,6 +34,7 @@ final class Leadership {
     private int transferSite = NodeIds.NONE;
     private long transferStartNanos;
     private long bestConnectedNanos;
+    private long applyCurrentNanos;
 
     Leadership(RaftState state, CommitTracker commits) {
         this.state = state;
@@ -38,6 +42,7 @@ final class Leadership {
         this.commits = commits;
         lease = new LeaderLease(state);
         bestConnectedNanos = node.time.getNanos();
+        applyCurrentNanos = node.time.getNanos();
         Arrays.setAll(followers, site -> new FollowerProgress(state, site));
     }
 
@@ -108,8 +113,12 @@ final class Leadership {
             startTransfer(betterConnectedSite);
         }
         // A leader decides from its applied state, so a slow one would delay all sagas of the group.
-
-        if (node.wal.isStalled() || state.isDrained() || applyLagMillis > MAX_APPLY_LAG_MILLIS) {
+        if (applyLagMillis <= MAX_APPLY_LAG_MILLIS) {
+            applyCurrentNanos = node.time.getNanos();
+        }
+        if (node.wal.isStalled()
+                || state.isDrained()
+                || node.time.hasElapsed(applyCurrentNanos, APPLY_LAG_DELAY_NANOS)) {
             startTransfer(findSuccessor(QUORUM_SIZE));
         }
     }

@@ -135,7 +135,7 @@ class FailoverTest {
         cluster.startLoad(20, 20_000);
 
         cluster.getNode(0).applyPaused = true;
-        assertThat(awaitOwnersOtherThan(cluster, 0)).isBetween(2_000L, 3_000L);
+        assertThat(awaitOwnersOtherThan(cluster, 0)).isBetween(2_500L, 3_500L);
 
         cluster.getNode(0).applyPaused = false;
         cluster.runUntil(() -> cluster.findOwner(0) == 0);

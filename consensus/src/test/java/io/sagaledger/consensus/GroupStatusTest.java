@@ -13,7 +13,8 @@ class GroupStatusTest {
                 .isEqualTo(new GroupStatus(3, 7, 900, true, false, 50, false));
         assertThat(queued.withLeaseOf(createLaterStatus(3, 7, Long.MIN_VALUE)).leaseExpiryNanos())
                 .isEqualTo(Long.MIN_VALUE);
-        assertThat(queued.withLeaseOf(createLaterStatus(5, 7, 900))).isEqualTo(queued);
+        assertThat(queued.withLeaseOf(createLaterStatus(5, 7, 900)).leaseExpiryNanos())
+                .isEqualTo(Long.MIN_VALUE);
     }
 
     private static GroupStatus createLaterStatus(long term, int leaderNode, long leaseExpiryNanos) {

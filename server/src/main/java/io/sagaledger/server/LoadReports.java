@@ -9,7 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The queue delays that the cluster's nodes reported recently. A report has one byte per worker. Thread-safe. */
+/** The queue delays that the cluster's nodes reported recently. A report has one byte per worker. It is negative, because earlier builds send and read positive bytes as percentages to refuse. Thread-safe. */
 final class LoadReports {
     private static final long NANOS_PER_UNIT = Duration.ofMillis(10).toNanos();
     private static final int MAX_UNITS = 100;
@@ -27,7 +27,7 @@ final class LoadReports {
     static byte[] encodeReport(List<WorkerDelay> workers) {
         byte[] report = new byte[workers.size()];
         for (int worker = 0; worker < report.length; worker++) {
-            report[worker] = (byte) Math.min(MAX_UNITS, workers.get(worker).getNanos() / NANOS_PER_UNIT);
+            report[worker] = (byte) -Math.min(MAX_UNITS, workers.get(worker).getNanos() / NANOS_PER_UNIT);
         }
         return report;
     }
@@ -51,7 +51,7 @@ final class LoadReports {
     /** Returns 0 if {@code node} does not report. */
     long getWorkerDelayNanos(int node, int worker) {
         Report report = reportsByNode.get(node);
-        return report == null ? 0 : report.unitsByWorker()[worker] * NANOS_PER_UNIT;
+        return report == null ? 0 : Math.max(0, -report.unitsByWorker()[worker]) * NANOS_PER_UNIT;
     }
 
     /** Returns the delay that two workers reach in each of two sites, so neither a hot shard nor a slow site determines it. */

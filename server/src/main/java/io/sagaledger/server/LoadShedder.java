@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * refuses more of that worker's requests. A refusal is decided on the caller's thread, so it waits in no queue.
  */
 final class LoadShedder {
-    private static final long CLUSTER_TARGET_NANOS = Duration.ofMillis(60).toNanos();
+    private static final long CLUSTER_TARGET_NANOS = Duration.ofMillis(80).toNanos();
     private static final long WORKER_TARGET_NANOS = Duration.ofMillis(200).toNanos();
 
     /** A node reports for this long after its last refusal, so that a brief underload does not admit a new burst. */
@@ -84,12 +84,9 @@ final class LoadShedder {
         return report;
     }
 
-    /** The first report needs a sustained delay. From then on no burst is tolerated. */
+    /** A burst is reported only while requests are being refused. */
     private boolean shouldReport(long nowNanos) {
-        return nowNanos < reportingUntilNanos
-                || workers.stream()
-                        .anyMatch(worker ->
-                                reports.isEmpty() ? worker.isOverloaded() : worker.getNanos() > CLUSTER_TARGET_NANOS);
+        return nowNanos < reportingUntilNanos || workers.stream().anyMatch(WorkerDelay::isOverloaded);
     }
 
     /** Returns the fraction that the gateway refuses cheaply, before it knows a request's shard. */

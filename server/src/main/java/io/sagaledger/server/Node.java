@@ -248,7 +248,7 @@ public final class Node implements AutoCloseable {
                     tuning.entryIntervalNanos(),
                     tuning.checkpointLogBytes(),
                     tuning.maxInFlightSagas(),
-                    HostConfig.DEFAULT_INITIAL_WRITE_WINDOW);
+                    HostConfig.DEFAULT_MIN_WRITE_WINDOW);
             worker.startThread(
                     new ShardHost(hostConfig, membership.getMap().topology(), new WorkerEnvironment(worker, outputs)),
                     (host, queueDelayNanos) -> {

@@ -26,17 +26,18 @@ class LoadShedderTest {
     void refusesOnlyTransfersThatInvolveTheOverloadedWorker() {
         runWithDelay(SECOND);
 
-        assertThat(refusesTransfer(BUSY_ACCOUNT, OTHER_NODE_ACCOUNT)).isTrue();
-        assertThat(refusesTransfer(OTHER_NODE_ACCOUNT, BUSY_ACCOUNT)).isTrue();
-        assertThat(refusesTransfer(OTHER_NODE_ACCOUNT, OTHER_WORKER_ACCOUNT)).isFalse();
+        assertThat(measureRefusedTransfers(BUSY_ACCOUNT, OTHER_NODE_ACCOUNT)).isGreaterThan(0.95);
+        assertThat(measureRefusedTransfers(OTHER_NODE_ACCOUNT, BUSY_ACCOUNT)).isGreaterThan(0.95);
+        assertThat(measureRefusedTransfers(OTHER_NODE_ACCOUNT, OTHER_WORKER_ACCOUNT))
+                .isZero();
     }
 
     @Test
     void refusesAtIdleSiteOnlyWhenTwoOtherSitesAreOverloaded() {
-        byte[] report = {30, 30};
+        byte[] report = {-30, -30};
         gatewayShedder.recordReport(NodeIds.parse("s2n1"), report, 0);
         gatewayShedder.recordReport(NodeIds.parse("s2n2"), report, 0);
-        gatewayShedder.recordReport(NodeIds.parse("s3n1"), new byte[] {30, 0}, 0);
+        gatewayShedder.recordReport(NodeIds.parse("s3n1"), new byte[] {-30, 0}, 0);
         gatewayShedder.updateRefusals(TOPOLOGY, 0);
         assertThat(gatewayShedder.getGatewayRefusedFraction()).isZero();
 
@@ -46,19 +47,23 @@ class LoadShedderTest {
     }
 
     @Test
-    void reportsNoShortBurstUnlessAnotherNodeIsOverloaded() {
+    void reportsNoShortBurstUnlessRequestsAreBeingRefused() {
         for (; nowNanos < 3 * SECOND; nowNanos += SECOND / 100) {
             busyShedder.recordQueueDelay(0, SECOND, nowNanos);
             assertThat(busyShedder.updateRefusals(TOPOLOGY, nowNanos)).isNull();
         }
-        assertThat(refusesAny(busyShedder, new Request.GetAccount(BUSY_ACCOUNT, true)))
-                .isFalse();
+        assertThat(measureRefusedFraction(busyShedder, new Request.GetAccount(BUSY_ACCOUNT, true)))
+                .isZero();
 
-        busyShedder.recordReport(GATEWAY_NODE, new byte[] {0, 20}, nowNanos);
+        busyShedder.recordReport(GATEWAY_NODE, new byte[] {0, -11}, nowNanos);
+        assertThat(busyShedder.updateRefusals(TOPOLOGY, nowNanos)).isNull();
 
-        assertThat(busyShedder.updateRefusals(TOPOLOGY, nowNanos)).containsExactly(100, 0);
-        assertThat(refusesAny(busyShedder, new Request.GetAccount(BUSY_ACCOUNT, true)))
-                .isTrue();
+        busyShedder.recordReport(GATEWAY_NODE, new byte[] {0, -30}, nowNanos);
+        busyShedder.updateRefusals(TOPOLOGY, nowNanos);
+
+        assertThat(busyShedder.updateRefusals(TOPOLOGY, nowNanos)).containsExactly(-100, 0);
+        assertThat(measureRefusedFraction(busyShedder, new Request.GetAccount(BUSY_ACCOUNT, true)))
+                .isGreaterThan(0.6);
     }
 
     @Test
@@ -74,23 +79,23 @@ class LoadShedderTest {
 
         runWithDelay(SECOND);
 
-        assertThat(refusesAny(busyShedder, new Request.GetTransfer(holdId, true)))
-                .isTrue();
-        assertThat(refusesAny(busyShedder, new Request.GetTransfer(holdId, false)))
-                .isFalse();
-        assertThat(refusesAny(busyShedder, new Request.GetAccount(BUSY_ACCOUNT, false)))
-                .isFalse();
-        assertThat(refusesAny(busyShedder, new Request.AcceptHold(holdId, 0))).isFalse();
-        assertThat(refusesAny(busyShedder, new Request.GetStatus())).isFalse();
+        assertThat(measureRefusedFraction(busyShedder, new Request.GetTransfer(holdId, true)))
+                .isGreaterThan(0.95);
+        assertThat(measureRefusedFraction(busyShedder, new Request.GetTransfer(holdId, false)))
+                .isZero();
+        assertThat(measureRefusedFraction(busyShedder, new Request.GetAccount(BUSY_ACCOUNT, false)))
+                .isZero();
+        assertThat(measureRefusedFraction(busyShedder, new Request.AcceptHold(holdId, 0)))
+                .isZero();
+        assertThat(measureRefusedFraction(busyShedder, new Request.GetStatus())).isZero();
     }
 
     @Test
     void stopsRefusingAndReportingAfterTheQueueDrains() {
         runWithDelay(SECOND);
         runWithDelay(0);
-        runWithDelay(0);
 
-        assertThat(refusesTransfer(BUSY_ACCOUNT, OTHER_NODE_ACCOUNT)).isFalse();
+        assertThat(measureRefusedTransfers(BUSY_ACCOUNT, OTHER_NODE_ACCOUNT)).isZero();
 
         assertThat(busyShedder.updateRefusals(TOPOLOGY, nowNanos)).isNull();
     }
@@ -101,7 +106,7 @@ class LoadShedderTest {
 
         gatewayShedder.updateRefusals(TOPOLOGY, nowNanos + 2 * SECOND);
 
-        assertThat(refusesTransfer(BUSY_ACCOUNT, OTHER_NODE_ACCOUNT)).isFalse();
+        assertThat(measureRefusedTransfers(BUSY_ACCOUNT, OTHER_NODE_ACCOUNT)).isZero();
     }
 
     /** Gives worker 0 of the busy node a constant delay for 12 s. */
@@ -116,13 +121,16 @@ class LoadShedderTest {
         }
     }
 
-    private boolean refusesTransfer(long payer, long payee) {
-        return refusesAny(
+    private double measureRefusedTransfers(long payer, long payee) {
+        return measureRefusedFraction(
                 gatewayShedder, new Request.CreateTransfer(payer, "key", payee, 5, 10_000, null, false, true));
     }
 
-    private static boolean refusesAny(LoadShedder shedder, Request request) {
-        return LongStream.range(0, 1_000).anyMatch(_ -> shedder.shouldRefuse(request));
+    private static double measureRefusedFraction(LoadShedder shedder, Request request) {
+        return LongStream.range(0, 1_000)
+                        .filter(_ -> shedder.shouldRefuse(request))
+                        .count()
+                / 1_000.0;
     }
 
     private static long findAccount(int node, int worker) {

@@ -3,7 +3,7 @@ package io.sagaledger.shard;
 import java.util.ArrayDeque;
 
 /**
- * The new writes that wait for room in the {@link WriteWindow}. A burst, such as a large batch, waits here, where it holds no money
+ * The new writes that wait for capacity in the {@link WriteWindow}. A burst, such as a large batch, waits here, where it holds no money
  * and delays no admitted saga. When the wait grows long, further writes are refused on arrival and the queued ones are still served.
  */
 final class AdmissionQueue {

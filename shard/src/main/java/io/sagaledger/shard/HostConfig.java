@@ -7,7 +7,7 @@ package io.sagaledger.shard;
  * @param entryIntervalNanos the least time between two log entries of a shard
  * @param checkpointLogBytes the least log volume between two checkpoints of a shard
  * @param maxInFlightSagas per shard; further sagas are refused as overloaded
- * @param initialWriteWindow how many new writes a replica forwards at once before it knows their latency
+ * @param minWriteWindow how many new writes a replica may have outstanding at any latency
  */
 public record HostConfig(
         int node,
@@ -17,9 +17,9 @@ public record HostConfig(
         long entryIntervalNanos,
         long checkpointLogBytes,
         long maxInFlightSagas,
-        long initialWriteWindow) {
+        long minWriteWindow) {
     public static final long DEFAULT_ENTRY_INTERVAL_NANOS = 1_000_000;
     public static final long DEFAULT_CHECKPOINT_LOG_BYTES = 40L << 20;
     public static final long DEFAULT_MAX_IN_FLIGHT_SAGAS = 1_000_000;
-    public static final long DEFAULT_INITIAL_WRITE_WINDOW = 384;
+    public static final long DEFAULT_MIN_WRITE_WINDOW = 384;
 }

@@ -39,7 +39,7 @@ final class WriteForwarder {
         this.context = context;
         this.replica = replica;
         this.waiters = waiters;
-        this.window = new WriteWindow(context.getConfig().initialWriteWindow());
+        this.window = new WriteWindow(context.getConfig().minWriteWindow());
         this.lastRequestId = context.createIdOrigin();
     }
 
@@ -53,7 +53,7 @@ final class WriteForwarder {
         }
     }
 
-    /** Forwards the writes for which the window has room. A replica that does not serve returns all of them to their routers. */
+    /** Forwards the writes for which the window has capacity. A replica that does not serve returns all of them to their routers. */
     void admitWaitingWrites() {
         while (waitingWrites.size() > 0 && !(replica.isServing() && isWindowFull())) {
             forwardWrite(waitingWrites.admitWrite(context.getNowNanos()));

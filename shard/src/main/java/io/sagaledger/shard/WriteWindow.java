@@ -9,18 +9,17 @@ final class WriteWindow {
     /** Above the first commit of a healthy cluster with one site down, and below the timeouts that a backlog would trigger. */
     private static final long TARGET_LATENCY_NANOS = 500_000_000;
 
-    /** Keeps a distant site, whose latency is always the highest, from losing its whole share. */
-    private static final int GROWTH_PER_ROUND_TRIP = 32;
-
     /** Halves the window per round trip. */
     private static final double MAX_DECREASE_PER_WRITE = 0.5;
 
-    private final long initialSize;
+    /** Keeps the share of a distant site, and the throughput on slow disks, where a smaller window would not lower the latency. */
+    private final double minSize;
+
     private double size;
 
-    WriteWindow(long initialSize) {
-        this.initialSize = initialSize;
-        size = (double) initialSize;
+    WriteWindow(long minSize) {
+        this.minSize = (double) minSize;
+        size = this.minSize;
     }
 
     int getSize() {
@@ -34,7 +33,7 @@ final class WriteWindow {
      */
     void recordLatency(long latencyNanos, int demand) {
         double slack = (double) (TARGET_LATENCY_NANOS - latencyNanos) / Math.max(TARGET_LATENCY_NANOS, latencyNanos);
-        double change = Math.max(slack, -MAX_DECREASE_PER_WRITE) + GROWTH_PER_ROUND_TRIP / size;
-        size = Math.min(size + change, initialSize + 2.0 * demand);
+        double change = Math.max(slack, -MAX_DECREASE_PER_WRITE);
+        size = Math.clamp(size + change, minSize, minSize + 2.0 * demand);
     }
 }

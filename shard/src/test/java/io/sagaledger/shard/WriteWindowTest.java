@@ -14,15 +14,15 @@ class WriteWindowTest {
     private final WriteWindow window = new WriteWindow(384);
 
     @ParameterizedTest
-    @ValueSource(ints = {200, 1_000, 60_000})
+    @ValueSource(ints = {1_000, 5_000, 60_000})
     void convergesToHalfASecondOfCapacity(int writesPerSecond) {
         sendWindows(writesPerSecond);
 
-        assertThat((double) window.getSize() / writesPerSecond).isBetween(0.45, 0.7);
+        assertThat((double) window.getSize() / writesPerSecond).isBetween(0.45, 0.55);
     }
 
     @Test
-    void returnsToItsInitialSizeWhenDemandEnds() {
+    void returnsToItsMinimumWhenDemandEnds() {
         sendWindows(60_000);
 
         window.recordLatency(ROUND_TRIP_NANOS, 0);
@@ -34,7 +34,7 @@ class WriteWindowTest {
     void staysOpenAtAnyLatency() {
         sendWindows(1);
 
-        assertThat(window.getSize()).isBetween(32, 100);
+        assertThat(window.getSize()).isEqualTo(384);
     }
 
     private void sendWindows(int writesPerSecond) {

@@ -45,7 +45,7 @@ class BurstScenarioTest {
         scenario.runFor(300 * MILLISECOND);
 
         assertThat(scenario.getBalance("s1n1", payer))
-                .isEqualTo(Scenario.OPENING_BALANCE - HostConfig.DEFAULT_INITIAL_WRITE_WINDOW);
+                .isEqualTo(Scenario.OPENING_BALANCE - HostConfig.DEFAULT_MIN_WRITE_WINDOW);
         assertThat(burst.stream().map(scenario::awaitError)).isSubsetOf(ErrorCode.NO_QUORUM, ErrorCode.OUTCOME_UNKNOWN);
     }
 }

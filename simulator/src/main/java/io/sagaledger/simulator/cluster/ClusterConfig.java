@@ -47,9 +47,9 @@ public record ClusterConfig(int nodesPerSite, int shardCount, int workerCount, D
             long unappliedBytes,
             long windowBytes,
             long maxInFlightSagas,
-            long initialWriteWindow) {
+            long minWriteWindow) {
         public static final Capacities DEFAULT =
-                new Capacities(4096, 4096, 1 << 20, 1 << 20, 10_000, HostConfig.DEFAULT_INITIAL_WRITE_WINDOW);
+                new Capacities(4096, 4096, 1 << 20, 1 << 20, 10_000, HostConfig.DEFAULT_MIN_WRITE_WINDOW);
 
         static Capacities createRandom(SplittableRandom random) {
             return new Capacities(

@@ -217,7 +217,7 @@ public final class NodeProcess {
                 config.delays().batchNanos(),
                 config.capacities().checkpointLogBytes(),
                 config.capacities().maxInFlightSagas(),
-                config.capacities().initialWriteWindow());
+                config.capacities().minWriteWindow());
         EventLoop loop = createLoop("worker-" + worker);
         return new ShardWorker(
                 new ShardHost(hostConfig, placement.getMap().topology(), new WorkerEnvironment(loop)), loop);
