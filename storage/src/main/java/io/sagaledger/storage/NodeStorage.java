@@ -11,11 +11,11 @@ import io.sagaledger.storage.file.StorageFileSystem;
 import io.sagaledger.storage.file.Witness;
 import io.sagaledger.storage.history.HistoryState;
 import io.sagaledger.storage.history.Pages;
+import io.sagaledger.storage.task.BackgroundWritePacer;
 import io.sagaledger.storage.task.ReadTracker;
 import io.sagaledger.storage.task.ShardContext;
 import io.sagaledger.storage.task.TaskQueues;
 import io.sagaledger.storage.task.TaskScope;
-import io.sagaledger.storage.task.WritePacer;
 import io.sagaledger.storage.transfer.TransferService;
 import io.sagaledger.storage.wal.WriteAheadLog;
 import java.io.Closeable;
@@ -50,7 +50,7 @@ public final class NodeStorage implements Closeable {
     private final Closeable lock;
     private final TaskScope scope;
     private final TaskQueues queues;
-    private final WritePacer pacer;
+    private final BackgroundWritePacer pacer;
     private final WriteAheadLog wal;
     private final TransferService transfers;
     private final StorageCounters counters = new StorageCounters();
@@ -64,7 +64,7 @@ public final class NodeStorage implements Closeable {
         this.lock = lock;
         scope = TaskScope.createRoot(ports.listener()::onFatalError);
         queues = TaskQueues.create(ports.writeExecutor(), ports.readExecutor());
-        pacer = new WritePacer(ports.monotonicNanos());
+        pacer = new BackgroundWritePacer(ports.monotonicNanos());
         wal = new WriteAheadLog(config, ports, scope, counters, pacer);
         transfers = new TransferService(
                 config,

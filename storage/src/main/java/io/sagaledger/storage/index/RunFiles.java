@@ -153,6 +153,7 @@ public final class RunFiles {
             tables.add(table);
             indexedEnd = Math.min(cursor.getNextOffset(), range.end());
         }
+        context.pacer().suspendPacing();
         return writeTables(tables, indexedEnd);
     }
 

@@ -15,7 +15,7 @@ public record ShardContext(
         StorageSizes sizes,
         TaskScope scope,
         TaskQueues queues,
-        WritePacer pacer,
+        BackgroundWritePacer pacer,
         Executor worker,
         ReadTracker readTracker,
         Consumer<String> warningSink) {

@@ -9,9 +9,9 @@ import io.sagaledger.storage.StorageSizes;
 import io.sagaledger.storage.file.Directory;
 import io.sagaledger.storage.file.StorageFileSystem;
 import io.sagaledger.storage.file.Witness;
+import io.sagaledger.storage.task.BackgroundWritePacer;
 import io.sagaledger.storage.task.SerialExecutor;
 import io.sagaledger.storage.task.TaskScope;
-import io.sagaledger.storage.task.WritePacer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -43,7 +43,7 @@ public final class WriteAheadLog implements WalWriter, Closeable {
     private final StoragePorts ports;
     private final TaskScope scope;
     private final StorageCounters counters;
-    private final WritePacer pacer;
+    private final BackgroundWritePacer pacer;
     private final Executor commitQueue;
     private final WalFilePool pool;
     private final BatchWriter writer;
@@ -63,7 +63,11 @@ public final class WriteAheadLog implements WalWriter, Closeable {
     private boolean hasCommitted;
 
     public WriteAheadLog(
-            StorageConfig config, StoragePorts ports, TaskScope scope, StorageCounters counters, WritePacer pacer)
+            StorageConfig config,
+            StoragePorts ports,
+            TaskScope scope,
+            StorageCounters counters,
+            BackgroundWritePacer pacer)
             throws IOException {
         this.directory = openDirectory(ports.fileSystem(), config.clusterId(), config.node());
         this.sizes = config.sizes();

@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
  * Slows a node's background writes while the WAL's syncs take longer than usual. Commits wait only for the WAL, so a disk that is
  * slow for some seconds can serve it first, while history waits in memory. Thread-safe.
  */
-public final class WritePacer {
+public final class BackgroundWritePacer {
     private static final long TOLERATED_DELAY_NANOS = Duration.ofMillis(5).toNanos();
 
     /** Limits the effect of a single slow sync, such as one that spans a collector pause. */
@@ -31,7 +31,7 @@ public final class WritePacer {
     private long nextWriteNanos = Long.MIN_VALUE;
     private volatile long suspendedUntilNanos = Long.MIN_VALUE;
 
-    public WritePacer(LongSupplier monotonicNanos) {
+    public BackgroundWritePacer(LongSupplier monotonicNanos) {
         this.monotonicNanos = monotonicNanos;
         periodStartNanos = monotonicNanos.getAsLong();
     }
@@ -49,7 +49,7 @@ public final class WritePacer {
                 nanosPerByte + GAIN * Math.min(elapsedNanos - targetNanos, MAX_ERROR_NANOS), 0, MAX_NANOS_PER_BYTE);
     }
 
-    /** Lets writes run unpaced for a moment, because a buffer is filling or a replica waits for them. */
+    /** Lets writes run unpaced for {@link #SUSPENSION_NANOS}, because a buffer is filling or a replica waits for them. */
     public void suspendPacing() {
         suspendedUntilNanos = monotonicNanos.getAsLong() + SUSPENSION_NANOS;
     }

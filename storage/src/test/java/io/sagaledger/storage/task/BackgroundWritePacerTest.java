@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-class WritePacerTest {
+class BackgroundWritePacerTest {
     private static final long MILLISECOND = 1_000_000;
 
     private long nowNanos;
-    private final WritePacer pacer = new WritePacer(() -> nowNanos);
+    private final BackgroundWritePacer pacer = new BackgroundWritePacer(() -> nowNanos);
 
     @Test
     void pacesOnlyWhileSyncsAreSlowerThanUsual() {
