@@ -22,6 +22,7 @@ public final class RefusalProbe implements Activity {
     private final int siteIndex;
     private final long faultNanos;
     private long nextProbeNanos;
+    private int unansweredCount;
     /** The send time of the latest probe that was refused at once. */
     private long lastRefusedNanos;
     /** The send time of the latest probe that was accepted, or refused only after waiting. */
@@ -38,11 +39,15 @@ public final class RefusalProbe implements Activity {
 
     @Override
     public boolean advanceTo(long nowNanos) {
+        if (isRefusing() && unansweredCount == 0) {
+            return true;
+        }
         if (nextProbeNanos <= nowNanos) {
+            unansweredCount++;
             nextProbeNanos = nowNanos + PROBE_INTERVAL_NANOS;
             client.submitOperation(new Probe(nowNanos), nowNanos);
         }
-        return isRefusing() || nowNanos - faultNanos > MAX_DURATION_NANOS;
+        return nowNanos - faultNanos > MAX_DURATION_NANOS;
     }
 
     /** Returns the time from the fault until every probe was refused, or null if that did not happen. */
@@ -77,6 +82,7 @@ public final class RefusalProbe implements Activity {
 
         @Override
         protected void onResult(Result result, long nowNanos) {
+            unansweredCount--;
             if (result.status != Result.NO_QUORUM || nowNanos - getScheduledNanos() > MAX_REFUSAL_LATENCY_NANOS) {
                 lastAcceptedNanos = Math.max(lastAcceptedNanos, getScheduledNanos());
             } else {
