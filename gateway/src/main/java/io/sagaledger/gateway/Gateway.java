@@ -19,7 +19,6 @@ import io.netty.util.concurrent.GlobalEventExecutor;
 import io.sagaledger.gateway.api.HttpRouter;
 import io.sagaledger.gateway.http.ConnectionInitializer;
 import io.sagaledger.gateway.http.FlushQueue;
-import io.sagaledger.gateway.operation.CodecWarmUp;
 import io.sagaledger.gateway.operation.GatewayContext;
 import io.sagaledger.gateway.operation.GatewayMetrics;
 import java.io.IOException;
@@ -53,16 +52,10 @@ public final class Gateway implements AutoCloseable {
 
     /** Binds the address. {@code eventLoops} uses epoll or NIO and stays owned by the caller. */
     public static Gateway start(GatewayConfig config, Backend backend, EventLoopGroup eventLoops) throws IOException {
-        new CodecWarmUp().runSamples();
+        WarmUp.runBatch();
         ChannelGroup connections = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
         GatewayContext context = GatewayContext.create(config, backend, connections::size);
-        List<ExtraRoute> extraRoutes = backend.getExtraRoutes();
-        Map<EventExecutor, ConnectionInitializer.LoopServices> services = new HashMap<>();
-        for (EventExecutor eventLoop : eventLoops) {
-            FlushQueue flushQueue = new FlushQueue(eventLoop);
-            HttpRouter dispatcher = new HttpRouter(context, eventLoop, flushQueue, extraRoutes);
-            services.put(eventLoop, new ConnectionInitializer.LoopServices(flushQueue, dispatcher));
-        }
+
         boolean nio = eventLoops instanceof IoEventLoopGroup group && group.isCompatible(NioIoHandle.class);
         ChannelFuture binding = new ServerBootstrap()
                 .group(eventLoops)
@@ -72,7 +65,7 @@ public final class Gateway implements AutoCloseable {
                 .childOption(
                         ChannelOption.RECVBUF_ALLOCATOR,
                         new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(MAX_READS_PER_ITERATION))
-                .childHandler(new ConnectionInitializer(config, connections, services))
+                .childHandler(createInitializer(context, connections, eventLoops))
                 .bind(config.address())
                 .awaitUninterruptibly();
         if (!binding.isSuccess()) {
@@ -82,6 +75,18 @@ public final class Gateway implements AutoCloseable {
                     binding.cause());
         }
         return new Gateway(binding.channel(), connections, context.metrics());
+    }
+
+    static ConnectionInitializer createInitializer(
+            GatewayContext context, ChannelGroup connections, Iterable<EventExecutor> eventLoops) {
+        List<ExtraRoute> extraRoutes = context.backend().getExtraRoutes();
+        Map<EventExecutor, ConnectionInitializer.LoopServices> services = new HashMap<>();
+        for (EventExecutor eventLoop : eventLoops) {
+            FlushQueue flushQueue = new FlushQueue(eventLoop);
+            HttpRouter dispatcher = new HttpRouter(context, eventLoop, flushQueue, extraRoutes);
+            services.put(eventLoop, new ConnectionInitializer.LoopServices(flushQueue, dispatcher));
+        }
+        return new ConnectionInitializer(context.config(), connections, services);
     }
 
     public GatewayMetrics getMetrics() {

@@ -1,0 +1,94 @@
+package io.sagaledger.gateway;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.protocol.AccountStatus;
+import io.sagaledger.protocol.Limits;
+import io.sagaledger.protocol.Principal;
+import io.sagaledger.protocol.Request;
+import io.sagaledger.protocol.RequestCodec;
+import io.sagaledger.protocol.Response;
+import io.sagaledger.protocol.ResponseCodec;
+import io.sagaledger.protocol.Settings;
+import io.sagaledger.protocol.Step;
+import io.sagaledger.protocol.TransferId;
+import io.sagaledger.protocol.TransferKind;
+import io.sagaledger.protocol.TransferState;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Answers the requests of {@link WarmUp} with samples, after the encodings that a call to another node uses. */
+final class WarmUpBackend implements Backend {
+    @Override
+    public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
+        ByteWriter writer = new ByteWriter();
+        RequestCodec.writeRequest(request, writer);
+        ResponseCodec.writeResponse(createSample(request), writer);
+        ByteReader reader = new ByteReader(writer.toByteArray());
+        RequestCodec.readRequest(reader);
+        callback.accept(ResponseCodec.readResponse(reader));
+    }
+
+    private static Response createSample(Request request) {
+        if (request instanceof Request.GetAccount) {
+            return new Response.Account(1_234_567, "EUR", 1, AccountStatus.OPEN, 10_000, 0, 1, Limits.NONE);
+        }
+        long nowMillis = System.currentTimeMillis();
+        return new Response.Transfer(
+                new TransferId(1, nowMillis, nowMillis),
+                TransferKind.TRANSFER,
+                "key",
+                1_234_567,
+                7_654_321,
+                1,
+                2,
+                100,
+                1,
+                "EUR",
+                TransferState.COMPLETED,
+                100,
+                null,
+                nowMillis,
+                null,
+                null,
+                List.of(new Step(Step.Name.HOLD, 0, 1, nowMillis)));
+    }
+
+    @Override
+    public void flushRequests() {}
+
+    @Override
+    public long getBatchIntervalNanos() {
+        return 0;
+    }
+
+    @Override
+    public Settings getSettings() {
+        return Settings.EMPTY;
+    }
+
+    @Override
+    public ClusterView getClusterView() {
+        return new ClusterView(true, List.of());
+    }
+
+    @Override
+    public double getRefusedFraction() {
+        return 0;
+    }
+
+    @Override
+    public boolean isReady() {
+        return true;
+    }
+
+    @Override
+    public String getMetricsText() {
+        return "";
+    }
+
+    @Override
+    public List<ExtraRoute> getExtraRoutes() {
+        return List.of();
+    }
+}
