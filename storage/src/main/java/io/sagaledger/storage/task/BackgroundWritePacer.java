@@ -9,10 +9,10 @@ import java.util.function.LongSupplier;
  * slow for some seconds can serve it first, while history waits in memory. Thread-safe.
  */
 public final class BackgroundWritePacer {
-    private static final long TOLERATED_DELAY_NANOS = Duration.ofMillis(5).toNanos();
+    private static final long TOLERATED_DELAY_NANOS = Duration.ofMillis(2).toNanos();
 
-    /** Limits the effect of a single slow sync, such as one that spans a collector pause. */
-    private static final long MAX_ERROR_NANOS = Duration.ofMillis(40).toNanos();
+    /** Limits the effect of a single slow sync, such as one that spans a pause of the process. */
+    private static final long MAX_ERROR_NANOS = Duration.ofMillis(200).toNanos();
 
     private static final long BASELINE_PERIOD_NANOS = Duration.ofMinutes(1).toNanos();
     private static final long SUSPENSION_NANOS = Duration.ofMillis(300).toNanos();
