@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * refuses more of that worker's requests. A refusal is decided on the caller's thread, so it waits in no queue.
  */
 final class LoadShedder {
-    private static final long CLUSTER_TARGET_NANOS = Duration.ofMillis(80).toNanos();
+    private static final long CLUSTER_TARGET_NANOS = Duration.ofMillis(40).toNanos();
     private static final long WORKER_TARGET_NANOS = Duration.ofMillis(200).toNanos();
 
     /** A node reports for this long after its last refusal, so that a brief underload does not admit a new burst. */

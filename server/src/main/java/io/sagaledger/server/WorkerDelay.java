@@ -12,23 +12,26 @@ final class WorkerDelay {
     private static final long PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private long previousCycleNanos;
-    private long backlogStartNanos;
+
+    /** The time with a backlog minus the time without, so that a brief drain does not hide an overload. */
+    private long backlogNanos;
+
     private volatile long delayNanos;
     private volatile boolean overloaded;
 
     WorkerDelay(long nowNanos) {
         previousCycleNanos = nowNanos;
-        backlogStartNanos = nowNanos;
     }
 
     void recordCycle(long delayNanos, long nowNanos) {
+        long elapsedNanos = nowNanos - previousCycleNanos;
+        long changeNanos = delayNanos > BACKLOG_DELAY_NANOS ? elapsedNanos : -elapsedNanos;
         // The queue delay after a pause of the process is a new burst.
-        if (nowNanos - previousCycleNanos > PAUSE_NANOS || delayNanos <= BACKLOG_DELAY_NANOS) {
-            backlogStartNanos = nowNanos;
-        }
+        backlogNanos =
+                elapsedNanos > PAUSE_NANOS ? 0 : Math.clamp(backlogNanos + changeNanos, 0, BURST_TOLERANCE_NANOS);
         previousCycleNanos = nowNanos;
         this.delayNanos = delayNanos;
-        overloaded = nowNanos - backlogStartNanos > BURST_TOLERANCE_NANOS;
+        overloaded = backlogNanos == BURST_TOLERANCE_NANOS;
     }
 
     long getNanos() {

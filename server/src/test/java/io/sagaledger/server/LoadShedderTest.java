@@ -67,6 +67,15 @@ class LoadShedderTest {
     }
 
     @Test
+    void reportsBacklogThatDrainsBrieflyEverySecond() {
+        for (; nowNanos < 6 * SECOND; nowNanos += SECOND / 100) {
+            busyShedder.recordQueueDelay(0, nowNanos % SECOND == 0 ? 0 : SECOND, nowNanos);
+        }
+
+        assertThat(busyShedder.updateRefusals(TOPOLOGY, nowNanos)).isNotNull();
+    }
+
+    @Test
     void reportsNothingAfterProcessPause() {
         busyShedder.recordQueueDelay(0, 30 * SECOND, 30 * SECOND);
 
