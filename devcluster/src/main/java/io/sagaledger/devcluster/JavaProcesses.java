@@ -3,9 +3,11 @@ package io.sagaledger.devcluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,8 @@ final class JavaProcesses {
 
     /** Runs its arguments, and kills their process group when standard input closes, as it does when the launcher dies. */
     private static final String WATCHDOG_SCRIPT = "exec 3<&0; (read -r _ <&3; kill -KILL 0) & exec \"$@\"";
+
+    private static final Duration EXEC_TIMEOUT = Duration.ofSeconds(1);
 
     private final Path directory;
 
@@ -72,9 +76,23 @@ final class JavaProcesses {
         return pid <= 0
                 ? null
                 : ProcessHandle.of(pid)
-                        .filter(process ->
-                                process.info().commandLine().orElse("").contains(createMarker(name) + " "))
+                        .filter(process -> readCommandLine(process).contains(createMarker(name) + " "))
                         .orElse(null);
+    }
+
+    /** Linux shows no arguments while a process replaces its program, as each part of {@code commandPrefix} does. */
+    private static String readCommandLine(ProcessHandle process) {
+        long deadlineNanos = System.nanoTime() + EXEC_TIMEOUT.toNanos();
+        while (true) {
+            String commandLine = process.info().commandLine().orElse("");
+            if (commandLine.contains(" ")
+                    || !process.isAlive()
+                    || isZombie(process)
+                    || System.nanoTime() > deadlineNanos) {
+                return commandLine;
+            }
+            LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
+        }
     }
 
     private String createMarker(String name) {
