@@ -56,7 +56,6 @@ merges came from reading. These repetitions stay:
 - The checker and the load generator each parse responses themselves, so that they do not share a mistake with the client.
 - `server` writes `cluster.json` and `devcluster` reads it. Neither module depends on the other.
 - The gateway derives its socket type from the event loops that it is given, in one line, and needs nothing else from `transport`.
-- `bin/sagaledger` and `JavaProcesses` both list JVM options: one for a node that has its host, one for nodes that share it.
 
 Single verbs remain where Java has the convention: collections, files, static factories, and `encode`, `decode` and `parse` on the
 value's own type.
@@ -115,12 +114,15 @@ The two sync tests need no switch in the server. `ClusterInitializerTest` reads 
 missing directory sync above. `LocalFilesTest` reads the dirty page count of the witness mapping; it fails without `force()`, and is skipped
 if the temporary directory is a tmpfs.
 
+Two more were fixed later, without tests: `refused_ms_by_site` charged the wait of only the first 503, and the generator only logged a duplicate or malformed result.
+
+`verify` seed 13 on `8ab82c8` reported that a node had exited, although its log shows it starting and serving. The launcher had read the process's command line during an
+`exec`, when it is empty. `ProcessLookupTest` failed 9 times in 10 before the fix. Seeds 1 to 20 then passed on `3b2ec99`.
+
 These were found by reading and left as they are:
 
 - Without a warm-up, `completed_per_s` includes the sagas that finish after the load, so it equals the offered rate however slow the cluster is.
   Dividing by the whole time would understate every short or `approval` run. The manual now says so.
-- `refused_ms_by_site` charges the waiting time of only the first 503, and a probe that is accepted later does not reset the count of refusals.
-- The generator logs a duplicate or malformed batch result and fails over, without counting a violation.
 - The `refusal` latency starts when the attempt is sent, not when it was scheduled.
 - The simulator does not notice a saga that skips its approval without calling the endpoint, or a hold above the amount plus the fee.
   `verify` checks both.

@@ -115,4 +115,4 @@ On the machine of all runs above, the runs of `peak` at 300,000/s with 40 M acco
 
 Fresh machines without steal gave 1.6 to 2.4 s, with six cores in I/O wait. A plain write test on another such
 machine found the disk falling from 1,900 to about 490 MB/s for 20 s at a time, below the 550 MB/s that the load writes. All tuning had been
-for CPU, because the first machine's disk seldom did that. Writing fewer bytes, for example by compressing the WAL, has not been tried.
+for CPU, because the first machine's disk seldom did that. [write-pacing.md](write-pacing.md) continues from here.

@@ -57,8 +57,16 @@ worker. The participants now share 640 per 10 ms. Unpaced is 28,672. With 40 M a
 | Paced, at f07512c ‡ | 13.29 | 3.67 | 12.39 | 2,995 |
 | Unpaced ‡ | 4.09 | 2.20 | 3.13 | 0 |
 
-The second pair lost 4 to 5 cores on average, and had a p99 of 620 to 1,360 ms before the fault. The third pair was not run. Pacing
-stays, because on a quiet machine it has a margin of over 0.5 s on both targets. The comparison is not conclusive.
+The second pair lost 4 to 5 cores on average, and had a p99 of 620 to 1,360 ms before the fault.
+
+A later run on `5651812` stopped the same site six times, 62 s apart, and alternated the setting. It had 40 M accounts, 308,000 sagas per takeover and no miss.
+
+| Resumption | Finished, s | Slowest plain transfer, s | Highest p99 of a second, s |
+|---|---|---|---|
+| Paced | 3.63, 2.36, 2.44 | 1.83, 1.74, 1.75 | 1.60, 1.51, 1.46 |
+| Unpaced | 2.23, 2.03, 2.24 | 1.87, 1.79, 1.72 | 1.64, 1.63, 1.54 |
+
+The first takeover ran cold code, which costs more than either setting. After it, pacing finishes 0.2 to 0.3 s later and lowers the p99 of new traffic by about 0.1 s. It stays.
 
 ## The return and the rebuild of a site
 
@@ -77,3 +85,13 @@ Downloading at 64 MiB/s instead of 150, with compilers at nice 19, doubled the r
 
 Forwarding writes to the successor before it owns the shard was not built. By calculation it saves up to 75 ms for a third of the
 delayed transfers, and the seconds with a hand-over now have a p99 of at most 458 ms. The worst second is the first after the return.
+
+That second still reached 745 and 989 ms in later runs. It coincided with the node becoming ready, and thread samples showed its API thread running or runnable
+for the whole of the next 600 ms. Each row is one run that rebuilds s2 and then s4.
+
+| Change, cumulative | p99 of the second in which traffic returns, ms |
+|---|---|
+| None | 757, 410 |
+| Readiness waits until the site has caught up. This was the first guess, and its gain is not established. | 652, 580 |
+| The JSON code is warmed up at the start (4 M accounts) | 506, 557 |
+| A batch passes through a whole gateway without a socket (`1423300`) | 424, 440 |
