@@ -32,3 +32,6 @@ pacing had a similar one on the same machines.
 
 Pacing lowers the latency of a slow period, but about 20 seconds per run stayed above 550 ms. Disks whose normal sync takes many milliseconds
 were not tested.
+
+Pacing was later limited to 30 s at a time. By calculation, a disk whose mean sync is always above the target would have held a node at 6 MB/s, which
+is less than history, checkpoints and merges need at 60,000/s. The runs above were not repeated with the limit.

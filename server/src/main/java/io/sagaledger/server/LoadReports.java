@@ -9,7 +9,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The queue delays that the cluster's nodes reported recently. A report has one byte per worker. It is negative, because earlier builds send and read positive bytes as percentages to refuse. Thread-safe. */
+/**
+ * The queue delays that the cluster's nodes reported recently. Thread-safe. A report has one byte per worker. It is negative, because
+ * the nodes that are not yet upgraded read positive bytes as percentages to refuse.
+ */
 final class LoadReports {
     private static final long NANOS_PER_UNIT = Duration.ofMillis(10).toNanos();
     private static final int MAX_UNITS = 100;

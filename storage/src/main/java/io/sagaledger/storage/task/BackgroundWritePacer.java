@@ -17,6 +17,9 @@ public final class BackgroundWritePacer {
     private static final long BASELINE_PERIOD_NANOS = Duration.ofMinutes(1).toNanos();
     private static final long SUSPENSION_NANOS = Duration.ofMillis(300).toNanos();
 
+    /** On a disk whose latency always varies, pacing would otherwise never end, and index merges would fall behind. */
+    private static final long MAX_PACING_NANOS = Duration.ofSeconds(30).toNanos();
+
     /** 6 MB/s. */
     private static final double MAX_NANOS_PER_BYTE = 160;
 
@@ -28,6 +31,7 @@ public final class BackgroundWritePacer {
     private long fastestSyncNanos = Long.MAX_VALUE;
     private long previousFastestSyncNanos = Long.MAX_VALUE;
     private double nanosPerByte;
+    private long pacingStartNanos;
     private long nextWriteNanos = Long.MIN_VALUE;
     private volatile long suspendedUntilNanos = Long.MIN_VALUE;
 
@@ -45,6 +49,9 @@ public final class BackgroundWritePacer {
         }
         fastestSyncNanos = Math.min(fastestSyncNanos, elapsedNanos);
         long targetNanos = 2 * Math.min(fastestSyncNanos, previousFastestSyncNanos) + TOLERATED_DELAY_NANOS;
+        if (nanosPerByte == 0) {
+            pacingStartNanos = nowNanos;
+        }
         nanosPerByte = Math.clamp(
                 nanosPerByte + GAIN * Math.min(elapsedNanos - targetNanos, MAX_ERROR_NANOS), 0, MAX_NANOS_PER_BYTE);
     }
@@ -62,7 +69,8 @@ public final class BackgroundWritePacer {
     /** Returns how long the write has to wait. */
     synchronized long reserveWrite(int byteCount) {
         long nowNanos = monotonicNanos.getAsLong();
-        long startNanos = nowNanos < suspendedUntilNanos ? nowNanos : Math.max(nowNanos, nextWriteNanos);
+        boolean suspended = nowNanos < suspendedUntilNanos || nowNanos - pacingStartNanos > MAX_PACING_NANOS;
+        long startNanos = suspended ? nowNanos : Math.max(nowNanos, nextWriteNanos);
         nextWriteNanos = startNanos + (long) (byteCount * nanosPerByte);
         return startNanos - nowNanos;
     }

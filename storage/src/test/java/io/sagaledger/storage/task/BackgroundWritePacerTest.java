@@ -25,9 +25,19 @@ class BackgroundWritePacerTest {
     @Test
     void stopsPacingWhenTheDiskStaysSlow() {
         recordSyncs(1, 1_000);
-        recordSyncs(30, 125_000);
+        recordSyncs(30, 31_000);
 
         assertThat(measureMillisPerMegabyte()).isZero();
+    }
+
+    @Test
+    void pacesRelativeToTheNewLatencyOfDiskThatStaysSlow() {
+        recordSyncs(1, 1_000);
+        recordSyncs(30, 125_000);
+        assertThat(measureMillisPerMegabyte()).isZero();
+
+        recordSyncs(200, 2_000);
+        assertThat(measureMillisPerMegabyte()).isPositive();
     }
 
     @Test
