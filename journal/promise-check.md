@@ -134,3 +134,39 @@ run 7, so it was much less overloaded. The difference was not diagnosed.
 Reading the commit found no safety problem. It only delays eviction from memory, up to 64 MiB per led shard and until a later checkpoint,
 and WAL release still follows the checkpoint. `restartsTwiceDirectlyAfterSnapshotInstallation` gained a 1 s wait in its setup. It still
 requires exactly one snapshot, and restarts the follower directly after it.
+
+## Fourth check: load control
+
+A fourth model that had written none of the code audited and extended the harness. It read `WriteWindow`, `AdmissionQueue` and the
+changes to `consensus` and `devcluster` first. The harness had measured P2 only by log time, a retry could mask the effect of a refused
+request, and the recorder started no saga above 3,000 pending operations.
+
+It now starts 20 transfers/s that expire at the maximum timeout of 25 s, and times their responses. Another 20 writes/s, or 120 in a
+burst, are never repeated with the same body after a refusal. It also checks the format of each 429, and that no node has exited. Four
+new corruptions of run 9's record were each detected. Each run was made once, on 15 nodes and all 32 cores.
+
+| Run | Commit | Faults | Requests | Transfers | Violations |
+|---|---|---|---|---|---|
+| 9 | `3b2ec99` | Those of run 7, and one node's workers starved of CPU for 15 s. Bursts of 600,000/s for 8 and 14 s, with a site killed and restarted in the second. | 193,011 | 45,913 | 0 |
+| 10 | `a58a9d3` to `3b2ec99` | Node-by-node upgrade after SIGKILL or SIGTERM, beside `peak` at 30,000/s. 8 s at 600,000/s with 7 of 15 nodes upgraded. | 141,662 | 35,573 | 0 |
+
+None of the 962 keys refused with 429 and the 1,809 refused with 503, and never admitted, exists. No node halted, and the 800 holds
+opened on `a58a9d3` were unchanged. `bench` found no violation in 11,550,000 and 7,342,504 keys, nor in 10% samples of the bursts.
+
+| Maximum | First to last step | Expiry after the deadline | Request to response, 25 s timeout |
+|---|---|---|---|
+| Run 9, bursts | 25.457 s | 0.7 s | 28.6 s |
+| Run 9, all faults | 25.934 s | 7.9 s, from the restart of all nodes | 38.5 s |
+| Run 10, in the burst | **28.013 s** | 3.0 s | 31.9 s |
+
+The worst P2 margin was thus 4.1 s on the new version, and 2.0 s with mixed versions. **P2 holds from a saga's first step, but not from
+the client's request.** By the latter measure 24 of the expiring transfers ended after more than 30 s: 12 sent to the starved node, 9 in the
+mixed burst, and 3 sent around the restart of all nodes.
+
+- The starved node took over one shard as the fault began, and another node owned it 3.7 s later. The starved node's clients waited up to 15 s.
+- 7,316 of `bench`'s decisions got a 429, all around the two outages. None of the recorder's did in a burst.
+- After run 9, `bench` left about 50,000 of its one-day holds open, although it should release them. This was not diagnosed.
+
+Run 9's bursts were a mild overload: the cluster completed 458,779 and 579,574 transfers/s, and refused under 1%. Only the mixed burst
+was refused at a high rate (39%). A sustained, deep overload of the new version is therefore not covered, nor are slow disks and
+write pacing, a downgrade, backup and restore, or the list under "Not checked".
