@@ -170,3 +170,22 @@ mixed burst, and 3 sent around the restart of all nodes.
 Run 9's bursts were a mild overload: the cluster completed 458,779 and 579,574 transfers/s, and refused under 1%. Only the mixed burst
 was refused at a high rate (39%). A sustained, deep overload of the new version is therefore not covered, nor are slow disks and
 write pacing, a downgrade, backup and restore, or the list under "Not checked".
+
+## Fifth check: the limit on write pacing
+
+A fifth model that had written none of the code repeated run 9 once on `5831638`, with the same recorder and checks. The record has
+189,842 requests, 44,892 transfers and no failed check. `bench` found no violation in 11,550,000 keys, nor in 10% samples of the bursts.
+Six corruptions of this record were each detected: a changed final balance, a lost transfer, a double credit, a stale read, a saga
+still open after 30 s, and a 504 from the minority.
+
+- The slowest saga took 26.028 s from its first step. The latest expiry took 9.4 s, counted from the restart of all nodes.
+- **P2 again does not hold from the client's request.** At least 18 expiring transfers ended more than 30 s after it: 15 sent just after
+  the restart of all nodes, and 3 sent to the starved node. Another 11, sent to paused or starved nodes, were answered more than 30 s
+  after their first step. The slowest response took 36.8 s, and 28.3 s in the bursts.
+- `peak` had no miss until the old-disk fault removed the majority, and then 2,542,127, all by 429. They came around the two outages
+  and while one node was starved.
+- 44,387 holds were open at the end, as after run 9. None was on the recorder's accounts, and `bench` printed no cleanup warning.
+  This was not diagnosed.
+
+The bursts completed 437,909 and 597,412 transfers/s, with 5% and 0% refused, so a deep overload is still not covered. No disk was
+throttled, so the run does not specifically test the 30 s limit on write pacing, the only change in behaviour since run 9.
