@@ -10,7 +10,7 @@ flushes per second instead of about 2,500.
 |---|---|
 | Compress the WAL | Not built. By estimate it saves a tenth of all bytes, costs CPU, and changes the format. |
 | Skip the history's syncs while the disk is slow | Not built. The next checkpoint would write the whole backlog at once. |
-| Delay background writes while WAL syncs are slower than their recent minimum | Chosen. History waits in the heap, and pacing is suspended when a shard has 16 MiB of it. |
+| Delay background writes while WAL syncs are slower than their recent minimum | Built, measured and removed. History waits in the heap, and pacing is suspended when a shard has 16 MiB of it. |
 
 ## Measurements
 
@@ -35,3 +35,13 @@ were not tested.
 
 Pacing was later limited to 30 s at a time. By calculation, a disk whose mean sync is always above the target would have held a node at 6 MB/s, which
 is less than history, checkpoints and merges need at 60,000/s. The runs above were not repeated with the limit.
+
+## Removal
+
+Pacing is removed; `5831638` is the last build with it. It did not keep `peak` at 300,000/s under 500 ms on one host, and it costs heap: up to 320 MiB of
+history per node, and the copied pages of every checkpoint that waits.
+
+In one `storm` run on that build, the returning site never became ready, took back only 8 of its 12 shards, and a transfer took 3.7 s. That fits a
+node that ran out of memory, but the logs were not kept, so the cause is **not established**. Two further returns with logs were normal. In each, one
+returning node filled its 2.3 GiB heap and needed a full collection, after which 1.6 and 1.8 GiB remained. A later attempt needs a bound on the memory
+that deferred writes hold.

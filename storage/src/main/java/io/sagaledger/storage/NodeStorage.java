@@ -11,7 +11,6 @@ import io.sagaledger.storage.file.StorageFileSystem;
 import io.sagaledger.storage.file.Witness;
 import io.sagaledger.storage.history.HistoryState;
 import io.sagaledger.storage.history.Pages;
-import io.sagaledger.storage.task.BackgroundWritePacer;
 import io.sagaledger.storage.task.ReadTracker;
 import io.sagaledger.storage.task.ShardContext;
 import io.sagaledger.storage.task.TaskQueues;
@@ -50,7 +49,6 @@ public final class NodeStorage implements Closeable {
     private final Closeable lock;
     private final TaskScope scope;
     private final TaskQueues queues;
-    private final BackgroundWritePacer pacer;
     private final WriteAheadLog wal;
     private final TransferService transfers;
     private final StorageCounters counters = new StorageCounters();
@@ -64,8 +62,7 @@ public final class NodeStorage implements Closeable {
         this.lock = lock;
         scope = TaskScope.createRoot(ports.listener()::onFatalError);
         queues = TaskQueues.create(ports.writeExecutor(), ports.readExecutor());
-        pacer = new BackgroundWritePacer(ports.monotonicNanos());
-        wal = new WriteAheadLog(config, ports, scope, counters, pacer);
+        wal = new WriteAheadLog(config, ports, scope, counters);
         transfers = new TransferService(
                 config,
                 ports,
@@ -143,7 +140,6 @@ public final class NodeStorage implements Closeable {
                 config.sizes(),
                 scope.createChild(),
                 queues,
-                pacer,
                 worker,
                 new ReadTracker(),
                 ports.listener()::onWarning);

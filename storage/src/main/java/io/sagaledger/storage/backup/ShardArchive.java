@@ -94,11 +94,7 @@ public final class ShardArchive implements Closeable {
             segments.syncPages();
 
             ChunkWriter chunks = new ChunkWriter(
-                    target.createFile(CheckpointFiles.FILE_NAME),
-                    target.getSalt(),
-                    0,
-                    sizes.syncIntervalBytes(),
-                    _ -> {});
+                    target.createFile(CheckpointFiles.FILE_NAME), target.getSalt(), 0, sizes.syncIntervalBytes());
             chunks.writeSnapshot(snapshot);
             ByteWriter footer = new ByteWriter();
             new CheckpointMetadata(position, history, chunks.getPosition()).writeTo(footer);

@@ -149,7 +149,7 @@ public final class CheckpointFiles {
 
     private ChunkWriter createWriter(StorageFile file, long position) {
         return new ChunkWriter(
-                file, directory.getSalt(), position, context.sizes().syncIntervalBytes(), context.pacer()::awaitWrite);
+                file, directory.getSalt(), position, context.sizes().syncIntervalBytes());
     }
 
     private Checkpoint writeFooter(StorageFile file, ChunkWriter chunks, CheckpointMetadata metadata)

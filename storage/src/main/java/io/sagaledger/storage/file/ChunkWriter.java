@@ -5,7 +5,6 @@ import io.sagaledger.codec.Snapshot;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Objects;
-import java.util.function.IntConsumer;
 
 /**
  * Writes a file of checksummed chunks that ends with a footer. It syncs at intervals, because one large writeback would
@@ -22,15 +21,11 @@ public final class ChunkWriter {
     private final StorageFile file;
     private final long salt;
     private final int syncIntervalBytes;
-    private final IntConsumer beforeWrite;
     private final ByteWriter buffer = new ByteWriter();
     private long writtenPosition;
     private long syncedPosition;
 
-    /** {@code beforeWrite} receives the size of each write, and may block to pace it. */
-    public ChunkWriter(
-            StorageFile file, long salt, long startPosition, int syncIntervalBytes, IntConsumer beforeWrite) {
-        this.beforeWrite = beforeWrite;
+    public ChunkWriter(StorageFile file, long salt, long startPosition, int syncIntervalBytes) {
         this.file = file;
         this.salt = salt;
         this.syncIntervalBytes = syncIntervalBytes;
@@ -101,7 +96,6 @@ public final class ChunkWriter {
     }
 
     private void flushBuffer() throws IOException {
-        beforeWrite.accept(buffer.size());
         file.write(writtenPosition, buffer.getArray(), 0, buffer.size());
         writtenPosition += buffer.size();
         buffer.clear();

@@ -12,8 +12,7 @@ import java.util.stream.Stream;
  * is indexed, and the content; it may span pages. Belongs to the worker thread.
  */
 public final class HistoryLog {
-    private static final int MAX_UNWRITTEN_BUFFERS = 96;
-    private static final int MAX_PACED_BUFFERS = 64;
+    private static final int MAX_UNWRITTEN_BUFFERS = 64;
     private static final int PREFETCHED_PAGE_COUNT = 2;
     private static final int CACHE_LINE_BYTES = 64;
 
@@ -153,9 +152,6 @@ public final class HistoryLog {
             submitCompletePages();
             buffer = new PageBuffer(currentPage, new byte[bufferBytes]);
             buffers = Stream.concat(buffers.stream(), Stream.of(buffer)).toList();
-            if (buffers.size() > MAX_PACED_BUFFERS) {
-                context.pacer().suspendPacing();
-            }
         } else if (currentPage % PREFETCHED_PAGE_COUNT == 0) {
             prefetchPages();
         }
@@ -183,9 +179,7 @@ public final class HistoryLog {
         }
         submittedEndPage = endPage;
         context.submitTask(context.queues().history(), () -> {
-            int pageCount = (int) (endPage - startPage);
-            context.pacer().awaitWrite(pageCount * Pages.PAGE_BYTES);
-            files.writePages(startPage, source.bytes(), source.getPageStart(startPage), pageCount);
+            files.writePages(startPage, source.bytes(), source.getPageStart(startPage), (int) (endPage - startPage));
             context.postToWorker(() -> releaseBuffers(endPage));
         });
     }

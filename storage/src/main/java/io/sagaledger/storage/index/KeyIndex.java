@@ -20,7 +20,6 @@ import java.util.function.LongConsumer;
  */
 public final class KeyIndex {
     private static final int MAX_UNWRITTEN_TABLES = 16;
-    private static final int MAX_PACED_TABLES = 4;
 
     /** Background work that produces runs. */
     @FunctionalInterface
@@ -113,9 +112,6 @@ public final class KeyIndex {
     private void writeActiveTable(long endOffset) {
         RecentKeys table = activeTable;
         startTable();
-        if (tables.size() > MAX_PACED_TABLES) {
-            context.pacer().suspendPacing();
-        }
         context.submitTask(context.queues().index(), () -> {
             Run run = files.writeTables(List.of(table), endOffset);
             context.postToWorker(() -> {

@@ -153,7 +153,6 @@ public final class RunFiles {
             tables.add(table);
             indexedEnd = Math.min(cursor.getNextOffset(), range.end());
         }
-        context.pacer().suspendPacing();
         return writeTables(tables, indexedEnd);
     }
 
@@ -164,8 +163,8 @@ public final class RunFiles {
         boolean large = expectedKeyCount >= context.sizes().largeRunKeyCount();
         BloomFilter filter =
                 BloomFilter.create(expectedKeyCount, large ? LARGE_RUN_BITS_PER_KEY : SMALL_RUN_BITS_PER_KEY);
-        ChunkWriter chunks = new ChunkWriter(
-                file, getSalt(name), 0, context.sizes().syncIntervalBytes(), context.pacer()::awaitWrite);
+        ChunkWriter chunks =
+                new ChunkWriter(file, getSalt(name), 0, context.sizes().syncIntervalBytes());
         try {
             RunSummary summary = new RunWriter(chunks, filter, inputs).writeRun();
             directory.renameFile(temporaryName, name.toFileName());

@@ -15,7 +15,6 @@ public record ShardContext(
         StorageSizes sizes,
         TaskScope scope,
         TaskQueues queues,
-        BackgroundWritePacer pacer,
         Executor worker,
         ReadTracker readTracker,
         Consumer<String> warningSink) {

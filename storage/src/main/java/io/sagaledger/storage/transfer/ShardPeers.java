@@ -73,7 +73,6 @@ public final class ShardPeers {
     void copyState(Offer offer, StorageFile target, Download.Completion completion) {
         int syncIntervalBytes = context.sizes().syncIntervalBytes();
         Download.ChunkSink sink = (position, content) -> {
-            context.pacer().suspendPacing();
             target.write(position, content.getArray(), content.getPosition(), content.getRemaining());
             if (position % syncIntervalBytes + content.getRemaining() >= syncIntervalBytes) {
                 target.sync();
@@ -90,14 +89,11 @@ public final class ShardPeers {
             long endPage,
             SegmentFiles target,
             Download.Completion completion) {
-        Download.ChunkSink sink = (position, content) -> {
-            context.pacer().suspendPacing();
-            target.writePages(
-                    position / Pages.PAGE_BYTES,
-                    content.getArray(),
-                    content.getPosition(),
-                    content.getRemaining() / Pages.PAGE_BYTES);
-        };
+        Download.ChunkSink sink = (position, content) -> target.writePages(
+                position / Pages.PAGE_BYTES,
+                content.getArray(),
+                content.getPosition(),
+                content.getRemaining() / Pages.PAGE_BYTES);
         Resource resource = new Resource(context.shard(), Resource.Kind.HISTORY, 0);
         downloader.startDownload(new Download(
                 resource,

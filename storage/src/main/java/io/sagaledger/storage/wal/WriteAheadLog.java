@@ -9,7 +9,6 @@ import io.sagaledger.storage.StorageSizes;
 import io.sagaledger.storage.file.Directory;
 import io.sagaledger.storage.file.StorageFileSystem;
 import io.sagaledger.storage.file.Witness;
-import io.sagaledger.storage.task.BackgroundWritePacer;
 import io.sagaledger.storage.task.SerialExecutor;
 import io.sagaledger.storage.task.TaskScope;
 import java.io.Closeable;
@@ -43,7 +42,6 @@ public final class WriteAheadLog implements WalWriter, Closeable {
     private final StoragePorts ports;
     private final TaskScope scope;
     private final StorageCounters counters;
-    private final BackgroundWritePacer pacer;
     private final Executor commitQueue;
     private final WalFilePool pool;
     private final BatchWriter writer;
@@ -62,19 +60,13 @@ public final class WriteAheadLog implements WalWriter, Closeable {
     private boolean lostMarkerPresent;
     private boolean hasCommitted;
 
-    public WriteAheadLog(
-            StorageConfig config,
-            StoragePorts ports,
-            TaskScope scope,
-            StorageCounters counters,
-            BackgroundWritePacer pacer)
+    public WriteAheadLog(StorageConfig config, StoragePorts ports, TaskScope scope, StorageCounters counters)
             throws IOException {
         this.directory = openDirectory(ports.fileSystem(), config.clusterId(), config.node());
         this.sizes = config.sizes();
         this.ports = ports;
         this.scope = scope;
         this.counters = counters;
-        this.pacer = pacer;
         this.commitQueue = new SerialExecutor(ports.walExecutor());
         Executor poolQueue = new SerialExecutor(ports.writeExecutor());
         this.pool = new WalFilePool(directory, config.bootNonce(), sizes, task -> scope.submitTask(poolQueue, task));
@@ -197,11 +189,10 @@ public final class WriteAheadLog implements WalWriter, Closeable {
         if (batch.recordCount() > 0) {
             ports.listener().onWalSynced(batch.lastPosition());
         }
-        recordSync(batch, ports.monotonicNanos().getAsLong() - startNanos);
+        updateCounters(batch, ports.monotonicNanos().getAsLong() - startNanos);
     }
 
-    private void recordSync(BatchHeader batch, long elapsedNanos) throws IOException {
-        pacer.recordWalSync(elapsedNanos);
+    private void updateCounters(BatchHeader batch, long elapsedNanos) throws IOException {
         counters.walSyncCount().incrementAndGet();
         counters.walSyncNanos().addAndGet(elapsedNanos);
         counters.walWrittenBytes().addAndGet(batch.payloadBytes());
