@@ -189,3 +189,9 @@ still open after 30 s, and a 504 from the minority.
 
 The bursts completed 437,909 and 597,412 transfers/s, with 5% and 0% refused, so a deep overload is still not covered. No disk was
 throttled, so the run does not specifically test the 30 s limit on write pacing, the only change in behaviour since run 9.
+
+## Check after the removal of write pacing
+
+Another model that had written none of the code repeated the full run once on `3a66901`. The record has 189,436 requests, 44,337 transfers and no violation,
+and no node exited. The slowest saga took 25.9 s from its first step, and the slowest response 38.5 s. `bench` found no violation in 11,550,000 keys and had
+2,437,644 misses, all by 429. It left 24,035 holds open, which is still not diagnosed.
