@@ -44,4 +44,4 @@ history per node, and the copied pages of every checkpoint that waits.
 In one `storm` run on that build, the returning site never became ready, took back only 8 of its 12 shards, and a transfer took 3.7 s. That fits a
 node that ran out of memory, but the logs were not kept, so the cause is **not established**. Two further returns with logs were normal. In each, one
 returning node filled its 2.3 GiB heap and needed a full collection, after which 1.6 and 1.8 GiB remained. A later attempt needs a bound on the memory
-that deferred writes hold.
+that deferred writes hold. In four `storm` runs on `3a66901` the site was ready after 6 to 7 s, as it was after 8 s in one on `8ab82c8`, with pacing.
