@@ -59,11 +59,13 @@ Nothing had bounded the work admitted during the 4 s of burst tolerance. Three c
 
 - **A window per replica**, sized by the latency of its writes. Queue delay cannot bound a steep burst, because it grows by at most one second per
   second however much work is queued. A limit on a gateway's outstanding requests would count sagas that wait 25 s, and let one stalled shard starve the others.
-- **The newest lease.** Renewals reached the worker through its queue, so half a second of backlog made an owner stop proposing.
+- **The newest lease.** Renewals reached the worker through its queue, so by reading, half a second of backlog made an owner stop proposing. Its share of the delay was not measured.
 - **Hand-over by a lagging owner.** A limit of 500 ms for 2 s moved 13 to 27 shards per overload, so the limit is 2 s for 500 ms.
 
 The cost is that the first refusals of a sudden burst are slow; why they remain so under the present rule is not established. Limiting the queue's length
 did not help, and would refuse large batches. One batch of 200,000 transfers from one payer on a cold cluster took 5.2 s instead of 3.8 s, without a refusal.
+With 15 nodes on two cores, neither build served batches of 30,000 transfers. From one payer and from many, `a58a9d3` answered 8,780 and 7,523 with 200, and `5651812`
+14,931 and 26,829. The rest got 429 or 504.
 
 ## One fraction for the cluster
 
