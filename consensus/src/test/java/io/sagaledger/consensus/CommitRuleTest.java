@@ -88,6 +88,8 @@ class CommitRuleTest {
         replica.syncWal(firstPosition);
 
         assertThat(replica.getSent(Message.Ack.class)).isEmpty();
+        replica.syncWal();
+        assertThat(replica.getSent(Message.Ack.class)).containsOnly(new Message.Ack(3, 0));
     }
 
     @Test

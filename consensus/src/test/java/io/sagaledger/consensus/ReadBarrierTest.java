@@ -44,11 +44,13 @@ class ReadBarrierTest {
         if (restart) {
             replica.restartProcess(DiskVerdict.INTACT);
         }
-        startRound(2);
+        long roundId = startRound(2);
 
         receiveReplies(earlierRoundId, EMPTY_LOG);
 
         assertThat(replica.readTokens).doesNotContain(2L);
+        receiveReplies(roundId, EMPTY_LOG);
+        assertThat(replica.readTokens).contains(2L);
     }
 
     @Test

@@ -30,6 +30,14 @@ class VotingTest {
         replica.advanceTime(20);
     }
 
+    /** A recovery with a quorum of replies appends its last record at a later tick, and ends after that record's sync. */
+    private void completePendingSyncs() {
+        for (int round = 0; round < 3; round++) {
+            replica.syncWal();
+            replica.advanceTime(100);
+        }
+    }
+
     @Test
     void votesOncePerTermAcrossRestart() {
         assertThat(requestVote(1, 2)).isTrue();
@@ -46,6 +54,9 @@ class VotingTest {
         replica.receiveMessage(1, 1, new Message.VoteRequest(false, EMPTY_LOG));
 
         assertThat(replica.getSent(Message.VoteGrant.class)).isEmpty();
+
+        replica.syncWal();
+        assertThat(replica.getSent(Message.VoteGrant.class)).hasSize(1);
     }
 
     @Test
@@ -103,9 +114,11 @@ class VotingTest {
         List.of(1, 2, 3)
                 .forEach(site -> replica.receiveMessage(
                         site, 1, new Message.RecoveryReply(earlierNonce, DiskVerdict.INTACT, EMPTY_LOG)));
-        replica.syncWal();
-        replica.advanceTime(100);
-
+        completePendingSyncs();
         assertThat(replica.status.recovering()).isTrue();
+
+        answerRecoveryRequest(1, List.of(1, 2, 3));
+        completePendingSyncs();
+        assertThat(replica.status.recovering()).isFalse();
     }
 }

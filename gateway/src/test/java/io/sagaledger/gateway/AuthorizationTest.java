@@ -30,13 +30,12 @@ class AuthorizationTest extends GatewayTestBase {
     @Test
     void requiresATokenOnEveryRouteThatIsNotPublic() throws Exception {
         for (var path : OpenApiValidator.DOCUMENT.get("paths").properties()) {
-            if (path.getKey().startsWith("/v1/backup")) {
-                // The server module adds these routes, and BackupTest checks their access.
+            if (path.getKey().matches("/v1/(backup|cluster).*")) {
+                // The server module adds these routes, and OperatorRoutesTest checks their authorization.
                 continue;
             }
             for (var method : path.getValue().properties()) {
-                // The server supplies the cluster routes and tests their authorization.
-                if (!method.getValue().has("security") && !path.getKey().startsWith("/v1/cluster")) {
+                if (!method.getValue().has("security")) {
                     String route = method.getKey().toUpperCase(Locale.ROOT) + " "
                             + path.getKey().replaceAll("\\{\\w+}", "1");
                     assertThat(sendRequest(null, route, "").headers().firstValue("WWW-Authenticate"))

@@ -105,11 +105,14 @@ final class InProcessCluster implements AutoCloseable {
     }
 
     HttpResponse<String> sendRequest(int node, String method, String path, String body) throws Exception {
+        return sendWithToken(getOperatorToken(), node, method, path, body);
+    }
+
+    private HttpResponse<String> sendWithToken(String token, int node, String method, String path, String body)
+            throws Exception {
         HttpRequest request = HttpRequest.newBuilder(
                         URI.create(clusterFile.get("nodes").get(node).get("url").asText() + path))
-                .header(
-                        "Authorization",
-                        "Bearer " + clusterFile.get("operator_token").asText())
+                .header("Authorization", "Bearer " + token)
                 .header("Content-Type", "application/json")
                 .header("Idempotency-Key", "key" + body.hashCode())
                 .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
@@ -118,14 +121,25 @@ final class InProcessCluster implements AutoCloseable {
     }
 
     /** Repeats a request with the same idempotency key, as a client must, until it has a definite result. */
-    JsonNode callApi(int node, String method, String path, String body) throws Exception {
+    HttpResponse<String> sendUntilDefinite(String token, int node, String method, String path, String body)
+            throws Exception {
         AtomicReference<HttpResponse<String>> response = new AtomicReference<>();
         waitUntil(() -> {
-            response.set(sendRequest(node, method, path, body));
+            response.set(sendWithToken(token, node, method, path, body));
             return !Set.of(429, 503, 504).contains(response.get().statusCode());
         });
-        assertThat(response.get().statusCode()).as(response.get().body()).isEqualTo(200);
-        return JSON.readTree(response.get().body());
+        return response.get();
+    }
+
+    /** Returns the body of an operator's request, which must succeed. */
+    JsonNode callApi(int node, String method, String path, String body) throws Exception {
+        HttpResponse<String> response = sendUntilDefinite(getOperatorToken(), node, method, path, body);
+        assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+        return JSON.readTree(response.body());
+    }
+
+    private String getOperatorToken() {
+        return clusterFile.get("operator_token").asText();
     }
 
     @Override
@@ -144,12 +158,12 @@ final class InProcessCluster implements AutoCloseable {
     private static int findBasePort() {
         return new Random()
                 .ints(20_000, 30_000)
-                .filter(base -> IntStream.range(base, base + PORT_COUNT).allMatch(InProcessCluster::isFree))
+                .filter(base -> IntStream.range(base, base + PORT_COUNT).allMatch(InProcessCluster::isPortFree))
                 .findFirst()
                 .orElseThrow();
     }
 
-    private static boolean isFree(int port) {
+    private static boolean isPortFree(int port) {
         try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
             return socket.isBound();
         } catch (IOException _) {

@@ -4,14 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.networknt.schema.SchemaLocation;
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.dialect.Dialects;
+import io.sagaledger.gateway.Gateway;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -20,21 +25,28 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** Checks the responses of the routes that the server adds to the gateway against the OpenAPI file. */
+/** Checks the authorization and responses of the routes that the server adds to the gateway against the OpenAPI file. */
 @Timeout(120)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class OperatorRoutesTest {
     private static final SchemaRegistry SCHEMAS = SchemaRegistry.withDialect(Dialects.getOpenApi30());
 
     private InProcessCluster cluster;
+    private String participantToken;
 
     @BeforeAll
     @Timeout(120)
     void startCluster(@TempDir Path directory) throws Exception {
         cluster = new InProcessCluster(directory);
         cluster.startAllNodes();
+        cluster.callApi(0, "PUT", "/v1/participants/bank", "{}");
+        participantToken = cluster.callApi(0, "POST", "/v1/participants/bank/tokens", "")
+                .get("token")
+                .asText();
     }
 
     @AfterAll
@@ -95,6 +107,32 @@ class OperatorRoutesTest {
         assertThat(response.statusCode()).isEqualTo(expectedStatus);
         assertThat(response.headers().firstValue("Content-Type")).hasValue("application/problem+json");
         assertMatchesSchema("/components/schemas/Problem", new ObjectMapper().readTree(response.body()));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listOperatorRoutes")
+    void requiresTheOperatorToken(String method, String path) throws Exception {
+        assertThat(cluster.sendUntilDefinite(participantToken, 0, method, path, "")
+                        .statusCode())
+                .isEqualTo(403);
+        assertThat(cluster.sendUntilDefinite("unknown", 0, method, path, "").statusCode())
+                .isEqualTo(401);
+    }
+
+    static List<Arguments> listOperatorRoutes() throws IOException {
+        List<Arguments> routes = new ArrayList<>(List.of(Arguments.of("GET", "/console/latency")));
+        try (InputStream input = Gateway.class.getResourceAsStream("/openapi.yaml")) {
+            for (var entry : new YAMLMapper().readTree(input).get("paths").properties()) {
+                if (entry.getKey().matches("/v1/(backup|cluster).*")) {
+                    String path = entry.getKey().replaceAll("\\{\\w+}", "1");
+                    entry.getValue()
+                            .fieldNames()
+                            .forEachRemaining(
+                                    method -> routes.add(Arguments.of(method.toUpperCase(Locale.ROOT), path)));
+                }
+            }
+        }
+        return routes;
     }
 
     /** Returns the body of a successful call, after checking it against the schema of {@code pathPattern}. */

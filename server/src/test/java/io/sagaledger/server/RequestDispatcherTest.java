@@ -16,6 +16,9 @@ import org.junit.jupiter.api.Test;
 /** The workers never start, so an admitted request stays queued and only a refusal gets a response. */
 class RequestDispatcherTest {
     private static final long SECOND = 1_000_000_000L;
+    /** Each refusal is random, with a probability of about 0.97 here, so one request would not be conclusive. */
+    private static final int REQUEST_COUNT = 1_000;
+
     private static final Request TRANSFER = new Request.CreateTransfer(1, "key", 2, 5, 10_000, null, false, true);
     private static final Topology TOPOLOGY = Topology.createUniform(10, 1, 2);
     private static final int SHARD = TOPOLOGY.getShard(TRANSFER);
@@ -29,19 +32,22 @@ class RequestDispatcherTest {
     @Test
     void answersNewSagasWithOverloadedButQueuesDecisionsUntilTheDelayEnds() {
         recordSustainedDelay(WORKER, SECOND);
-        assertThat(submitRequest(TRANSFER)).extracting("code").containsExactly(ErrorCode.OVERLOADED);
-        assertThat(submitRequest(new Request.AcceptHold(new TransferId(SHARD, 1, 2), 0)))
+        assertThat(submitRequests(TRANSFER))
+                .hasSizeGreaterThan(REQUEST_COUNT * 9 / 10)
+                .extracting("code")
+                .containsOnly(ErrorCode.OVERLOADED);
+        assertThat(submitRequests(new Request.AcceptHold(new TransferId(SHARD, 1, 2), 0)))
                 .isEmpty();
 
         recordSustainedDelay(WORKER, 0);
-        assertThat(submitRequest(TRANSFER)).isEmpty();
+        assertThat(submitRequests(TRANSFER)).isEmpty();
     }
 
     @Test
     void ignoresTheDelayOfAnotherWorker() {
         recordSustainedDelay(1 - WORKER, SECOND);
 
-        assertThat(submitRequest(TRANSFER)).isEmpty();
+        assertThat(submitRequests(TRANSFER)).isEmpty();
     }
 
     private void recordSustainedDelay(int worker, long delayNanos) {
@@ -51,9 +57,11 @@ class RequestDispatcherTest {
         }
     }
 
-    private List<Response> submitRequest(Request request) {
+    private List<Response> submitRequests(Request request) {
         List<Response> responses = new ArrayList<>();
-        dispatcher.submitRequest(Principal.OPERATOR, request, responses::add);
+        for (int index = 0; index < REQUEST_COUNT; index++) {
+            dispatcher.submitRequest(Principal.OPERATOR, request, responses::add);
+        }
         return responses;
     }
 

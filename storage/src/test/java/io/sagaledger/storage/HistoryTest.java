@@ -121,10 +121,9 @@ class HistoryTest {
         replica.applyEntries(5000);
         node.cluster.drainEvents();
         long readCount = node.disk.getReadCount();
-        assertThat(replica.readHistory(reader -> replica.offsets.reversed().stream()
-                        .map(reader::readRecord)
-                        .toList()))
-                .isPresent();
+        assertThat(replica.readHistory(reader ->
+                        replica.offsets.reversed().stream().allMatch(offset -> reader.readRecord(offset) != null)))
+                .contains(true);
         assertThat(node.disk.getReadCount() - readCount).isLessThan(30);
     }
 

@@ -26,7 +26,7 @@ class RepairTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void neverAnswersWronglyAndRecoversFromDamagedHistoryAndIndex(boolean restarted) throws IOException {
+    void returnsNoWrongRecordAndRecoversFromDamagedHistoryAndIndex(boolean restarted) throws IOException {
         for (int seed = 0; seed < 150; seed++) {
             startCluster(seed);
             for (String prefix : List.of("history-", "history-", "index-")) {
@@ -45,10 +45,9 @@ class RepairTest {
     @Test
     void rebuildsDamagedRunThatMergeReads() throws IOException {
         startCluster(1);
-        replica.node
-                .disk
-                .findFiles(TestNode.SHARD_PATH + "index-")
-                .forEach(path -> replica.node.disk.flipBit(path, 10));
+        List<String> runPaths = replica.node.disk.findFiles(TestNode.SHARD_PATH + "index-");
+        assertThat(runPaths).isNotEmpty();
+        runPaths.forEach(path -> replica.node.disk.flipBit(path, 10));
         replica.applyEntries(1500);
         cluster.drainEvents();
         replica.verifyHistory();

@@ -39,7 +39,9 @@ class SnapshotTransferTest {
             replica.writeCheckpoint();
             replica.verifyHistory();
         }
-        for (String path : source.node.disk.findFiles(TestNode.SHARD_PATH + "history-")) {
+        List<String> paths = source.node.disk.findFiles(TestNode.SHARD_PATH + "history-");
+        assertThat(paths).isNotEmpty();
+        for (String path : paths) {
             assertThat(receiver.node.disk.getContent(path)).isEqualTo(source.node.disk.getContent(path));
         }
     }
@@ -149,7 +151,7 @@ class SnapshotTransferTest {
     }
 
     @Test
-    void survivesMutatedFramesWithValidChecksums() {
+    void servesSnapshotAfterRandomFramesWithValidChecksums() {
         for (int attempt = 0; attempt < 20_000; attempt++) {
             byte[] frame = new byte[Checksums.BYTES + 1 + cluster.random.nextInt(40)];
             for (int index = 0; index < frame.length; index++) {

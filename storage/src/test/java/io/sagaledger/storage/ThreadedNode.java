@@ -77,7 +77,11 @@ public final class ThreadedNode implements StorageListener, AutoCloseable {
 
     private Executor createPool(int threadCount) {
         pools.add(Executors.newFixedThreadPool(
-                threadCount, Thread.ofPlatform().daemon().factory()));
+                threadCount,
+                Thread.ofPlatform()
+                        .daemon()
+                        .uncaughtExceptionHandler((_, error) -> onFatalError(error))
+                        .factory()));
         return countTasks(pools.getLast());
     }
 
