@@ -21,10 +21,6 @@ import io.sagaledger.server.config.ConfigLoader;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,13 +30,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -50,7 +44,6 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backs up five node processes under load, and checks the cluster that is restored from that backup. */
@@ -66,8 +59,6 @@ class BackupTest {
     private static final long AMOUNT = 10;
     private static final long FEE = 1;
 
-    private final HttpClient http =
-            HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build();
     private final Queue<NewTransfer> submitted = new ConcurrentLinkedQueue<>();
     private final Queue<Transfer> acknowledged = new ConcurrentLinkedQueue<>();
     private volatile String verdict = "pending";
@@ -75,6 +66,7 @@ class BackupTest {
     private HttpServer approvalEndpoint;
     private LocalCluster cluster;
     private SagaledgerClient client;
+    private ApiCaller operator;
     private Path backupDirectory;
     private List<Transfer> acknowledgedBeforeBackup;
     private Transfer approvingHold;
@@ -116,7 +108,6 @@ class BackupTest {
     @AfterAll
     void stopCluster() {
         approvalEndpoint.stop(0);
-        http.shutdownNow();
         cluster.close();
         client.close();
     }
@@ -126,7 +117,8 @@ class BackupTest {
         long[] expectedBalances = new long[ACCOUNT_COUNT + 1];
         Arrays.fill(expectedBalances, OPENING_BALANCE);
         for (NewTransfer transfer : submitted) {
-            JsonNode found = callApi("GET", "/v1/transfers?payer=" + transfer.payer() + "&key=" + transfer.key(), "");
+            JsonNode found = operator.getBody(
+                    "GET /v1/transfers?payer=" + transfer.payer() + "&key=" + transfer.key(), null, "");
             if (!found.path("code").asText().equals("transfer_not_found")) {
                 assertThat(found.path("state").asText()).isEqualTo("completed");
                 expectedBalances[(int) transfer.payer()] -= AMOUNT + FEE;
@@ -157,7 +149,7 @@ class BackupTest {
     void resumesApprovalUnderHigherEpoch() throws Exception {
         waitUntil(() -> client.getTransfer(approvingHold.id()).get().state() == Transfer.State.HELD);
         assertThat(client.acceptHold(approvingHold.id()).get().state()).isEqualTo(Transfer.State.COMPLETED);
-        assertThat(listEpochs()).allMatch(epoch -> epoch > lastSourceEpoch + 1_000_000);
+        assertThat(listEpochs()).isNotEmpty().allMatch(epoch -> epoch > lastSourceEpoch + 1_000_000);
 
         long laterRestoreEpoch =
                 new ClusterRestorer(backupDirectory, Instant.now().plusSeconds(10)).getEpoch();
@@ -179,30 +171,31 @@ class BackupTest {
 
     @Test
     void keepsParticipantsTokensAndFees() throws Exception {
-        assertThat(callApi("GET", "/v1/participants", "")).isEqualTo(participants);
-        assertThat(callApi("GET", "/v1/fees", "")).isEqualTo(fees);
-        try (var participant = new SagaledgerClient(new ClientConfig(List.of(getNodeUrl()), participantToken))) {
+        assertThat(operator.readJson("/v1/participants")).isEqualTo(participants);
+        assertThat(operator.readJson("/v1/fees")).isEqualTo(fees);
+        try (var participant = new SagaledgerClient(new ClientConfig(operator.urls(), participantToken))) {
             assertThat(participant.getAccount(APPROVED_PAYER).get().balance())
                     .isEqualTo(OPENING_BALANCE - AMOUNT - FEE);
         }
     }
 
-    @ParameterizedTest
-    @CsvSource({"GET,''", "PUT,/1/0", "DELETE,/1/0", "POST,/1/0/capture", "GET,/1/0/history/0"})
-    void requiresTheOperatorToken(String method, String pathSuffix) throws Exception {
-        String path = "/v1/backup" + pathSuffix;
-        assertThat(callApi("unknown", method, path, "").path("status").asInt()).isEqualTo(401);
-        assertThat(callApi(participantToken, method, path, "").path("status").asInt())
-                .isEqualTo(403);
-    }
-
     @Test
     void refusesInvalidBackupRequests() throws Exception {
-        assertThat(callApi("PUT", "/v1/backup/1/6", "").path("field").asText()).isEqualTo("shard");
-        assertThat(callApi("PUT", "/v1/backup/99999999999/0", "").path("field").asText())
+        assertThat(operator.getBody("PUT /v1/backup/1/6", null, "")
+                        .path("field")
+                        .asText())
+                .isEqualTo("shard");
+        assertThat(operator.getBody("PUT /v1/backup/99999999999/0", null, "")
+                        .path("field")
+                        .asText())
                 .isEqualTo("cut");
-        assertThat(callApi("PUT", "/v1/backup/1/0", "").path("detail").asText()).contains("already passed");
-        assertThat(callApi("GET", "/v1/backup/1/0/history/0", "").path("code").asText())
+        assertThat(operator.getBody("PUT /v1/backup/1/0", null, "")
+                        .path("detail")
+                        .asText())
+                .contains("already passed");
+        assertThat(operator.getBody("GET /v1/backup/1/0/history/0", null, "")
+                        .path("code")
+                        .asText())
                 .isEqualTo("conflict");
     }
 
@@ -239,6 +232,9 @@ class BackupTest {
         cluster = created;
         cluster.startNodes();
         client = new SagaledgerClient(cluster.readClusterFile().createClientConfig());
+        operator = new ApiCaller(
+                List.of(cluster.getNodes().getFirst().url()),
+                cluster.readClusterFile().getOperatorToken());
     }
 
     private void startApprovalEndpoint() throws IOException {
@@ -260,16 +256,17 @@ class BackupTest {
     }
 
     private void createContent() throws Exception {
-        callApi("PUT", "/v1/fees/EUR", "{'fixed':" + FEE + ",'basis_points':0}");
-        callApi(
-                "PUT",
-                "/v1/participants/bank",
+        operator.getResult("PUT /v1/fees/EUR", null, "{'fixed':" + FEE + ",'basis_points':0}");
+        operator.getResult(
+                "PUT /v1/participants/bank",
+                null,
                 "{'approval_url':'http://127.0.0.1:"
                         + approvalEndpoint.getAddress().getPort() + "/'}");
-        participantToken =
-                callApi("POST", "/v1/participants/bank/tokens", "").get("token").asText();
-        participants = callApi("GET", "/v1/participants", "");
-        fees = callApi("GET", "/v1/fees", "");
+        participantToken = operator.getResult("POST /v1/participants/bank/tokens", null, "")
+                .get("token")
+                .asText();
+        participants = operator.readJson("/v1/participants");
+        fees = operator.readJson("/v1/fees");
         LongStream.rangeClosed(1, ACCOUNT_COUNT + 1)
                 .mapToObj(id -> client.createAccount(new NewAccount(id, "EUR", OPENING_BALANCE)))
                 .toList()
@@ -329,34 +326,11 @@ class BackupTest {
     }
 
     private JsonNode readFirstEventLine(String cursor) throws Exception {
-        return callApi("GET", "/v1/events?follow=false&cursor=" + cursor, "");
+        return operator.getBody("GET /v1/events?follow=false&cursor=" + cursor, null, "");
     }
 
     private LongStream listEpochs() throws Exception {
-        return callApi("GET", "/v1/status", "").findValues("epoch").stream().mapToLong(JsonNode::asLong);
-    }
-
-    private URI getNodeUrl() throws IOException {
-        return cluster.getNodes().getFirst().url();
-    }
-
-    private JsonNode callApi(String method, String path, String body) throws Exception {
-        return callApi(cluster.readClusterFile().getOperatorToken(), method, path, body);
-    }
-
-    /** Repeats a request until it has a definite result. */
-    private JsonNode callApi(String token, String method, String path, String body) throws Exception {
-        HttpRequest request = HttpRequest.newBuilder(getNodeUrl().resolve(path))
-                .header("Authorization", "Bearer " + token)
-                .header("Content-Type", "application/json")
-                .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
-                .build();
-        AtomicReference<HttpResponse<String>> response = new AtomicReference<>();
-        waitUntil(() -> {
-            response.set(http.send(request, HttpResponse.BodyHandlers.ofString()));
-            return !Set.of(429, 503, 504).contains(response.get().statusCode());
-        });
-        return MAPPER.readTree(response.get().body());
+        return operator.readJson("/v1/status").findValues("epoch").stream().mapToLong(JsonNode::asLong);
     }
 
     private static void waitUntil(Callable<Boolean> condition) throws Exception {

@@ -6,15 +6,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.sagaledger.devcluster.ClusterFile;
 import io.sagaledger.devcluster.LocalCluster;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -23,26 +17,15 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(180)
 class HttpApiTest {
     private static final ObjectMapper MAPPER = new ObjectMapper();
-    private static final Set<Integer> RETRYABLE_STATUSES = Set.of(429, 503, 504);
-    private static final long RETRY_DELAY_MILLIS = 100;
-    private static final AtomicInteger REQUEST_COUNT = new AtomicInteger();
 
-    private static LocalCluster cluster;
-    private static List<ClusterFile.Node> nodes;
-    private static HttpClient httpClient;
-    private static Caller operator;
+    private static ApiCaller operator;
 
     @BeforeAll
     static void startCluster() throws Exception {
-        httpClient = HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build();
-        cluster = SharedCluster.getReadyCluster();
-        nodes = cluster.getNodes();
-        operator = new Caller(cluster.readClusterFile().getOperatorToken(), 0);
-    }
-
-    @AfterAll
-    static void stopCluster() {
-        httpClient.shutdownNow();
+        LocalCluster cluster = SharedCluster.getReadyCluster();
+        operator = new ApiCaller(
+                cluster.getNodes().stream().map(ClusterFile.Node::url).toList(),
+                cluster.readClusterFile().getOperatorToken());
     }
 
     @Test
@@ -64,7 +47,7 @@ class HttpApiTest {
                 .containsExactly("496", "1500");
         for (String path : List.of("/v1/audit", "/v1/audit?deep=true")) {
             assertThat(operator.readJson(path).at("/currencies/EUR"))
-                    .hasToString(toJson("{'issued':2000,'balances':2000,'open_holds':0}"));
+                    .hasToString(ApiCaller.toJson("{'issued':2000,'balances':2000,'open_holds':0}"));
         }
     }
 
@@ -88,9 +71,9 @@ class HttpApiTest {
 
     @Test
     void onlyThePayeeCapturesAndRefundsAHold() throws Exception {
-        Caller payer = createParticipant("issuer");
-        Caller payee = createParticipant("acquirer");
-        Caller unrelated = createParticipant("unrelated");
+        ApiCaller payer = createParticipant("issuer");
+        ApiCaller payee = createParticipant("acquirer");
+        ApiCaller unrelated = createParticipant("unrelated");
         createAccounts(30, "GBP", "issuer", "acquirer");
         String path = getPath(
                 payer.getResult("POST /v1/holds", "hold", "{'payer':30,'payee':31,'amount':500,'timeout_ms':600000}"));
@@ -114,7 +97,8 @@ class HttpApiTest {
 
     @Test
     void participantReachesOnlyItsOwnAccountsUntilItsTokenIsRevoked() throws Exception {
-        Caller bank = createParticipant("bank");
+        JsonNode token = createToken("bank");
+        ApiCaller bank = createCaller(token);
         createAccounts(40, "CHF", "bank", null);
         String body = "{'payer':41,'payee':40,'amount':1}";
         operator.getResult("POST /v1/transfers", "key", body);
@@ -127,15 +111,15 @@ class HttpApiTest {
             assertThat(bank.getErrorCode("GET /v1/" + path, null, "")).as(path).isEqualTo("forbidden");
         }
 
-        operator.send("DELETE /v1/participants/bank/tokens/" + bank.tokenId(), null, "");
-        for (int site = 0; site < nodes.size(); site++) {
+        operator.getResult("DELETE /v1/participants/bank/tokens/" + token.get("id"), null, "");
+        for (int site = 0; site < operator.urls().size(); site++) {
             assertThat(bank.getErrorCode("GET /v1/accounts/40", null, "")).isEqualTo("unauthorized");
         }
     }
 
     @Test
     void eventCursorResumesAtAnotherSiteWithEveryTransferOfABatch() throws Exception {
-        Caller bank = createParticipant("batch-bank");
+        ApiCaller bank = createParticipant("batch-bank");
         createAccounts(50, "SEK", "batch-bank", null);
         bank.getResult("POST /v1/transfers", "before-cursor", "{'payer':50,'payee':51,'amount':1}");
         String cursor = bank.readEvents("").getLast().get("cursor").asText();
@@ -149,8 +133,8 @@ class HttpApiTest {
         do {
             results = bank.getLines("POST /v1/batch", null, lines);
         } while (results.stream()
-                .anyMatch(result ->
-                        RETRYABLE_STATUSES.contains(result.get("status").asInt())));
+                .anyMatch(result -> ApiCaller.RETRYABLE_STATUSES.contains(
+                        result.get("status").asInt())));
 
         assertThat(results)
                 .hasSameSizeAs(keys)
@@ -175,10 +159,17 @@ class HttpApiTest {
                         .toString());
     }
 
-    private static Caller createParticipant(String name) throws Exception {
-        operator.getResult("PUT /v1/participants/" + name, null, "");
-        JsonNode token = operator.getResult("POST /v1/participants/" + name + "/tokens", null, "");
-        return new Caller(token.get("token").asText(), token.get("id").asInt());
+    private static ApiCaller createParticipant(String name) throws Exception {
+        return createCaller(createToken(name));
+    }
+
+    private static JsonNode createToken(String participant) throws Exception {
+        operator.getResult("PUT /v1/participants/" + participant, null, "");
+        return operator.getResult("POST /v1/participants/" + participant + "/tokens", null, "");
+    }
+
+    private static ApiCaller createCaller(JsonNode token) {
+        return new ApiCaller(operator.urls(), token.get("token").asText());
     }
 
     private static String getPath(JsonNode transfer) {
@@ -190,59 +181,5 @@ class HttpApiTest {
                 .filter(line -> line.has("transfer"))
                 .map(line -> line.at("/transfer/key").asText())
                 .toList();
-    }
-
-    private static String toJson(String text) {
-        return text.replace('\'', '"');
-    }
-
-    /** Sends requests with one token. A route is a method and a path; {@code key} is null for no Idempotency-Key. */
-    private record Caller(String token, int tokenId) {
-        JsonNode readJson(String path) throws Exception {
-            return getResult("GET " + path, null, "");
-        }
-
-        List<JsonNode> readEvents(String cursor) throws Exception {
-            return getLines("GET /v1/events?follow=false&cursor=" + cursor, null, "");
-        }
-
-        JsonNode getResult(String route, String key, String body) throws Exception {
-            return getLines(route, key, body).getFirst();
-        }
-
-        String getErrorCode(String route, String key, String body) throws Exception {
-            return MAPPER.readTree(send(route, key, body).body()).path("code").asText();
-        }
-
-        List<JsonNode> getLines(String route, String key, String body) throws Exception {
-            HttpResponse<String> response = send(route, key, body);
-            assertThat(response.statusCode())
-                    .as("%s: %s", route, response.body())
-                    .isEqualTo(200);
-            return MAPPER.readerFor(JsonNode.class)
-                    .<JsonNode>readValues(response.body())
-                    .readAll();
-        }
-
-        /** Retries as the API prescribes, because an overloaded test host can cause a takeover at any time. */
-        HttpResponse<String> send(String route, String key, String body) throws Exception {
-            String[] methodAndPath = route.split(" ", 2);
-            HttpRequest.Builder request = HttpRequest.newBuilder()
-                    .method(methodAndPath[0], HttpRequest.BodyPublishers.ofString(toJson(body)))
-                    .header("Authorization", "Bearer " + token);
-            if (key != null) {
-                request.header("Idempotency-Key", key);
-            }
-            while (true) {
-                request.uri(nodes.get(REQUEST_COUNT.getAndIncrement() % nodes.size())
-                        .url()
-                        .resolve(methodAndPath[1]));
-                HttpResponse<String> response = httpClient.send(request.build(), HttpResponse.BodyHandlers.ofString());
-                if (!RETRYABLE_STATUSES.contains(response.statusCode())) {
-                    return response;
-                }
-                Thread.sleep(RETRY_DELAY_MILLIS);
-            }
-        }
     }
 }

@@ -116,7 +116,7 @@ class SagaledgerClientTest {
 
     @ParameterizedTest
     @CsvSource({"'', true", "'{\"message\":\"upstream reset\"}', true", "'{\"code\":\"no_quorum\"}', false"})
-    void trustsOnlyTheClustersOwn503(String body, boolean expectedUnknown) {
+    void treats503AsDefiniteOnlyWithCodeNoQuorum(String body, boolean expectedUnknown) {
         server.createContext("/v1/fees", exchange -> sendResponse(exchange, 503, body));
         try (var client =
                 new SagaledgerClient(new ClientConfig(List.of(serverUrl), "token").withRetryTimeout(Duration.ZERO))) {

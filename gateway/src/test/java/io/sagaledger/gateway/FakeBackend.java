@@ -34,7 +34,6 @@ import java.util.stream.Stream;
 
 /** A backend with canned responses. Accounts 1 to 3 belong to participants 1 to 3, and the one transfer goes from 1 to 2. */
 class FakeBackend implements Backend {
-    volatile double refusedFraction;
     static final HistoryOrigin HISTORY_ORIGIN = new HistoryOrigin("test", null);
     static final String OPERATOR_TOKEN = "operator-token";
     static final String PAYER_TOKEN = "payer-token";
@@ -71,6 +70,7 @@ class FakeBackend implements Backend {
     volatile Settings localSettings = INITIAL_SETTINGS;
     volatile Settings confirmedSettings = INITIAL_SETTINGS;
     volatile boolean hasQuorum = true;
+    volatile double refusedFraction;
     volatile Predicate<Request> deferredRequests = _ -> false;
     /** Returns null for the canned response. */
     volatile Function<Request, Response> override = _ -> null;

@@ -71,7 +71,7 @@ class LedgerTest {
 
     @ParameterizedTest
     @ValueSource(longs = {29, 30, 31})
-    void deepAuditBalancesOnlyIfHoldRecordsMatchAccounts(long recordedHold) {
+    void deepAuditSumsHoldRecordsAndIgnoresLaterDeposits(long recordedHold) {
         Account account = ledger.createAccount(1, "EUR", 0, Limits.NONE, 0);
         account.depositFunds(100);
         account.holdFunds(30);

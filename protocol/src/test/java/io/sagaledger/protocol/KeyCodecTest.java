@@ -1,9 +1,14 @@
 package io.sagaledger.protocol;
 
+import static io.sagaledger.protocol.Mutations.replaceCharacter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import java.util.Random;
+import java.util.UUID;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class KeyCodecTest {
@@ -19,13 +24,30 @@ class KeyCodecTest {
         }
     }
 
+    @Property
+    void encodesUuidKeyIn17Bytes(@ForAll long high, @ForAll long low) {
+        String key = new UUID(high, low).toString();
+        byte[] bytes = encodeKey(key);
+        assertThat(bytes).hasSize(17);
+        assertThat(KeyCodec.readKey(new ByteReader(bytes))).isEqualTo(key);
+    }
+
+    @Property
+    void preservesKeyThatDiffersFromRandomUuidInOneCharacter(@ForAll Random random) {
+        String key = replaceCharacter(new UUID(random.nextLong(), random.nextLong()).toString(), random);
+        assertThat(KeyCodec.readKey(new ByteReader(encodeKey(key)))).isEqualTo(key);
+    }
+
     private static void checkRoundTrip(int index, String replacement) {
         String key = new StringBuilder(UUID_KEY)
                 .replace(index, index + replacement.length(), replacement)
                 .toString();
+        assertThat(KeyCodec.readKey(new ByteReader(encodeKey(key)))).isEqualTo(key);
+    }
+
+    private static byte[] encodeKey(String key) {
         ByteWriter writer = new ByteWriter();
         KeyCodec.writeKey(key, writer);
-
-        assertThat(KeyCodec.readKey(new ByteReader(writer.toByteArray()))).isEqualTo(key);
+        return writer.toByteArray();
     }
 }

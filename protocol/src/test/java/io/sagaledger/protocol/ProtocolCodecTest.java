@@ -21,8 +21,6 @@ import java.util.function.Consumer;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ProtocolCodecTest {
     @Property
@@ -54,56 +52,6 @@ class ProtocolCodecTest {
                 encodeValue((Response) generateValue(Response.class, random), ResponseCodec::writeResponse),
                 random,
                 ResponseCodec::readResponse);
-    }
-
-    @Property
-    void encodesUuidKeyIn17Bytes(@ForAll long high, @ForAll long low) {
-        String key = new UUID(high, low).toString();
-        byte[] bytes = encodeValue(key, KeyCodec::writeKey);
-        assertThat(bytes).hasSize(17);
-        assertThat(KeyCodec.readKey(new ByteReader(bytes))).isEqualTo(key);
-    }
-
-    @Property
-    void preservesKeyThatDiffersFromUuidInOneCharacter(@ForAll Random random) {
-        String key = replaceCharacter(new UUID(random.nextLong(), random.nextLong()).toString(), random);
-        assertThat(KeyCodec.readKey(new ByteReader(encodeValue(key, KeyCodec::writeKey))))
-                .isEqualTo(key);
-    }
-
-    @Property
-    void parsesOnlyTheCanonicalFormOfTransferId(@ForAll Random random) {
-        TransferId id =
-                new TransferId(random.nextInt(300), random.nextLong(1L << 50), random.nextLong() >> random.nextInt(64));
-        assertThat(id.toApiString()).matches("[0-9a-f][-0-9a-f]+");
-        assertThat(TransferId.parse(id.toApiString())).isEqualTo(id);
-
-        String modified = replaceCharacter(id.toApiString(), random);
-        TransferId parsed = TransferId.parse(modified);
-        assertThat(parsed == null || parsed.toApiString().equals(modified)).isTrue();
-    }
-
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "",
-                "-",
-                "--",
-                "1-1-",
-                "1--0000000000000000",
-                "01-1-0000000000000000",
-                "ffffffff-1-0000000000000000",
-                "unknown"
-            })
-    void rejectsMalformedTransferId(String text) {
-        assertThat(TransferId.parse(text)).isNull();
-    }
-
-    private static String replaceCharacter(String text, Random random) {
-        String replacements = "0aAFg-+ \u00e9\u0661";
-        StringBuilder builder = new StringBuilder(text);
-        builder.setCharAt(random.nextInt(text.length()), replacements.charAt(random.nextInt(replacements.length())));
-        return builder.toString();
     }
 
     private static void decodeCorrupted(byte[] bytes, Random random, Consumer<ByteReader> decoder) {

@@ -90,32 +90,6 @@ class AccessTest {
         assertProblem(cluster.submitRequest(bank, new Request.GetAccount(PAYER, true)), ErrorCode.UNAUTHORIZED);
     }
 
-    @Test
-    void keepsSigningSecretAndComparesProperties() {
-        assertThat(cluster.changeSettings(new Request.PutParticipant("bank", null, "new"))
-                        .participants()
-                        .get("bank")
-                        .signingSecret())
-                .isEqualTo("secret");
-        cluster.changeSettings(new Request.PutProperty("name", null, "first"));
-        assertProblem(cluster.submitRequest(new Request.PutProperty("name", null, "second")), ErrorCode.CONFLICT);
-    }
-
-    @Test
-    void comparesRepeatedCreationWithTheOriginalRequest() {
-        cluster.submitRequest(new Request.Withdraw(PAYER, "key", 1));
-        cluster.submitRequest(new Request.UpdateAccount(PAYER, null, new Limits(1, 1)));
-        cluster.createAccount(PAYER, "bank", 1_000);
-        assertThat(cluster.auditTotals()).isEqualTo(999);
-        for (Request changed : List.of(
-                new Request.CreateAccount(PAYER, "EUR", "bank", 999, Limits.NONE),
-                new Request.CreateAccount(PAYER, "USD", "bank", 1_000, Limits.NONE),
-                new Request.CreateAccount(PAYER, "EUR", null, 1_000, Limits.NONE),
-                new Request.CreateAccount(PAYER, "EUR", "bank", 1_000, new Limits(1, 1)))) {
-            assertProblem(cluster.submitRequest(changed), ErrorCode.ACCOUNT_EXISTS);
-        }
-    }
-
     private Response setStatus(Principal principal, AccountStatus status) {
         return cluster.submitRequest(principal, new Request.UpdateAccount(PAYER, status, null));
     }

@@ -1,13 +1,12 @@
 package io.sagaledger.saga;
 
+import static io.sagaledger.saga.TestReplica.encodeChunks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
-import io.sagaledger.codec.Snapshot;
 import io.sagaledger.protocol.Request;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -64,11 +63,5 @@ class DetachedStateTest {
             }
         }
         assertThat(rejectedCount).isPositive();
-    }
-
-    private static ArrayDeque<ByteReader> encodeChunks(Snapshot snapshot) {
-        ArrayDeque<ByteReader> chunks = new ArrayDeque<>();
-        snapshot.writeChunks(chunk -> chunks.add(new ByteReader(chunk.toByteArray())));
-        return chunks;
     }
 }

@@ -69,4 +69,38 @@ class RepeatedRequestTest {
                 cluster.submitRequest(new Request.CreateRefund(PAYEE, "expired", PAYER, amount, original, 0, 0)),
                 ErrorCode.INVALID_STATE);
     }
+
+    @Test
+    void comparesRepeatedCreationWithTheOriginalRequest() {
+        cluster.createParticipant("bank", null);
+        cluster.createAccount(PAYER, "bank", 1_000);
+        cluster.submitRequest(new Request.Withdraw(PAYER, "key", 1));
+        cluster.submitRequest(new Request.UpdateAccount(PAYER, null, new Limits(1, 1)));
+        cluster.createAccount(PAYER, "bank", 1_000);
+        assertThat(cluster.auditTotals()).isEqualTo(999);
+        for (Request changed : List.of(
+                new Request.CreateAccount(PAYER, "EUR", "bank", 999, Limits.NONE),
+                new Request.CreateAccount(PAYER, "USD", "bank", 1_000, Limits.NONE),
+                new Request.CreateAccount(PAYER, "EUR", null, 1_000, Limits.NONE),
+                new Request.CreateAccount(PAYER, "EUR", "bank", 1_000, new Limits(1, 1)))) {
+            assertProblem(cluster.submitRequest(changed), ErrorCode.ACCOUNT_EXISTS);
+        }
+    }
+
+    @Test
+    void keepsSigningSecretOfExistingParticipant() {
+        cluster.createParticipant("bank", null);
+
+        assertThat(cluster.changeSettings(new Request.PutParticipant("bank", null, "new"))
+                        .participants()
+                        .get("bank")
+                        .signingSecret())
+                .isEqualTo("secret");
+    }
+
+    @Test
+    void refusesSecondCreationOfProperty() {
+        cluster.changeSettings(new Request.PutProperty("name", null, "first"));
+        assertProblem(cluster.submitRequest(new Request.PutProperty("name", null, "second")), ErrorCode.CONFLICT);
+    }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.ChunkReader;
+import io.sagaledger.codec.Snapshot;
 import io.sagaledger.protocol.Response;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -29,9 +30,14 @@ final class TestReplica implements SagaEffects {
         machine = new ShardMachine(createState(), history);
     }
 
-    void restartFromSnapshot() {
+    static ArrayDeque<ByteReader> encodeChunks(Snapshot snapshot) {
         ArrayDeque<ByteReader> chunks = new ArrayDeque<>();
-        machine.takeSnapshot().writeChunks(chunk -> chunks.add(new ByteReader(chunk.toByteArray())));
+        snapshot.writeChunks(chunk -> chunks.add(new ByteReader(chunk.toByteArray())));
+        return chunks;
+    }
+
+    void restartFromSnapshot() {
+        ArrayDeque<ByteReader> chunks = encodeChunks(machine.takeSnapshot());
         MachineState state = createState();
         state.restore(new ChunkReader(chunks::remove));
         assertThat(chunks).isEmpty();

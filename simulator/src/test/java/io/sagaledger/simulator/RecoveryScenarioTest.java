@@ -61,7 +61,7 @@ class RecoveryScenarioTest {
     }
 
     @Test
-    void returnsToNormalLatencyUnaidedAfterSiteLossWithRetries() {
+    void returnsToNormalLatencyAfterSiteLossWithRetries() {
         scenario.getNode("s1n1").crashProcess();
         scenario.runFor(4 * SECOND);
         assertThat(load.takeMaxLatencyNanos()).isLessThan(3 * SECOND);

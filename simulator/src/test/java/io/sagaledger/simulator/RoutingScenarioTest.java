@@ -159,10 +159,7 @@ class RoutingScenarioTest {
     void staleReplicaDoesNotRejectAValidTokenInALocalRead() {
         scenario.isolateNodes("s5n2");
         scenario.runFor(2 * SECOND);
-        scenario.executeRequest("s1n1", new Request.PutParticipant("bank", null, "secret"));
-        var created =
-                (Response.CurrentSettings) scenario.executeRequest("s1n1", new Request.CreateToken("bank", "hash"));
-        Principal token = created.settings().tokens().get("hash");
+        Principal token = createParticipant("bank");
         var request = new Request.GetAccount(scenario.createAccount(5, "bank"), false);
 
         Operation read = scenario.client.submitRequest(scenario.getNode("s5n2"), token, request, _ -> {});
@@ -172,10 +169,7 @@ class RoutingScenarioTest {
 
     @Test
     void acknowledgesRevocationOnlyWhenEveryShardEnforcesIt() {
-        scenario.executeRequest("s1n1", new Request.PutParticipant("bank", null, "secret"));
-        var created =
-                (Response.CurrentSettings) scenario.executeRequest("s1n1", new Request.CreateToken("bank", "hash"));
-        Principal token = created.settings().tokens().get("hash");
+        Principal token = createParticipant("bank");
         long account = scenario.createAccount(5, "bank");
         scenario.getNodes("s1n2", "s2n2", "s3n2").forEach(SimulatedNode::crashProcess);
 
@@ -188,5 +182,11 @@ class RoutingScenarioTest {
         Operation debit = scenario.client.submitRequest(
                 scenario.getNode("s5n2"), token, scenario.createTransfer(account, payer, 1), _ -> {});
         assertThat(scenario.awaitError(debit)).isEqualTo(ErrorCode.UNAUTHORIZED);
+    }
+
+    private Principal createParticipant(String name) {
+        scenario.executeRequest("s1n1", new Request.PutParticipant(name, null, "secret"));
+        var created = (Response.CurrentSettings) scenario.executeRequest("s1n1", new Request.CreateToken(name, "hash"));
+        return created.settings().tokens().get("hash");
     }
 }

@@ -32,7 +32,7 @@ class WritePacerTest {
     }
 
     @Test
-    void writesAtOnceAfterAnEmptyRound() {
+    void writesImmediatelyAfterAnEmptyRound() {
         queueWrites(1);
         advanceTime(INTERVAL_NANOS);
 

@@ -27,6 +27,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -90,8 +91,7 @@ class ApprovalPosterTest {
 
     @Test
     void sendsNothingToExcludedHost() throws IOException {
-        poster.close();
-        poster = new ApprovalPoster(SslContextBuilder.forClient().build(), Duration.ofMinutes(5), _ -> false);
+        replacePoster(Duration.ofMinutes(5), _ -> false);
 
         assertFailure(
                 createBatch("bank", serveResponse(200, APPROVED_LINE), Long.MAX_VALUE), "excludes host=localhost");
@@ -143,8 +143,7 @@ class ApprovalPosterTest {
 
     @Test
     void failsAfterTimeout() throws IOException {
-        poster.close();
-        poster = new ApprovalPoster(SslContextBuilder.forClient().build(), Duration.ofMillis(100), _ -> true);
+        replacePoster(Duration.ofMillis(100), _ -> true);
         try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             assertFailure(
                     createBatch("slow", "http://127.0.0.1:" + silent.getLocalPort(), Long.MAX_VALUE),
@@ -175,6 +174,11 @@ class ApprovalPosterTest {
         assertThat(poster.postBatch(createBatch("bank", url, Long.MAX_VALUE)).join())
                 .hasSize(1);
         assertFailure(createBatch("bank", url.replace("localhost", "127.0.0.1"), Long.MAX_VALUE), "Handshake");
+    }
+
+    private void replacePoster(Duration timeout, Predicate<String> isAllowedHost) throws IOException {
+        poster.close();
+        poster = new ApprovalPoster(SslContextBuilder.forClient().build(), timeout, isAllowedHost);
     }
 
     private void assertFailure(ApprovalBatch batch, String expectedMessage) {

@@ -1,10 +1,14 @@
 package io.sagaledger.server.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.sagaledger.gateway.Tokens;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -18,8 +22,10 @@ import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Observes the writes and syncs of {@code init} with the JDK Flight Recorder. No node starts, so the host is never dialed. */
+/** Checks the files of {@code init}, and their syncs with the JDK Flight Recorder. No node starts, so the host is never dialed. */
 class ClusterInitializerTest {
     private static final InitOptions OPTIONS = new InitOptions(1, 5, 2, 7100, List.of("node.example"), true, null);
     private static final String WRITE_EVENT = "jdk.FileWrite";
@@ -28,17 +34,19 @@ class ClusterInitializerTest {
     @TempDir
     private static Path root;
 
+    private static Path directory;
     private static Map<Path, Instant> lastWriteTimes;
     private static Map<Path, Instant> lastSyncTimes;
 
     @BeforeAll
     static void recordInitialization(@TempDir Path recordingDirectory) throws Exception {
+        directory = root.resolve("new/cluster");
         Path recordingFile = recordingDirectory.resolve("init.jfr");
         try (Recording recording = new Recording()) {
             recording.enable(WRITE_EVENT).withoutThreshold();
             recording.enable(SYNC_EVENT).withoutThreshold();
             recording.start();
-            ClusterInitializer.initializeCluster(root.resolve("new/cluster"), OPTIONS);
+            ClusterInitializer.initializeCluster(directory, OPTIONS);
             recording.dump(recordingFile);
         }
         List<RecordedEvent> events = RecordingFile.readAllEvents(recordingFile);
@@ -48,7 +56,7 @@ class ClusterInitializerTest {
 
     @Test
     void syncsEachFileAndItsDirectoryAfterTheLastWrite() {
-        assertThat(lastWriteTimes).containsKey(root.resolve("new/cluster/s1n1/" + TlsFiles.CERTIFICATE_FILE));
+        assertThat(lastWriteTimes).containsKey(directory.resolve("s1n1/" + TlsFiles.CERTIFICATE_FILE));
         lastWriteTimes.forEach((file, writeTime) -> {
             assertThat(lastSyncTimes.get(file)).as("sync of %s", file).isAfter(writeTime);
             assertThat(lastSyncTimes.get(file.getParent()))
@@ -62,6 +70,43 @@ class ClusterInitializerTest {
         try (Stream<Path> paths = Files.walk(root)) {
             assertThat(paths.skip(1).map(Path::getParent).distinct()).isSubsetOf(lastSyncTimes.keySet());
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cluster.json", "sagaledger.yaml", "ca.key", "s1n1/node.key", "s1n1/sagaledger.yaml"})
+    void restrictsSecretFileToOwner(String file) throws IOException {
+        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(directory.resolve(file))))
+                .isEqualTo("rw-------");
+    }
+
+    @Test
+    void keepsOperatorTokenOutOfConfig() throws IOException {
+        String token = new ObjectMapper()
+                .readTree(directory.resolve("cluster.json").toFile())
+                .get("operator_token")
+                .asText();
+
+        assertThat(readConfig()).doesNotContain(token).contains(Tokens.hashToken(token));
+    }
+
+    @Test
+    void neverOverwritesCluster() throws IOException {
+        String config = readConfig();
+
+        assertThatThrownBy(() -> ClusterInitializer.initializeCluster(directory, OPTIONS))
+                .hasMessageContaining("never overwrites");
+        assertThat(readConfig()).isEqualTo(config);
+    }
+
+    @Test
+    void rejectsHostCountThatMatchesNeitherSitesNorNodes() {
+        assertThatThrownBy(() ->
+                        new InitOptions(2, 10, 2, 7100, List.of("a.example", "b.example", "c.example"), null, null))
+                .hasMessageContaining("--hosts has 3 entries");
+    }
+
+    private static String readConfig() throws IOException {
+        return Files.readString(directory.resolve(ClusterInitializer.CONFIG_FILE));
     }
 
     private static Map<Path, Instant> findLastTimes(List<RecordedEvent> events, String eventName) {

@@ -3,20 +3,16 @@ package io.sagaledger.server.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.sagaledger.consensus.NodeIds;
-import io.sagaledger.gateway.Tokens;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** No node starts here, so the example hosts are never resolved or dialed. */
 class ConfigLoaderTest {
@@ -41,32 +37,6 @@ class ConfigLoaderTest {
         assertThat(config.self()).isEqualTo(new NodeAddress(node, "b.example", "b.example", 7106, 7107));
         assertThat(config.dataDirectory()).isEqualTo(directory.resolve("s2n2/data"));
         assertThat(config.tls().loadApiContext().isServer()).isTrue();
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"cluster.json", "sagaledger.yaml", "ca.key", "s1n1/node.key", "s1n1/sagaledger.yaml"})
-    void restrictsSecretFileToOwner(String file) throws IOException {
-        assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(directory.resolve(file))))
-                .isEqualTo("rw-------");
-    }
-
-    @Test
-    void keepsOperatorTokenOutOfConfig() throws IOException {
-        String token = new ObjectMapper()
-                .readTree(directory.resolve("cluster.json").toFile())
-                .get("operator_token")
-                .asText();
-
-        assertThat(readConfig()).doesNotContain(token).contains(Tokens.hashToken(token));
-    }
-
-    @Test
-    void neverOverwritesCluster() throws IOException {
-        String config = readConfig();
-
-        assertThatThrownBy(() -> ClusterInitializer.initializeCluster(directory, OPTIONS))
-                .hasMessageContaining("never overwrites");
-        assertThat(readConfig()).isEqualTo(config);
     }
 
     @Test
@@ -124,12 +94,6 @@ class ConfigLoaderTest {
         assertThatThrownBy(() -> loadText("shards: 10\nkey_hash_seed: \"0123456789abcdef\" ]\n"))
                 .hasMessageContaining("line=2")
                 .hasMessageNotContaining("0123456789abcdef");
-    }
-
-    @Test
-    void rejectsHostCountThatMatchesNeitherSitesNorNodes() {
-        assertThatThrownBy(() -> new InitOptions(2, 10, 2, 7100, HOSTS.subList(0, 3), null, null))
-                .hasMessageContaining("--hosts has 3 entries");
     }
 
     private static String readConfig() throws IOException {

@@ -1,0 +1,93 @@
+package io.sagaledger.ledger.table;
+
+import static io.sagaledger.ledger.table.Snapshots.serializeSnapshot;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.carrotsearch.hppc.LongArrayList;
+import io.sagaledger.codec.SnapshotPart;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class RowMapTest {
+    @Property(tries = 100)
+    void matchesHashMapInOverlappingSnapshots(@ForAll Random random) {
+        RowMap table = new RowMap(2, 4);
+        Map<Long, Long> model = new HashMap<>();
+        List<Runnable> snapshotChecks = new ArrayList<>();
+        for (int operation = 0; operation < 2_000; operation++) {
+            long key = 1 + random.nextLong(200);
+            table.prefetchRows(LongArrayList.from(key, key + 1, key + 2));
+            Row found = table.findRow(key);
+            assertThat(found == null ? null : found.get(1)).isEqualTo(model.get(key));
+            if (random.nextInt(3) == 0) {
+                table.remove(key);
+                model.remove(key);
+            } else {
+                long delta = random.nextLong();
+                table.findOrInsert(key).add(1, delta);
+                model.merge(key, delta, Long::sum);
+            }
+            if (random.nextInt(100) == 0) {
+                snapshotChecks.add(createSnapshotCheck(table, model));
+                snapshotChecks.add(createSnapshotCheck(table, model));
+            }
+            if (!snapshotChecks.isEmpty() && random.nextInt(70) == 0) {
+                snapshotChecks.remove(random.nextInt(snapshotChecks.size())).run();
+            }
+        }
+        snapshotChecks.forEach(Runnable::run);
+    }
+
+    @Test
+    void snapshotIsStableWhileAnotherThreadModifiesTheTable() {
+        int rowCount = 20_000;
+        RowMap table = new RowMap(2, 64);
+        for (int round = 0; round < 100; round++) {
+            TableSnapshot snapshot = table.captureRows();
+            CompletableFuture<Long> sum = CompletableFuture.supplyAsync(() -> {
+                long[] total = {0};
+                snapshot.forEachRow(row -> total[0] += row.get(1));
+                return total[0];
+            });
+            for (int key = 1; key <= rowCount; key++) {
+                table.findOrInsert(key).add(1, 1);
+            }
+            assertThat(sum.join()).isEqualTo((long) round * rowCount);
+        }
+    }
+
+    @Test
+    void restoresWithAnotherPageCount() {
+        RowMap table = new RowMap(2, 16);
+        IntStream.rangeClosed(1, 5_000).forEach(key -> table.findOrInsert(key).set(1, -key));
+
+        for (int pageCount : new int[] {2, 128}) {
+            RowMap restored = new RowMap(2, pageCount);
+            restored.restore(serializeSnapshot(table.takeSnapshot()));
+
+            assertThat(restored.size()).isEqualTo(table.size());
+            assertThat(IntStream.rangeClosed(1, 5_000))
+                    .allMatch(key -> restored.findRow(key).get(1) == -key);
+        }
+    }
+
+    private static Runnable createSnapshotCheck(RowMap table, Map<Long, Long> model) {
+        SnapshotPart snapshot = table.takeSnapshot();
+        Map<Long, Long> expected = Map.copyOf(model);
+        return () -> {
+            RowMap restored = new RowMap(2, 4);
+            restored.restore(serializeSnapshot(snapshot));
+            Map<Long, Long> actual = new HashMap<>();
+            restored.forEachRow(row -> actual.put(row.get(RowMap.KEY_COLUMN), row.get(1)));
+            assertThat(actual).isEqualTo(expected).hasSize(restored.size());
+        };
+    }
+}
