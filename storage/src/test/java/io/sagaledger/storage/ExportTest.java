@@ -29,7 +29,6 @@ class ExportTest {
         cluster.drainEvents();
         assertThat(blocks.getFirst()).hasSize((int) export.getSizeBytes(ShardExport.Part.HISTORY));
 
-        // A deleted file stays readable while it is open, so the read alone does not show that it is retained.
         assertThat(node.disk.findFiles(TestNode.SHARD_PATH + "history-0-")).hasSize(1);
         export.close();
         replica.writeCheckpoint();
