@@ -3,6 +3,7 @@ package io.sagaledger.shard;
 import io.sagaledger.codec.Snapshot;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.LogPosition;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -39,15 +40,34 @@ final class Checkpointer {
         logBytes += entry.payload().length + ENTRY_OVERHEAD_BYTES;
     }
 
-    void writeIfDue(ShardState state) {
+    /**
+     * Starts the due checkpoint with the oldest log entry, unless one of a worker's {@code replicas} is writing one. A snapshot that
+     * waits for the disk soon holds a copy of every page of its shard, so simultaneous ones would double the worker's memory.
+     */
+    static void writeNextCheckpoint(List<Replica> replicas) {
+        Checkpointer next = null;
+        for (Replica replica : replicas) {
+            Checkpointer candidate = replica.getCheckpointer();
+            if (candidate.writing) {
+                return;
+            }
+            if (candidate.isDue() && (next == null || candidate.firstEntryNanos < next.firstEntryNanos)) {
+                next = candidate;
+            }
+        }
+        if (next != null) {
+            next.writeCheckpoint();
+        }
+    }
+
+    private boolean isDue() {
         // Waiting for as many log bytes as the last checkpoint had bounds the write amplification.
         boolean logFull =
                 logBytes >= staggerFactor * Math.max(context.getConfig().checkpointLogBytes(), checkpointBytes);
         long intervalNanos = MIN_IDLE_INTERVAL_NANOS + checkpointBytes * IDLE_INTERVAL_NANOS_PER_BYTE;
         boolean logOld = logBytes > 0 && context.getNowNanos() - firstEntryNanos >= staggerFactor * intervalNanos;
-        if (!writing && (logFull || logOld || replica.getStore().isCheckpointDamaged())) {
-            writeCheckpoint(state.getPosition(), state.takeSnapshot());
-        }
+        return !replica.isInstallingSnapshot()
+                && (logFull || logOld || replica.getStore().isCheckpointDamaged());
     }
 
     /** Runs {@code action} as soon as no checkpoint is being written. */
@@ -59,7 +79,9 @@ final class Checkpointer {
         }
     }
 
-    private void writeCheckpoint(LogPosition position, Snapshot snapshot) {
+    private void writeCheckpoint() {
+        LogPosition position = replica.getState().getPosition();
+        Snapshot snapshot = replica.getState().takeSnapshot();
         writing = true;
         logBytes = 0;
         AtomicLong writtenBytes = new AtomicLong();

@@ -116,6 +116,10 @@ final class Replica {
         return backupSource;
     }
 
+    Checkpointer getCheckpointer() {
+        return checkpointer;
+    }
+
     ChannelSender getSender() {
         return sender;
     }
@@ -328,9 +332,6 @@ final class Replica {
         Owner owner = getOwner();
         if (owner != null) {
             owner.onTick();
-        }
-        if (!installing) {
-            checkpointer.writeIfDue(state);
         }
     }
 

@@ -187,6 +187,7 @@ public final class ShardHost implements ConsensusListener {
                 replica.expireCalls();
             }
         }
+        Checkpointer.writeNextCheckpoint(replicas.getAll());
         router.onTick();
     }
 

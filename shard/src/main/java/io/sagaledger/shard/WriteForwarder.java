@@ -178,7 +178,6 @@ final class WriteForwarder {
             }
         }
         forwardUnsentWrites();
-        admitWaitingWrites();
         waitingWrites.expireWrites(context.getNowNanos());
     }
 
