@@ -85,7 +85,15 @@ final class Benchmark {
                 cleanUp(driver);
             }
             return report;
+        } catch (IOException exception) {
+            collectNodeExits().forEach(progress::println);
+            throw exception;
         }
+    }
+
+    /** With {@code --no-faults}, another process may have killed the nodes. */
+    private List<String> collectNodeExits() throws IOException {
+        return options.noFaults ? List.of() : cluster.saveLogsOfExitedNodes(options.outputFile);
     }
 
     private @Nullable ShardDirectory readShardDirectory(AdminClient admin) throws IOException, InterruptedException {
@@ -171,6 +179,7 @@ final class Benchmark {
                 new LoadRun(cluster, environment, scenario.getPhases(), progress).runLoad(driver, faults, resources);
         EventFollower.Summary eventSummary = events == null ? null : events.stopFollowing(EVENT_CATCH_UP_TIMEOUT);
         FinalCheck.Summary checks = runFinalCheck(environment, driver, events);
+        collectNodeExits().forEach(findings::addViolation);
         DiskReport disk = DiskReport.fromUsage(
                 diskBytesBefore,
                 resources.measureDiskUsage(),

@@ -54,6 +54,18 @@ class BenchCommandTest {
         assertThat(firstAttempt.at("/response/balance")).isEqualTo(firstAttempt.at("/request/opening_balance"));
     }
 
+    @Test
+    void releasesHoldWhoseCreationWasNotAnswered() throws IOException {
+        var ledger = new FakeLedger(Defect.LOSES_HOLD_RESPONSE);
+
+        assertThat(runOnCluster(ledger, SiteBehaviour.HEALTHY, PEAK))
+                .as("%s", console)
+                .isZero();
+
+        assertThat(readReport().path("miss_count").asInt()).isOne();
+        assertThat(ledger.sumAccounts("held")).isZero();
+    }
+
     @ParameterizedTest
     @CsvSource({
         "FORGETS_TRANSFER, false, got status=404",

@@ -23,7 +23,9 @@ final class FakeLedger {
         /** Not a wrong answer, only a miss. */
         REFUSES_TRANSFER,
         /** Not a wrong answer, only a miss. */
-        EXPIRES_TRANSFER
+        EXPIRES_TRANSFER,
+        /** Applies one hold of the load with an unknown outcome, and refuses its retry. Only a miss. */
+        LOSES_HOLD_RESPONSE
     }
 
     private static final int DEFECTIVE_TRANSFER_NUMBER = 20;
@@ -35,6 +37,7 @@ final class FakeLedger {
     private final Map<String, ObjectNode> transfersByKey = new HashMap<>();
     private final List<ObjectNode> transfers = new ArrayList<>();
     private int plainTransferCount;
+    private String unansweredHoldKey;
     private long issued;
     private long collectedFees;
 
@@ -49,8 +52,7 @@ final class FakeLedger {
             case "get_account" -> accounts.get(line.path("id").asLong());
             case "get_transfer" -> transfersByKey.get(line.path("key").asText());
             case "create_transfer" -> createTransfer(line);
-            case "create_hold" ->
-                transfersByKey.computeIfAbsent(line.path("key").asText(), _ -> openHold(line));
+            case "create_hold" -> createHold(line);
             case "accept_transfer" ->
                 settleHold(
                         transfers.get(line.path("id").asInt()),
@@ -109,6 +111,19 @@ final class FakeLedger {
             collectedFees -= line.path("amount").asLong();
         }
         return activeDefect == Defect.APPLIES_REFUSED_TRANSFER ? createError(429, "overloaded") : transfer;
+    }
+
+    private ObjectNode createHold(JsonNode line) {
+        String key = line.path("key").asText();
+        if (key.equals(unansweredHoldKey)) {
+            return createError(429, "overloaded");
+        }
+        ObjectNode hold = transfersByKey.computeIfAbsent(key, _ -> openHold(line));
+        if (defect == Defect.LOSES_HOLD_RESPONSE && plainTransferCount > 0 && unansweredHoldKey == null) {
+            unansweredHoldKey = key;
+            return createError(504, "outcome_unknown");
+        }
+        return hold;
     }
 
     private ObjectNode openHold(JsonNode line) {

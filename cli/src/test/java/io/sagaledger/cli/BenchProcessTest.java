@@ -7,7 +7,10 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -22,9 +25,13 @@ class BenchProcessTest {
     @TempDir
     private Path directory;
 
+    /** Includes the nodes of the cluster that other test classes share. */
+    private final List<ProcessHandle> earlierProcesses =
+            ProcessHandle.current().children().toList();
+
     @Test
     void checksEveryKeyOfPeakOverHttp2WhileSiteIsPaused() throws IOException {
-        JsonNode report = runBench("--workload peak --protocol http2 --fault 2:pause:s2");
+        JsonNode report = runBench("--workload peak --protocol http2 --fault 2:pause:s2", 0);
 
         assertThat(report.at("/checks/key_count").asInt())
                 .as("300 sagas and 38 initial holds")
@@ -35,19 +42,45 @@ class BenchProcessTest {
 
     @Test
     void completesSagasThroughApprovalEndpoint() throws IOException {
-        JsonNode report = runBench("--workload approval");
+        JsonNode report = runBench("--workload approval", 0);
 
         assertThat(report.at("/checks/key_count").asInt()).isEqualTo(300);
         assertThat(report.at("/other_latency_ms/decision/count").asInt()).isPositive();
     }
 
-    private JsonNode runBench(String options) throws IOException {
+    @Test
+    void reportsNodeThatExitsWithoutInjectedFaultAndSavesItsLog() throws IOException {
+        var _ = CompletableFuture.runAsync(() -> {
+            waitForNodeProcess("s2n1").onExit().join();
+            waitForNodeProcess("s3n1").destroyForcibly();
+        });
+
+        JsonNode report = runBench("--workload transfers --fault 1:kill:s2", 1);
+
+        assertThat(report.path("violation_count").asInt()).isOne();
+        assertThat(report.at("/violations/0").asText()).startsWith("node=s3n1 exited");
+        assertThat(directory.resolve("report.json.s3n1.log")).content().contains("The node is ready");
+    }
+
+    private ProcessHandle waitForNodeProcess(String nodeId) {
+        while (true) {
+            for (ProcessHandle process : ProcessHandle.current().children().toList()) {
+                if (!earlierProcesses.contains(process)
+                        && process.info().commandLine().orElse("").endsWith("--id " + nodeId)) {
+                    return process;
+                }
+            }
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
+        }
+    }
+
+    private JsonNode runBench(String options, int expectedExitCode) throws IOException {
         Path reportFile = directory.resolve("report.json");
         String[] arguments = Stream.concat(
                         Arrays.stream((SMALL_RUN + options).split(" ")), Stream.of("--output=" + reportFile))
                 .toArray(String[]::new);
 
-        assertThat(Main.executeCommand(arguments)).isZero();
+        assertThat(Main.executeCommand(arguments)).isEqualTo(expectedExitCode);
 
         JsonNode report = new ObjectMapper().readTree(reportFile.toFile());
         assertThat(report.path("completed_per_s").asDouble()).isPositive();

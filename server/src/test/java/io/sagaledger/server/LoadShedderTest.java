@@ -136,10 +136,10 @@ class LoadShedderTest {
     }
 
     private static double measureRefusedFraction(LoadShedder shedder, Request request) {
-        return LongStream.range(0, 1_000)
+        return LongStream.range(0, 10_000)
                         .filter(_ -> shedder.shouldRefuse(request))
                         .count()
-                / 1_000.0;
+                / 10_000.0;
     }
 
     private static long findAccount(int node, int worker) {

@@ -58,6 +58,10 @@ public record Fault(double atSeconds, String action, List<String> targets) {
         return OUTAGE_ACTIONS.contains(action);
     }
 
+    boolean killsProcesses() {
+        return action.equals("kill") || action.equals("restart");
+    }
+
     boolean partitionsSingleNode() {
         return action.equals("partition") && targets.stream().anyMatch(target -> target.contains("n"));
     }

@@ -17,11 +17,14 @@ public final class TargetCluster implements AutoCloseable {
     private final ClusterAccess access;
     private final @Nullable LocalCluster localCluster;
     private final boolean exclusive;
+    /** Null for an existing cluster, whose nodes another process may stop. */
+    private final @Nullable NodeExits nodeExits;
 
     private TargetCluster(ClusterFile file, @Nullable LocalCluster localCluster, boolean exclusive) throws IOException {
         access = createAccess(file);
         this.localCluster = localCluster;
         this.exclusive = exclusive;
+        nodeExits = exclusive && localCluster != null ? new NodeExits(localCluster) : null;
     }
 
     /** Starts a local cluster, which {@link #close()} removes. */
@@ -65,6 +68,11 @@ public final class TargetCluster implements AutoCloseable {
         return localCluster == null ? null : localCluster.getOptions().network().toString();
     }
 
+    /** Saves the log of each node that exited without an injected fault next to {@code reportFile}, and returns a message for each. */
+    public List<String> saveLogsOfExitedNodes(Path reportFile) throws IOException {
+        return nodeExits == null ? List.of() : nodeExits.saveLogs(reportFile);
+    }
+
     @Override
     public void close() {
         if (exclusive && localCluster != null) {
@@ -73,6 +81,9 @@ public final class TargetCluster implements AutoCloseable {
     }
 
     void injectFault(Fault fault) throws IOException, InterruptedException {
+        if (nodeExits != null) {
+            nodeExits.recordFault(fault);
+        }
         Objects.requireNonNull(localCluster).getFaults().injectFault(fault.action(), fault.targets());
     }
 

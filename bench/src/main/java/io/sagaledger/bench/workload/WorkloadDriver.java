@@ -6,13 +6,17 @@ import io.sagaledger.bench.Scenario;
 import io.sagaledger.bench.check.ExpectedSaga;
 import io.sagaledger.bench.client.ApiRequest.CreateAccount;
 import io.sagaledger.bench.client.ApiRequest.DecideHold;
+import io.sagaledger.bench.client.ApiRequest.GetTransfer;
+import io.sagaledger.bench.client.ApiRequest.SagaMode;
 import io.sagaledger.bench.client.ClientConfig;
 import io.sagaledger.bench.client.FailoverClient;
+import io.sagaledger.bench.client.Result;
 import io.sagaledger.bench.client.SagaState;
 import io.sagaledger.bench.cluster.AdminClient;
 import io.sagaledger.bench.cluster.Fault;
 import io.sagaledger.bench.load.Activity;
 import io.sagaledger.bench.load.ArrivalSchedule;
+import io.sagaledger.bench.load.BulkJob;
 import io.sagaledger.bench.load.Phase;
 import io.sagaledger.bench.metrics.RunClock;
 import io.sagaledger.bench.report.PreloadReport;
@@ -118,16 +122,34 @@ final class WorkloadDriver implements Scenario.Driver {
 
     @Override
     public void cleanUp() throws IOException, InterruptedException {
-        environment.workers().runBulkJobs(workerIndex -> (_, job) -> {
-            OpenHolds holds = participants.get(workerIndex).sagas().getOpenHolds();
-            boolean hasHold = holds.drainInbox() > 0;
-            if (hasHold) {
-                job.submitRequest(new DecideHold(holds.removeOldest().transferId(), false, 0), _ -> {});
-            }
-            return hasHold;
-        });
+        releaseHolds();
         for (int workerIndex : trackersByWorker.keySet()) {
             environment.admin().setApprovalUrl(participants.get(workerIndex).name(), null);
+        }
+    }
+
+    /** {@link OpenHolds} lacks the holds whose creation or decision went unanswered, so this looks up every unfinished one. */
+    private void releaseHolds() throws IOException {
+        environment.workers().runBulkJobs(workerIndex -> (sagaIndex, job) -> {
+            ExpectedSaga saga = getExpectedSaga(workerIndex, sagaIndex);
+            if (saga != null
+                    && saga.request().mode() == SagaMode.HOLD
+                    && !saga.outcome().observation().isTerminal()) {
+                job.submitRequest(
+                        new GetTransfer(saga.request().payer(), saga.request().key()),
+                        result -> rejectIfHeld(result, job));
+            }
+            return saga != null;
+        });
+    }
+
+    private static void rejectIfHeld(Result hold, BulkJob job) {
+        if (hold.state == SagaState.HELD) {
+            job.submitRequest(new DecideHold(hold.transferId, false, 0), result -> {
+                if (!result.state.isTerminal()) {
+                    job.failJob("transfer=%s was not released: %s".formatted(hold.transferId, result));
+                }
+            });
         }
     }
 
