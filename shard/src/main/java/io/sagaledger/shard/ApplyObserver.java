@@ -13,6 +13,6 @@ interface ApplyObserver extends SagaEffects {
     /** Reports that the key of a write that this site forwarded is in use. */
     void onRetryApplied(long requestId);
 
-    /** Reports that the state is exactly that of every cut above the previous number and up to {@code cutNumber}. */
-    void onCut(long cutNumber);
+    /** Reports that the state is exactly that of every cut from {@code firstCutNumber} to {@code lastCutNumber}. */
+    void onCuts(long firstCutNumber, long lastCutNumber);
 }

@@ -63,11 +63,11 @@ final class CutCoordinator {
     }
 
     private void captureCut(Map<Integer, Reply.CutOpened> opened) {
-        long cutNumber = 1
-                + opened.values().stream()
-                        .mapToLong(Reply.CutOpened::cutNumber)
-                        .max()
-                        .orElse(0);
+        long maxCutNumber = opened.values().stream()
+                .mapToLong(Reply.CutOpened::cutNumber)
+                .max()
+                .orElse(0);
+        long cutNumber = CutQuery.selectCutNumber(query, maxCutNumber + 1);
         BiConsumer<Integer, Consumer<Reply>> sender = (shard, onReply) -> {
             Reply.CutOpened registration = Objects.requireNonNull(opened.get(shard));
             router.callNode(

@@ -15,41 +15,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
-/**
- * One replica's part in reads at a consistent cut. A channel message can start a cut before the coordinator names it, so a query
- * registers first and is captured at every cut from then on.
- */
+/** One replica's part in reads at a consistent cut. */
 final class CutParticipant {
     private static final int MAX_OPEN_QUERIES = 1024;
     private static final long QUERY_TIMEOUT_NANOS = 8_000_000_000L;
     private static final long PROPOSAL_INTERVAL_NANOS = 300_000_000;
 
-    private record Capture(long cutNumber, Answer answer, long[] appliedSequences, List<Reply.CreditReply> credits) {}
-
     private record MessageWaiter(long[] sequences, long deadlineNanos, Consumer<Reply> callback) {}
-
-    private static final class OpenQuery {
-        final long id;
-        final Call.OpenCut call;
-        final long deadlineNanos;
-        final List<Capture> captures = new ArrayList<>();
-        long cutNumber;
-
-        @Nullable
-        Consumer<Reply> callback;
-
-        OpenQuery(long id, Call.OpenCut call, long deadlineNanos) {
-            this.id = id;
-            this.call = call;
-            this.deadlineNanos = deadlineNanos;
-        }
-    }
 
     private final HostContext context;
     private final Replica replica;
-    private final Map<Long, OpenQuery> queries = new LinkedHashMap<>();
+    private final Map<Long, CutQuery> queries = new LinkedHashMap<>();
     private final ArrayDeque<MessageWaiter> messageWaiters = new ArrayDeque<>();
     private long requiredCutNumber;
     private long nextProposalNanos = Long.MIN_VALUE;
@@ -66,19 +43,24 @@ final class CutParticipant {
                     "The shard has %d audits and multi-account reads in progress.".formatted(queries.size()));
         }
         long queryId = context.createUniqueId();
-        queries.put(queryId, new OpenQuery(queryId, call, context.getNowNanos() + QUERY_TIMEOUT_NANOS));
+        queries.put(queryId, new CutQuery(queryId, call, context.getNowNanos() + QUERY_TIMEOUT_NANOS));
         return new Reply.CutOpened(
                 context.getConfig().node(), queryId, replica.getChannels().getCutNumber());
     }
 
     void captureCut(Call.CaptureCut call, Consumer<Reply> callback) {
-        OpenQuery query = queries.get(call.queryId());
+        CutQuery query = queries.get(call.queryId());
         if (query == null) {
             callback.accept(Reply.Failed.NOT_SERVING);
             return;
         }
-        query.cutNumber = call.cutNumber();
-        query.callback = callback;
+        query.nameCut(call.cutNumber(), callback);
+        if (query.findNamedCapture() == null
+                && call.cutNumber() <= replica.getChannels().getCutNumber()) {
+            // A capture at a later cut would be inconsistent with the other shards.
+            failQuery(query);
+            return;
+        }
         replyIfCaptured(query);
         requireCut(call.cutNumber());
     }
@@ -95,27 +77,43 @@ final class CutParticipant {
         messageWaiters.add(new MessageWaiter(sequences, context.getNowNanos() + QUERY_TIMEOUT_NANOS, callback));
     }
 
-    void onCut(long cutNumber) {
-        if (queries.isEmpty()) {
+    /** Called when the shard's cut number advances from {@code firstCutNumber - 1} to {@code lastCutNumber}. */
+    void onCuts(long firstCutNumber, long lastCutNumber) {
+        List<CutQuery> dueQueries = queries.values().stream()
+                .filter(query -> query.needsCapture(firstCutNumber, lastCutNumber))
+                .toList();
+        if (dueQueries.isEmpty()) {
             return;
         }
         long[] appliedSequences = replica.getChannels().copyAppliedSequences();
         List<Reply.CreditReply> credits = listCreditReplies();
-        for (OpenQuery query : List.copyOf(queries.values())) {
-            if (query.call.query() instanceof Request.GetAccounts(long[] sortedAccounts)) {
-                List<Reply.CreditReply> ownCredits = credits.stream()
-                        .filter(credit -> Arrays.binarySearch(
-                                        sortedAccounts, credit.credited().payer())
-                                >= 0)
-                        .toList();
-                query.captures.add(new Capture(
-                        cutNumber, readAccounts(query.call.principal(), sortedAccounts), appliedSequences, ownCredits));
-            } else if (query.call.query() instanceof Request.GetAudit(boolean deep)) {
-                query.captures.add(
-                        new Capture(cutNumber, replica.getMachine().captureAudit(deep), appliedSequences, credits));
-            }
+        for (CutQuery query : dueQueries) {
+            query.addCapture(new CutQuery.Capture(
+                    firstCutNumber,
+                    lastCutNumber,
+                    context.getNowNanos(),
+                    captureAnswer(query.call),
+                    appliedSequences,
+                    selectCredits(query.call.query(), credits)));
             replyIfCaptured(query);
         }
+    }
+
+    private Answer captureAnswer(Call.OpenCut call) {
+        return call.query() instanceof Request.GetAccounts(long[] sortedAccounts)
+                ? readAccounts(call.principal(), sortedAccounts)
+                : replica.getMachine().captureAudit(CutQuery.isDeepAudit(call.query()));
+    }
+
+    private static List<Reply.CreditReply> selectCredits(Request query, List<Reply.CreditReply> credits) {
+        if (query instanceof Request.GetAccounts(long[] sortedAccounts)) {
+            return credits.stream()
+                    .filter(credit -> Arrays.binarySearch(
+                                    sortedAccounts, credit.credited().payer())
+                            >= 0)
+                    .toList();
+        }
+        return credits;
     }
 
     private Answer readAccounts(Principal principal, long[] accountIds) {
@@ -149,23 +147,23 @@ final class CutParticipant {
         return credits;
     }
 
-    private void replyIfCaptured(OpenQuery query) {
-        Consumer<Reply> callback = query.callback;
-        if (callback == null) {
-            return;
+    private void replyIfCaptured(CutQuery query) {
+        CutQuery.Capture capture = query.findNamedCapture();
+        if (capture != null) {
+            queries.remove(query.id);
+            replica.getAnswers()
+                    .resolveAnswer(
+                            capture.answer(),
+                            response -> query.sendReply(
+                                    new Reply.CutCaptured(response, capture.appliedSequences(), capture.credits())),
+                            query::sendReply);
         }
-        for (Capture capture : query.captures) {
-            if (capture.cutNumber() >= query.cutNumber) {
-                queries.remove(query.id);
-                replica.getAnswers()
-                        .resolveAnswer(
-                                capture.answer(),
-                                response -> callback.accept(
-                                        new Reply.CutCaptured(response, capture.appliedSequences(), capture.credits())),
-                                callback);
-                return;
-            }
-        }
+    }
+
+    /** Makes the coordinator start again. */
+    private void failQuery(CutQuery query) {
+        queries.remove(query.id);
+        query.sendReply(Reply.Failed.NOT_SERVING);
     }
 
     private void proposeCut() {
@@ -183,6 +181,7 @@ final class CutParticipant {
     }
 
     void onTick() {
+        queries.values().forEach(query -> query.expireSnapshots(context.getNowNanos()));
         if (context.getNowNanos() >= nextProposalNanos) {
             proposeCut();
         }
@@ -200,12 +199,9 @@ final class CutParticipant {
 
     /** Fails the queries whose deadline is not after {@code timeNanos}. */
     void expireCuts(long timeNanos) {
-        for (OpenQuery query : List.copyOf(queries.values())) {
+        for (CutQuery query : List.copyOf(queries.values())) {
             if (query.deadlineNanos <= timeNanos) {
-                queries.remove(query.id);
-                if (query.callback != null) {
-                    query.callback.accept(Reply.Failed.NOT_SERVING);
-                }
+                failQuery(query);
             }
         }
         while (!messageWaiters.isEmpty() && messageWaiters.element().deadlineNanos() <= timeNanos) {

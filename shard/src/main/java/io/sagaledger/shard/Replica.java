@@ -394,9 +394,9 @@ final class Replica {
         }
 
         @Override
-        public void onCut(long cutNumber) {
-            cuts.onCut(cutNumber);
-            backupSource.onCut(cutNumber);
+        public void onCuts(long firstCutNumber, long lastCutNumber) {
+            cuts.onCuts(firstCutNumber, lastCutNumber);
+            backupSource.onCut(lastCutNumber);
         }
     }
 }

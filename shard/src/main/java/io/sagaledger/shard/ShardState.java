@@ -131,9 +131,10 @@ final class ShardState {
     }
 
     private void advanceCut(long cutNumber, ApplyObserver observer) {
-        if (cutNumber > channels.getCutNumber()) {
+        long previousCutNumber = channels.getCutNumber();
+        if (cutNumber > previousCutNumber) {
             channels.setCutNumber(cutNumber);
-            observer.onCut(cutNumber);
+            observer.onCuts(previousCutNumber + 1, cutNumber);
         }
     }
 

@@ -2,14 +2,11 @@ package io.sagaledger.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sagaledger.consensus.ConsensusCommands;
 import io.sagaledger.consensus.LogEntry;
-import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -23,22 +20,7 @@ class CheckpointerTest {
 
     @BeforeEach
     void applyOneEntryPerShard() {
-        ConsensusCommands consensus = createStub(ConsensusCommands.class, (_, _) -> null);
-        HostEnvironment environment = createStub(HostEnvironment.class, (method, _) -> switch (method) {
-            case "getNanoTime" -> nowNanos;
-            case "getConsensus" -> consensus;
-            default -> null;
-        });
-        var config = new HostConfig(
-                0,
-                0,
-                1,
-                1,
-                HostConfig.DEFAULT_ENTRY_INTERVAL_NANOS,
-                HostConfig.DEFAULT_CHECKPOINT_LOG_BYTES,
-                HostConfig.DEFAULT_MAX_IN_FLIGHT_SAGAS,
-                HostConfig.DEFAULT_MIN_WRITE_WINDOW);
-        host = new ShardHost(config, Topology.createUniform(3, 1, 1), environment);
+        host = new ShardHost(Stubs.CONFIG, Topology.createUniform(3, 1, 1), Stubs.createEnvironment(() -> nowNanos));
         for (int shard = 0; shard < SHARDS_BY_LOG_AGE.size(); shard++) {
             host.addReplica(shard, createStore(shard));
         }
@@ -88,18 +70,6 @@ class CheckpointerTest {
     }
 
     private ShardStore createStore(int shard) {
-        return createStub(ShardStore.class, (method, arguments) -> switch (method) {
-            case "writeCheckpoint" -> pendingCheckpoints.put(shard, (Runnable) arguments[2]);
-            case "isCheckpointDamaged" -> false;
-            case "getNextOffset" -> 1L;
-            default -> null;
-        });
-    }
-
-    private static <T> T createStub(Class<T> type, BiFunction<String, Object[], Object> handler) {
-        return type.cast(Proxy.newProxyInstance(
-                type.getClassLoader(),
-                new Class<?>[] {type},
-                (_, method, arguments) -> handler.apply(method.getName(), arguments)));
+        return Stubs.createStore(onDurable -> pendingCheckpoints.put(shard, onDurable));
     }
 }

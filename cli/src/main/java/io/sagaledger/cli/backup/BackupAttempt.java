@@ -26,7 +26,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Coordinates one cut: selects a replica of each shard, registers the cut with all of them, requests it and downloads it. */
 final class BackupAttempt implements AutoCloseable {
-    /** Exceeds the cuts that audits and multi-account reads can take, at one per commit, during the registration. */
+    /** Exceeds the cuts that audits and multi-account reads can take during the registration. */
     private static final long CUT_ADVANCE = 4096;
 
     private static final int CONCURRENT_SHARDS = 8;
