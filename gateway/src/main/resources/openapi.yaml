@@ -304,12 +304,16 @@ paths:
                   cluster_id: {type: string}
                   key_hash_seed: {type: string}
                   shard_count: {type: integer}
+                  heap_bytes: {type: integer, format: int64, description: The node's maximum heap.}
                   replicas:
                     type: array
                     items:
                       type: object
                       required: [shard, cut]
-                      properties: {shard: {type: integer}, cut: {type: integer, format: int64}}
+                      properties:
+                        shard: {type: integer}
+                        cut: {type: integer, format: int64}
+                        table_bytes: {type: integer, format: int64, description: The estimated heap size of its accounts and sagas.}
         default: {$ref: '#/components/responses/Problem'}
 
   /v1/backup/{cut}/{shard}:

@@ -2,6 +2,7 @@ package io.sagaledger.shard;
 
 import io.sagaledger.protocol.ErrorCode;
 import io.sagaledger.protocol.Response;
+import io.sagaledger.protocol.SagaStatistics;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -13,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BackupSource {
     public static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
+
+    // Measured heap sizes, from docs/state-machine.md.
+    private static final int BYTES_PER_ACCOUNT = 72;
+    private static final int BYTES_PER_SAGA = 254;
 
     private static final class Registration {
         final long cutNumber;
@@ -49,6 +54,12 @@ public final class BackupSource {
 
     public long getCutNumber() {
         return replica.getChannels().getCutNumber();
+    }
+
+    /** Returns the approximate heap size of the replica's tables, which is the most that a snapshot can copy. */
+    public long estimateTableBytes() {
+        SagaStatistics statistics = replica.getMachine().getStatistics();
+        return statistics.accounts() * BYTES_PER_ACCOUNT + statistics.inFlight() * BYTES_PER_SAGA;
     }
 
     /** Registers a backup. The read barrier proves that the cut follows every write acknowledged before this call. */

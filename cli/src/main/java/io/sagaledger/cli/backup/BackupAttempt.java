@@ -12,7 +12,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -84,29 +83,37 @@ final class BackupAttempt implements AutoCloseable {
                 files);
     }
 
-    /** Selects, for each shard, the first node that has a serving replica of it. */
+    /** Queries the nodes in order of preference, until they have capacity for all shards. */
     private Selection selectReplicas() throws IOException, InterruptedException {
-        Map<Integer, URI> nodesByShard = new TreeMap<>();
+        var selector = new ReplicaSelector();
         List<String> failures = new ArrayList<>();
         long maxCutNumber = 0;
+        JsonNode description = null;
         for (URI node : nodes) {
             try {
-                JsonNode description = api.requestJson("GET", node.resolve("/v1/backup"));
+                description = api.requestJson("GET", node.resolve("/v1/backup"));
+                selector.addNode(node, description);
                 for (JsonNode replica : description.path("replicas")) {
-                    nodesByShard.putIfAbsent(replica.path("shard").asInt(), node);
                     maxCutNumber = Math.max(maxCutNumber, replica.path("cut").asLong());
                 }
-                if (nodesByShard.size()
-                        == new Sharding(description.path("shard_count").asInt()).getGroupCount()) {
-                    return new Selection(description, nodesByShard, maxCutNumber);
+                if (selector.getAssignedCount() == getGroupCount(description)) {
+                    break;
                 }
             } catch (IOException error) {
                 failures.add(String.valueOf(error.getMessage()));
             }
         }
-        throw new IOException(
-                "a backup needs a serving replica of every shard, but the nodes have only shards=%s; failures=%s"
-                        .formatted(nodesByShard.keySet(), failures));
+        Map<Integer, URI> nodesByShard = selector.finishSelection();
+        if (description == null || nodesByShard.size() != getGroupCount(description)) {
+            throw new IOException(
+                    "a backup needs a serving replica of every shard, but the nodes have only shards=%s; failures=%s"
+                            .formatted(nodesByShard.keySet(), failures));
+        }
+        return new Selection(description, nodesByShard, maxCutNumber);
+    }
+
+    private static int getGroupCount(JsonNode description) {
+        return new Sharding(description.path("shard_count").asInt()).getGroupCount();
     }
 
     /** Throws the first failure, once no step is running. */

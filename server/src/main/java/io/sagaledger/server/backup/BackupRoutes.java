@@ -65,7 +65,8 @@ public final class BackupRoutes {
                 .objectNode()
                 .put("cluster_id", cluster.id())
                 .put("key_hash_seed", HexFormat.of().toHexDigits(cluster.keyHashSeed()))
-                .put("shard_count", cluster.shardCount());
+                .put("shard_count", cluster.shardCount())
+                .put("heap_bytes", Runtime.getRuntime().maxMemory());
         CompletableFuture<ArrayNode> replicas = CompletableFuture.completedFuture(body.putArray("replicas"));
         for (Mailbox<ShardHost> worker : workers) {
             replicas = replicas.thenCompose(list -> worker.postQuery(host -> addServingReplicas(host, list)));
@@ -77,7 +78,10 @@ public final class BackupRoutes {
         for (int shard = 0; shard < topology.sharding().getGroupCount(); shard++) {
             BackupSource source = host.findBackupSource(shard);
             if (source != null && source.isServing()) {
-                replicas.addObject().put("shard", shard).put("cut", source.getCutNumber());
+                replicas.addObject()
+                        .put("shard", shard)
+                        .put("cut", source.getCutNumber())
+                        .put("table_bytes", source.estimateTableBytes());
             }
         }
         return replicas;
