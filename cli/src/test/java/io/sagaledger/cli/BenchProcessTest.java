@@ -8,9 +8,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -50,19 +50,24 @@ class BenchProcessTest {
 
     @Test
     void reportsNodeThatExitsWithoutInjectedFaultAndSavesItsLog() throws IOException {
-        var _ = CompletableFuture.runAsync(() -> {
-            waitForNodeProcess("s2n1").onExit().join();
-            waitForNodeProcess("s3n1").destroyForcibly();
-        });
-
-        JsonNode report = runBench("--workload transfers --fault 1:kill:s2", 1);
+        ExecutorService executor = Executors.newSingleThreadExecutor();
+        JsonNode report;
+        try {
+            var _ = executor.submit(() -> {
+                waitForNodeProcess("s2n1").onExit().get();
+                return waitForNodeProcess("s3n1").destroyForcibly();
+            });
+            report = runBench("--workload transfers --fault 1:kill:s2", 1);
+        } finally {
+            executor.shutdownNow();
+        }
 
         assertThat(report.path("violation_count").asInt()).isOne();
         assertThat(report.at("/violations/0").asText()).startsWith("node=s3n1 exited");
         assertThat(directory.resolve("report.json.s3n1.log")).content().contains("The node is ready");
     }
 
-    private ProcessHandle waitForNodeProcess(String nodeId) {
+    private ProcessHandle waitForNodeProcess(String nodeId) throws InterruptedException {
         while (true) {
             for (ProcessHandle process : ProcessHandle.current().children().toList()) {
                 if (!earlierProcesses.contains(process)
@@ -70,7 +75,7 @@ class BenchProcessTest {
                     return process;
                 }
             }
-            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
+            Thread.sleep(50);
         }
     }
 

@@ -63,6 +63,24 @@ class ReadScenarioTest {
     }
 
     @Test
+    void completesDeepAuditsWhileOtherCutsOvertakeTheirRegistration() {
+        try (Scenario degraded = new Scenario(4, Scenario.TWO_NODES_PER_SITE)) {
+            var read = new Request.GetAccounts(new long[] {degraded.createAccount(0), degraded.createAccount(5)});
+            degraded.getNode("s5n2").crashProcess();
+            List<Operation> audits = new ArrayList<>();
+            for (int round = 0; round < 400; round++) {
+                degraded.submitRequest("s1n1", read);
+                if (round % 40 == 0) {
+                    audits.add(degraded.submitRequest("s5n1", new Request.GetAudit(true)));
+                }
+                degraded.runFor(20 * MILLISECOND);
+            }
+
+            assertThat(audits).map(degraded::awaitResponse).hasOnlyElementsOfType(Response.Audit.class);
+        }
+    }
+
+    @Test
     void repeatsLostCutProposalWhenMonotonicClockIsNegative() {
         // Each host's clock has a random origin. Site 1 is excluded, because it owns shard 0 and proposes that cut
         // locally.

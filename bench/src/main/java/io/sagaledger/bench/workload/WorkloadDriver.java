@@ -122,10 +122,10 @@ final class WorkloadDriver implements Scenario.Driver {
 
     @Override
     public void cleanUp() throws IOException, InterruptedException {
-        releaseHolds();
         for (int workerIndex : trackersByWorker.keySet()) {
             environment.admin().setApprovalUrl(participants.get(workerIndex).name(), null);
         }
+        releaseHolds();
     }
 
     /** {@link OpenHolds} lacks the holds whose creation or decision went unanswered, so this looks up every unfinished one. */
