@@ -65,8 +65,10 @@ class ReadScenarioTest {
     @Test
     void completesDeepAuditsWhileOtherCutsOvertakeTheirRegistration() {
         try (Scenario degraded = new Scenario(4, Scenario.TWO_NODES_PER_SITE)) {
-            var read = new Request.GetAccounts(new long[] {degraded.createAccount(0), degraded.createAccount(5)});
+            var read = new Request.GetAccounts(new long[] {degraded.createAccount(0)});
+            // Site 5 then registers shards 5 to 9 with site 3, which takes longer than one cut of shard 0.
             degraded.getNode("s5n2").crashProcess();
+            degraded.getNode("s4n2").crashProcess();
             List<Operation> audits = new ArrayList<>();
             for (int round = 0; round < 400; round++) {
                 degraded.submitRequest("s1n1", read);
