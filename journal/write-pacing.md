@@ -41,7 +41,6 @@ is less than history, checkpoints and merges need at 60,000/s. The runs above we
 Pacing is removed; `5831638` is the last build with it. It did not keep `peak` at 300,000/s under 500 ms on one host, and it costs heap: up to 320 MiB of
 history per node, and the copied pages of every checkpoint that waits.
 
-In one `storm` run on that build, the returning site never became ready, took back only 8 of its 12 shards, and a transfer took 3.7 s. That fits a
-node that ran out of memory, but the logs were not kept, so the cause is **not established**. Two further returns with logs were normal. In each, one
-returning node filled its 2.3 GiB heap and needed a full collection, after which 1.6 and 1.8 GiB remained. A later attempt needs a bound on the memory
+In one `storm` run on that build, the returning site never became ready, took back only 8 of its 12 shards, and a transfer took 3.7 s. The logs were not kept. A later
+repetition showed a node that [ran out of memory](snapshot-memory.md), mostly through the waiting checkpoints. A later attempt needs a bound on the memory
 that deferred writes hold. In four `storm` runs on `3a66901` the site was ready after 6 to 7 s, as it was after 8 s in one on `8ab82c8`, with pacing.
