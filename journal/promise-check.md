@@ -195,3 +195,29 @@ throttled, so the run does not specifically test the 30 s limit on write pacing,
 Another model that had written none of the code repeated the full run once on `3a66901`. The record has 189,436 requests, 44,337 transfers and no violation,
 and no node exited. The slowest saga took 25.9 s from its first step, and the slowest response 38.5 s. `bench` found no violation in 11,550,000 keys and had
 2,437,644 misses, all by 429. It left 24,035 holds open, which is still not diagnosed.
+
+## Check after the changes to cuts, checkpoints and backup
+
+Another model that had written none of the code made the full run once on `61bcad8`, with these additions:
+
+- A deep audit and 10 more multi-account reads/s overlap each kill, partition and pause.
+- The node pids are polled every 500 ms, and each exit must match an injected fault.
+- After `bench`'s cleanup, no node's metrics and no site's deep audit may show an open hold.
+- A backup and a restore follow the bursts.
+
+The record has 221,499 requests, 51,097 transfers and no violation of P1 to P9. `bench` found none in 11,550,000 keys, nor in samples of
+the bursts. Five corruptions, applied together, were each detected: a lost transfer, a wrong multi-account sum, an unbalanced deep
+audit, an unexplained exit and a leftover saga.
+
+**The restore check failed for lack of data, so the backup's content is unchecked.** `backup` wrote 3.55 GB in 37 s. The harness's overall
+timeout ended `dev restore` after 129 s, when it had written 17.7 GB and reached the last node's last shard. It was not repeated.
+
+- All 821 multi-account reads, 246 audits and 47 deep audits that got 200 were consistent. Six more deep audits got 503 or no answer.
+- All 31 node exits match an injected fault, and no node log has an error.
+- No hold was open and no saga was in flight at the end.
+- The slowest saga took 26.2 s from its first step. The latest expiry took 10.3 s, counted from the restart of all nodes.
+- At least 32 expiring transfers ended more than 30 s after the client's request. The slowest response to an expiring transfer took 38.7 s.
+- `peak` had 2,440,287 misses, all by 429. The bursts had 42% and 31% refused.
+
+Also not covered: a backup under high load, during a fault or with small heaps, 40 M accounts, slow disks, mixed versions, and the list
+under "Not checked". Heap use was not measured, so the run shows only that no node exhausted its heap with 4 M accounts.
