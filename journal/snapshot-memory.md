@@ -53,7 +53,9 @@ day's 800 GB between sites, so the command leaves the preferred node only when i
 
 Each row is one run. The cause of the remaining two collections was not examined.
 
-In the first of these runs a site also returned after a pause of 120 s. It was ready in 12 s without a full collection. A shard move took 6 and 5 s, including the command's start.
+On a smaller cluster (4 M accounts, 5,000/s, five 760 MiB heaps, each with capacity for 72 of the 326 MB), such a backup was restored and passed the deep audit.
+
+In the table's first run a site also returned after a pause of 120 s. It was ready in 12 s without a full collection. A shard move took 6 and 5 s, including the command's start.
 
 ## Not bounded
 

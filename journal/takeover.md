@@ -95,3 +95,8 @@ for the whole of the next 600 ms. Each row is one run that rebuilds s2 and then 
 | Readiness waits until the site has caught up. This was the first guess, and its gain is not established. | 652, 580 |
 | The JSON code is warmed up at the start (4 M accounts) | 506, 557 |
 | A batch passes through a whole gateway without a socket (`1423300`) | 424, 440 |
+
+## The miss on separate machines
+
+On 5 x 3 machines `393ba9b` needed 1.64 to 1.73 s to own all shards, but the signals to the three machines of the site were up to a second apart.
+With each machine stopping its node at one clock time, `61bcad8` needed 1.14 to 1.21 s by the generators' polls, and 1.02 s by the nodes' logs.
