@@ -116,3 +116,7 @@ On the machine of all runs above, the runs of `peak` at 300,000/s with 40 M acco
 Fresh machines without steal gave 1.6 to 2.4 s, with six cores in I/O wait. A plain write test on another such
 machine found the disk falling from 1,900 to about 490 MB/s for 20 s at a time, below the 550 MB/s that the load writes. All tuning had been
 for CPU, because the first machine's disk seldom did that. [write-pacing.md](write-pacing.md) continues from here.
+
+Six runs from `8ab82c8` to `3a66901` had a p99 of 462, 473, 625, 1,209, 1,574 and 4,982 ms; in the last three, 6 to 9 cores waited for the disk at times.
+With serial checkpoint snapshots, no steal, a disk that kept up and a profiler on one node, it was 509 ms. The WAL then wrote 181 MB/s and the background
+writers 336 MB/s, and the workers' profile was as flat as before.
