@@ -221,3 +221,34 @@ timeout ended `dev restore` after 129 s, when it had written 17.7 GB and reached
 
 Also not covered: a backup under high load, during a fault or with small heaps, 40 M accounts, slow disks, mixed versions, and the list
 under "Not checked". Heap use was not measured, so the run shows only that no node exhausted its heap with 4 M accounts.
+
+## Repeat with a separate timeout for the restore
+
+Another model that had written neither the code nor the harness judged that failure a fault of the harness. No restore duration is
+promised, the restore got only the remainder of a 560 s overall timeout, and it was still writing when that expired. The restore and its
+recording now have their own timeout of 300 s, within 745 s overall. The workload, the faults and the checks are unchanged, and the
+harness still draws the faulted sites at random. The full run was then made once more on `61bcad8`.
+
+**Every check passed, including the restore's.** The record has 211,916 requests, 47,972 transfers and no violation of P1 to P9. `bench`
+found none in 11,550,000 keys, nor in 10% samples of the bursts.
+
+| Command | Duration | Result |
+|---|---|---|
+| `backup`, under the recorder's load only | 35 s | 60 shards, 3.35 GB |
+| `dev restore`, until 15 nodes served | 147 s | 42,744 of the recorder's transfers, identical at all five sites |
+
+The restored cluster agreed with all 86,449 transfer responses received before the backup started, and had the earlier entries of the
+recorder's 48 accounts. Each site's deep audit balanced, with no open hold and no saga in flight. Only those audits cover `bench`'s
+restored accounts. Removing one acknowledged transfer from the record of the restored cluster was detected.
+
+- All 752 multi-account reads, 222 audits and 45 deep audits that got 200 were consistent. Seven more deep audits got 503 or no answer.
+- All 31 node exits match an injected fault, and no node log of either cluster has an error.
+- The slowest saga took 26.1 s from its first step. The latest expiry took 12.7 s, counted from the restart of all nodes.
+- At least 6 expiring transfers ended more than 30 s after the client's request. The slowest response to an expiring transfer took 37.1 s.
+- `peak` had 2,894,507 misses: 2,894,472 by 429 and 35 with an unknown outcome. CPU steal was 11.1 of 32 cores, against 2.7 in the
+  previous run. The bursts had 53% and 35% of their transfers refused.
+- `bench` reported that a takeover's inherited sagas finished after up to 92 s, and 87 s in the previous run. It waits until all of the
+  site's former shards report no inherited saga, so the following faults probably extend that time. This was not diagnosed; the saga
+  durations above cover only the recorder's transfers.
+
+The previous section's list of what is not covered still applies.
