@@ -41,6 +41,9 @@ reproduced: `peak` at 60,000/s, 50 two-account reads per second, one node paused
 
 In two repetitions of that test the audit answered in 1.9 and 1.8 s, and caused no full collection.
 
+The first two versions of the scenario test also passed with a coordinator that named any cut number. The third has two nodes down, so that
+registration outlasts a cut, and it fails with that coordinator.
+
 ## Backups
 
 A backup needs all snapshots at one cut, and took all 20 shards of a node. Always spreading the shards over five sites would send four fifths of a

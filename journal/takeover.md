@@ -100,3 +100,12 @@ for the whole of the next 600 ms. Each row is one run that rebuilds s2 and then 
 
 On 5 x 3 machines `393ba9b` needed 1.64 to 1.73 s to own all shards, but the signals to the three machines of the site were up to a second apart.
 With each machine stopping its node at one clock time, `61bcad8` needed 1.14 to 1.21 s by the generators' polls, and 1.02 s by the nodes' logs.
+
+## An unexplained slow refusal
+
+In `zombie`, the cut-off site refused after 830 and 636 ms on earlier builds, and after 1,293 ms (no steal) and 2,084 ms (steal 2.6) on `61bcad8`. The target
+is 1 s. No run applied a stale step. The builds were not run alternately, so a regression is not ruled out.
+
+`RefusalProbe` counts a 503 that takes more than 100 ms as no refusal, and it shares an event loop with a generator that the takeover loads. In the second run a
+separate client got only 503 for requests from 0.83 to 1.7 s, within 40 ms from 0.98 s. Its later results were not kept, so it does not cover the probe that set the
+figure. The next step is to record the status and latency of every probe.
