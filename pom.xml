@@ -9,24 +9,24 @@
 
   <!-- A module depends only on modules listed before it. -->
   <modules>
-    <module>codec</module>
-    <module>consensus</module>
-    <module>protocol</module>
-    <module>ledger</module>
-    <module>saga</module>
-    <module>shard</module>
-    <module>storage</module>
-    <module>placement</module>
-    <module>transport</module>
-    <module>gateway</module>
-    <module>server</module>
-    <module>client</module>
-    <module>devcluster</module>
-    <module>approval-example</module>
-    <module>simulator</module>
-    <module>checker</module>
-    <module>bench</module>
-    <module>cli</module>
+    <module>core/codec</module>
+    <module>core/consensus</module>
+    <module>payments/model</module>
+    <module>payments/ledger</module>
+    <module>payments/engine</module>
+    <module>core/replica</module>
+    <module>node/storage</module>
+    <module>node/placement</module>
+    <module>node/transport</module>
+    <module>node/gateway</module>
+    <module>node/server</module>
+    <module>clients/java</module>
+    <module>tools/devcluster</module>
+    <module>tools/approval-example</module>
+    <module>tools/simulator</module>
+    <module>tools/checker</module>
+    <module>tools/bench</module>
+    <module>clients/cli</module>
   </modules>
 
   <properties>

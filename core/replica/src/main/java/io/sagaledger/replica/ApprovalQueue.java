@@ -1,0 +1,138 @@
+package io.sagaledger.replica;
+
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.TransferId;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Batches, paces and retries the calls to one participant's approval endpoint. */
+final class ApprovalQueue {
+    private static final long POST_INTERVAL_NANOS = 10_000_000;
+
+    /** A post costs both sides as much CPU as dozens of its lines, so a short queue waits longer after the previous post. */
+    private static final long SMALL_POST_DELAY_NANOS = 40_000_000;
+
+    private static final int MAX_SMALL_POST_CALLS = 64;
+    private static final int MAX_NEW_CALLS_PER_POST = 1024;
+    private static final int MAX_CONCURRENT_POSTS = 32;
+    private static final long MIN_BACKOFF_NANOS = 50_000_000;
+    private static final long MAX_BACKOFF_NANOS = 2_000_000_000;
+    private static final int MIN_PURGE_SIZE = 4096;
+
+    private final HostContext context;
+    private final int participantId;
+    private final ArrayDeque<ApprovalCall> newCalls = new ArrayDeque<>();
+    private final ArrayDeque<ApprovalCall> resumedCalls = new ArrayDeque<>();
+    private int openPostCount;
+    private long nextPostNanos = Long.MIN_VALUE;
+    private long backoffNanos = MIN_BACKOFF_NANOS;
+    private int purgeSize = MIN_PURGE_SIZE;
+
+    ApprovalQueue(HostContext context, int participantId) {
+        this.context = context;
+        this.participantId = participantId;
+    }
+
+    void addNewCall(ApprovalCall call) {
+        newCalls.add(call);
+    }
+
+    void addResumedCall(ApprovalCall call) {
+        resumedCalls.add(call);
+    }
+
+    boolean hasResumedCalls() {
+        return !resumedCalls.isEmpty();
+    }
+
+    /** Posts a batch if one is due, and returns when to call again. */
+    long flushCalls(int maxResumedCalls) {
+        // Behind a dead endpoint the queues stay within twice the number of pending tasks.
+        if (getQueuedCount() > purgeSize) {
+            newCalls.removeIf(ApprovalCall::isObsolete);
+            resumedCalls.removeIf(ApprovalCall::isObsolete);
+            purgeSize = Math.max(MIN_PURGE_SIZE, 2 * getQueuedCount());
+        }
+        if (getQueuedCount() == 0 || openPostCount >= MAX_CONCURRENT_POSTS) {
+            return Long.MAX_VALUE;
+        }
+        if (context.getNowNanos() >= getPostDueNanos()) {
+            nextPostNanos = context.getNowNanos() + POST_INTERVAL_NANOS;
+            List<ApprovalCall> calls = new ArrayList<>();
+            takeCalls(resumedCalls, maxResumedCalls, calls);
+            takeCalls(newCalls, MAX_NEW_CALLS_PER_POST, calls);
+            if (!calls.isEmpty()) {
+                postCalls(calls);
+            }
+        }
+        return getPostDueNanos();
+    }
+
+    private long getPostDueNanos() {
+        return getQueuedCount() > MAX_SMALL_POST_CALLS ? nextPostNanos : nextPostNanos + SMALL_POST_DELAY_NANOS;
+    }
+
+    private int getQueuedCount() {
+        return newCalls.size() + resumedCalls.size();
+    }
+
+    private static void takeCalls(ArrayDeque<ApprovalCall> queue, int maxCount, List<ApprovalCall> calls) {
+        for (int remaining = Math.min(maxCount, queue.size()); remaining > 0; remaining--) {
+            ApprovalCall call = queue.remove();
+            Owner owner = call.findOwner();
+            if (owner != null && !call.isObsolete()) {
+                (owner.hasLease() ? calls : queue).add(call);
+            }
+        }
+    }
+
+    private void postCalls(List<ApprovalCall> calls) {
+        Settings.Participant participant =
+                calls.getFirst().replica().getMachine().getSettings().participants().values().stream()
+                        .filter(candidate -> candidate.id() == participantId)
+                        .findFirst()
+                        .orElseThrow();
+        if (participant.approvalUrl() == null) {
+            // The endpoint was removed: nobody is left to notify, and undecided sagas wait for a verdict or their
+            // deadline.
+            completeCalls(calls, Map.of());
+            return;
+        }
+        long leaseExpiryNanos = Long.MAX_VALUE;
+        List<ApprovalBatch.Line> lines = new ArrayList<>(calls.size());
+        for (ApprovalCall call : calls) {
+            leaseExpiryNanos =
+                    Math.min(leaseExpiryNanos, call.replica().getGroupStatus().leaseExpiryNanos());
+            lines.add(new ApprovalBatch.Line(call.task(), call.epoch()));
+        }
+        openPostCount++;
+        var batch = new ApprovalBatch(participant, context.getSite(), leaseExpiryNanos, lines);
+        context.getEnvironment().postApprovals(batch, verdicts -> onResponse(calls, verdicts), () -> onFailure(calls));
+    }
+
+    private void onResponse(List<ApprovalCall> calls, Map<TransferId, ApprovalBatch.Verdict> verdicts) {
+        openPostCount--;
+        backoffNanos = MIN_BACKOFF_NANOS;
+        completeCalls(calls, verdicts);
+    }
+
+    private void completeCalls(List<ApprovalCall> calls, Map<TransferId, ApprovalBatch.Verdict> verdicts) {
+        for (ApprovalCall call : calls) {
+            if (!call.recordVerdict(verdicts.get(call.task().id()))) {
+                resumedCalls.add(call);
+            }
+        }
+    }
+
+    private void onFailure(List<ApprovalCall> calls) {
+        openPostCount--;
+        resumedCalls.addAll(calls);
+        // Concurrent posts that fail together count as one failure.
+        if (nextPostNanos <= context.getNowNanos() + POST_INTERVAL_NANOS) {
+            nextPostNanos = context.getNowNanos() + backoffNanos;
+            backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+        }
+    }
+}

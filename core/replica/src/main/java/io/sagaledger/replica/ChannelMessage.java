@@ -1,0 +1,17 @@
+package io.sagaledger.replica;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+
+/** A message between two shards, as frames and log entries carry it. */
+record ChannelMessage(int source, long sequence, ByteReader content) {
+    static ChannelMessage readFrom(ByteReader reader) {
+        return new ChannelMessage(reader.readVarInt(), reader.readVarLong(), reader.readSlice());
+    }
+
+    void writeTo(ByteWriter writer) {
+        writer.writeVarLong(source);
+        writer.writeVarLong(sequence);
+        writer.writeBytes(content.getArray(), content.getPosition(), content.getRemaining());
+    }
+}

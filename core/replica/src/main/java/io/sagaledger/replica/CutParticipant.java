@@ -1,0 +1,211 @@
+package io.sagaledger.replica;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.engine.Answer;
+import io.sagaledger.engine.CreditedAmount;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Principal;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** One replica's part in reads at a consistent cut. */
+final class CutParticipant {
+    private static final int MAX_OPEN_QUERIES = 1024;
+    private static final long QUERY_TIMEOUT_NANOS = 8_000_000_000L;
+    private static final long PROPOSAL_INTERVAL_NANOS = 300_000_000;
+
+    private record MessageWaiter(long[] sequences, long deadlineNanos, Consumer<Reply> callback) {}
+
+    private final HostContext context;
+    private final Replica replica;
+    private final Map<Long, CutQuery> queries = new LinkedHashMap<>();
+    private final ArrayDeque<MessageWaiter> messageWaiters = new ArrayDeque<>();
+    private long requiredCutNumber;
+    private long nextProposalNanos = Long.MIN_VALUE;
+
+    CutParticipant(HostContext context, Replica replica) {
+        this.context = context;
+        this.replica = replica;
+    }
+
+    Reply openCut(Call.OpenCut call) {
+        if (queries.size() >= MAX_OPEN_QUERIES) {
+            return Reply.createProblem(
+                    ErrorCode.OVERLOADED,
+                    "The shard has %d audits and multi-account reads in progress.".formatted(queries.size()));
+        }
+        long queryId = context.createUniqueId();
+        queries.put(queryId, new CutQuery(queryId, call, context.getNowNanos() + QUERY_TIMEOUT_NANOS));
+        return new Reply.CutOpened(
+                context.getConfig().node(), queryId, replica.getChannels().getCutNumber());
+    }
+
+    void captureCut(Call.CaptureCut call, Consumer<Reply> callback) {
+        CutQuery query = queries.get(call.queryId());
+        if (query == null) {
+            callback.accept(Reply.Failed.NOT_SERVING);
+            return;
+        }
+        query.nameCut(call.cutNumber(), callback);
+        if (query.findNamedCapture() == null
+                && call.cutNumber() <= replica.getChannels().getCutNumber()) {
+            // A capture at a later cut would be inconsistent with the other shards.
+            failQuery(query);
+            return;
+        }
+        replyIfCaptured(query);
+        requireCut(call.cutNumber());
+    }
+
+    /** Proposes {@code cutNumber} until the shard has reached it. */
+    void requireCut(long cutNumber) {
+        if (cutNumber > requiredCutNumber) {
+            requiredCutNumber = cutNumber;
+            proposeCut();
+        }
+    }
+
+    void awaitMessages(long[] sequences, Consumer<Reply> callback) {
+        messageWaiters.add(new MessageWaiter(sequences, context.getNowNanos() + QUERY_TIMEOUT_NANOS, callback));
+    }
+
+    /** Called when the shard's cut number advances from {@code firstCutNumber - 1} to {@code lastCutNumber}. */
+    void onCuts(long firstCutNumber, long lastCutNumber) {
+        List<CutQuery> dueQueries = queries.values().stream()
+                .filter(query -> query.needsCapture(firstCutNumber, lastCutNumber))
+                .toList();
+        if (dueQueries.isEmpty()) {
+            return;
+        }
+        long[] appliedSequences = replica.getChannels().copyAppliedSequences();
+        List<Reply.CreditReply> credits = listCreditReplies();
+        for (CutQuery query : dueQueries) {
+            query.addCapture(new CutQuery.Capture(
+                    firstCutNumber,
+                    lastCutNumber,
+                    context.getNowNanos(),
+                    captureAnswer(query.call),
+                    appliedSequences,
+                    selectCredits(query.call.query(), credits)));
+            replyIfCaptured(query);
+        }
+    }
+
+    private Answer captureAnswer(Call.OpenCut call) {
+        return call.query() instanceof Request.GetAccounts(long[] sortedAccounts)
+                ? readAccounts(call.principal(), sortedAccounts)
+                : replica.getMachine().captureAudit(CutQuery.isDeepAudit(call.query()));
+    }
+
+    private static List<Reply.CreditReply> selectCredits(Request query, List<Reply.CreditReply> credits) {
+        if (query instanceof Request.GetAccounts(long[] sortedAccounts)) {
+            return credits.stream()
+                    .filter(credit -> Arrays.binarySearch(
+                                    sortedAccounts, credit.credited().payer())
+                            >= 0)
+                    .toList();
+        }
+        return credits;
+    }
+
+    private Answer readAccounts(Principal principal, long[] accountIds) {
+        List<Response.Account> accounts = new ArrayList<>();
+        for (long accountId : accountIds) {
+            if (context.getTopology().sharding().getShard(accountId) == replica.getShard()) {
+                Answer answer = replica.getMachine().executeRead(principal, new Request.GetAccount(accountId, false));
+                if (!(answer instanceof Answer.Ready(Response.Account account))) {
+                    return answer;
+                }
+                accounts.add(account);
+            }
+        }
+        return new Answer.Ready(new Response.Accounts(accounts));
+    }
+
+    /** An outbox is trimmed only by messages from before the cut, so it has every reply that the payer has not applied at the cut. */
+    private List<Reply.CreditReply> listCreditReplies() {
+        List<Reply.CreditReply> credits = new ArrayList<>();
+        for (int shard = 0; shard < context.getTopology().sharding().shardCount(); shard++) {
+            MessageQueue outbox = replica.getChannels().getOutboxes().loadQueue(shard);
+            for (long sequence = outbox.getTrimmedSequence() + 1; sequence <= outbox.getLastSequence(); sequence++) {
+                ByteReader message = outbox.get(sequence);
+                var _ = ChannelState.Header.readFrom(message);
+                CreditedAmount credited = replica.getMachine().decodeCreditedAmount(message);
+                if (credited != null) {
+                    credits.add(new Reply.CreditReply(shard, sequence, credited));
+                }
+            }
+        }
+        return credits;
+    }
+
+    private void replyIfCaptured(CutQuery query) {
+        CutQuery.Capture capture = query.findNamedCapture();
+        if (capture != null) {
+            queries.remove(query.id);
+            replica.getAnswers()
+                    .resolveAnswer(
+                            capture.answer(),
+                            response -> query.sendReply(
+                                    new Reply.CutCaptured(response, capture.appliedSequences(), capture.credits())),
+                            query::sendReply);
+        }
+    }
+
+    /** Makes the coordinator start again. */
+    private void failQuery(CutQuery query) {
+        queries.remove(query.id);
+        query.sendReply(Reply.Failed.NOT_SERVING);
+    }
+
+    private void proposeCut() {
+        if (requiredCutNumber <= replica.getChannels().getCutNumber()) {
+            return;
+        }
+        nextProposalNanos = context.getNowNanos() + PROPOSAL_INTERVAL_NANOS;
+        Owner owner = replica.getOwner();
+        PeerLink leader = replica.findLinkToLeader();
+        if (owner != null) {
+            owner.addCut(requiredCutNumber);
+        } else if (leader != null) {
+            leader.beginMessage(MessageType.PROPOSE_CUT, replica.getShard()).writeVarLong(requiredCutNumber);
+        }
+    }
+
+    void onTick() {
+        queries.values().forEach(query -> query.expireSnapshots(context.getNowNanos()));
+        if (context.getNowNanos() >= nextProposalNanos) {
+            proposeCut();
+        }
+        for (int remaining = messageWaiters.size(); remaining > 0; remaining--) {
+            MessageWaiter waiter = messageWaiters.remove();
+            if (IntStream.range(0, waiter.sequences().length)
+                    .allMatch(
+                            source -> replica.getChannels().getAppliedSequence(source) >= waiter.sequences()[source])) {
+                waiter.callback().accept(new Reply.MessagesApplied());
+            } else {
+                messageWaiters.add(waiter);
+            }
+        }
+    }
+
+    /** Fails the queries whose deadline is not after {@code timeNanos}. */
+    void expireCuts(long timeNanos) {
+        for (CutQuery query : List.copyOf(queries.values())) {
+            if (query.deadlineNanos <= timeNanos) {
+                failQuery(query);
+            }
+        }
+        while (!messageWaiters.isEmpty() && messageWaiters.element().deadlineNanos() <= timeNanos) {
+            messageWaiters.remove().callback().accept(Reply.Failed.INTERRUPTED);
+        }
+    }
+}

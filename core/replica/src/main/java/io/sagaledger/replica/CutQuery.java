@@ -1,0 +1,93 @@
+package io.sagaledger.replica;
+
+import io.sagaledger.engine.Answer;
+import io.sagaledger.model.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An audit or multi-account read that is registered with one replica. A channel message can start a cut before the coordinator names
+ * it, so until then the query is captured at every cut that the coordinator may name.
+ */
+final class CutQuery {
+    /**
+     * A deep audit's capture is a snapshot, which keeps a copy of every page that is accessed. Deep audits therefore use only cut
+     * numbers that are multiples of this, and the frequent cuts of other queries cost them nothing.
+     */
+    private static final long DEEP_AUDIT_CUT_STRIDE = 64;
+
+    /** Exceeds a coordinator's first round, also when another site serves a shard. */
+    private static final long UNCLAIMED_SNAPSHOT_TIMEOUT_NANOS = 500_000_000;
+
+    /** The query's result at every cut number from {@code firstCutNumber} to {@code lastCutNumber}. */
+    record Capture(
+            long firstCutNumber,
+            long lastCutNumber,
+            long timeNanos,
+            Answer answer,
+            long[] appliedSequences,
+            List<Reply.CreditReply> credits) {
+        boolean includesCut(long cutNumber) {
+            return firstCutNumber <= cutNumber && cutNumber <= lastCutNumber;
+        }
+    }
+
+    final long id;
+    final Call.OpenCut call;
+    final long deadlineNanos;
+    private final List<Capture> captures = new ArrayList<>();
+    private long namedCutNumber;
+    private @Nullable Consumer<Reply> callback;
+
+    CutQuery(long id, Call.OpenCut call, long deadlineNanos) {
+        this.id = id;
+        this.call = call;
+        this.deadlineNanos = deadlineNanos;
+    }
+
+    /** Returns the lowest cut number from {@code minCutNumber} that a coordinator may name for {@code query}. */
+    static long selectCutNumber(Request query, long minCutNumber) {
+        return isDeepAudit(query)
+                ? Math.ceilDiv(minCutNumber, DEEP_AUDIT_CUT_STRIDE) * DEEP_AUDIT_CUT_STRIDE
+                : minCutNumber;
+    }
+
+    static boolean isDeepAudit(Request query) {
+        return query instanceof Request.GetAudit(boolean deep) && deep;
+    }
+
+    void nameCut(long cutNumber, Consumer<Reply> onReply) {
+        namedCutNumber = cutNumber;
+        callback = onReply;
+        captures.removeIf(capture -> !capture.includesCut(cutNumber));
+    }
+
+    /** Returns whether the query may need a cut from {@code firstCutNumber} to {@code lastCutNumber}. */
+    boolean needsCapture(long firstCutNumber, long lastCutNumber) {
+        return (callback == null ? selectCutNumber(call.query(), firstCutNumber) : namedCutNumber) <= lastCutNumber;
+    }
+
+    void addCapture(Capture capture) {
+        captures.add(capture);
+    }
+
+    @Nullable
+    Capture findNamedCapture() {
+        return callback == null || captures.isEmpty() ? null : captures.getFirst();
+    }
+
+    void expireSnapshots(long nowNanos) {
+        if (isDeepAudit(call.query())) {
+            captures.removeIf(capture -> nowNanos - capture.timeNanos() > UNCLAIMED_SNAPSHOT_TIMEOUT_NANOS);
+        }
+    }
+
+    /** Does nothing before the cut is named, when no call waits for a reply. */
+    void sendReply(Reply reply) {
+        if (callback != null) {
+            callback.accept(reply);
+        }
+    }
+}

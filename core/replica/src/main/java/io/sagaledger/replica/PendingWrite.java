@@ -1,0 +1,27 @@
+package io.sagaledger.replica;
+
+import io.sagaledger.model.Principal;
+import io.sagaledger.model.Request;
+import java.util.function.Consumer;
+
+/** A client's write from its arrival at a replica until that replica applies it. */
+final class PendingWrite {
+    final Principal principal;
+    final Request.Write write;
+    final Consumer<Reply> callback;
+
+    /** When the write arrived, or when it left the {@link AdmissionQueue}. */
+    long timerStartNanos;
+
+    /** The epoch and the time of the latest forwarding. */
+    long epoch;
+
+    long forwardedNanos;
+
+    PendingWrite(Principal principal, Request.Write write, Consumer<Reply> callback, long arrivalNanos) {
+        this.principal = principal;
+        this.write = write;
+        this.callback = callback;
+        this.timerStartNanos = arrivalNanos;
+    }
+}

@@ -1,0 +1,79 @@
+package io.sagaledger.replica;
+
+import io.sagaledger.model.Request;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Holds confirmed reads until the replica has applied every write that was acknowledged before they arrived. */
+final class ReadBarrierQueue {
+    private static final long BARRIER_TIMEOUT_NANOS = 5_000_000_000L;
+
+    private record WaitingRead(
+            long token, long deadlineNanos, @Nullable Request request, Runnable read, Consumer<Reply> callback) {}
+
+    private final HostContext context;
+    private final Replica replica;
+    private final ArrayDeque<WaitingRead> reads = new ArrayDeque<>();
+    /** The token of the next barrier request, or 0 if no read needs one. */
+    private long unrequestedToken;
+
+    ReadBarrierQueue(HostContext context, Replica replica) {
+        this.context = context;
+        this.replica = replica;
+    }
+
+    /** Runs {@code read} after a barrier, or fails {@code callback}. */
+    void add(Runnable read, Consumer<Reply> callback) {
+        add(null, read, callback);
+    }
+
+    /** Also prefetches the rows of {@code request}. */
+    void add(@Nullable Request request, Runnable read, Consumer<Reply> callback) {
+        if (unrequestedToken == 0) {
+            unrequestedToken = context.createBarrierToken();
+        }
+        reads.add(new WaitingRead(
+                unrequestedToken, context.getNowNanos() + BARRIER_TIMEOUT_NANOS, request, read, callback));
+    }
+
+    void flushReads() {
+        if (unrequestedToken != 0) {
+            context.getConsensus().requestReadBarrier(replica.getShard(), unrequestedToken);
+            unrequestedToken = 0;
+        }
+    }
+
+    void onBarrier(long token) {
+        while (isFirstReadDue(token)) {
+            runBatch(token);
+        }
+    }
+
+    private boolean isFirstReadDue(long token) {
+        return !reads.isEmpty() && reads.element().token() <= token;
+    }
+
+    private void runBatch(long token) {
+        List<Runnable> actions = new ArrayList<>();
+        List<Request> requests = new ArrayList<>();
+        while (isFirstReadDue(token) && actions.size() < ShardState.PREFETCH_BATCH_SIZE) {
+            WaitingRead waiting = reads.remove();
+            actions.add(waiting.read());
+            if (waiting.request() != null) {
+                requests.add(waiting.request());
+            }
+        }
+        replica.getMachine().prefetchCommands(requests, List.of());
+        actions.forEach(Runnable::run);
+    }
+
+    /** Fails the reads whose deadline is not after {@code timeNanos}. */
+    void expireReads(long timeNanos) {
+        while (!reads.isEmpty() && reads.element().deadlineNanos() <= timeNanos) {
+            reads.remove().callback().accept(Reply.Failed.NOT_SERVING);
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package io.sagaledger.replica;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.Snapshot;
+import io.sagaledger.consensus.LogPosition;
+import io.sagaledger.model.HistoryReader;
+import io.sagaledger.model.HistoryWriter;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of one replica: history, key index and checkpoints. All methods are called on the replica's worker thread, callbacks
+ * run later on that thread, and only {@link #loadCheckpoint} blocks.
+ */
+public interface ShardStore extends HistoryWriter {
+    /** Rebuilds state from the chunks that its {@link Snapshot} wrote. */
+    @FunctionalInterface
+    interface Restorer<T> {
+        T restore(LogPosition position, Supplier<ByteReader> chunks);
+    }
+
+    /** Restores the checkpoint at which the store was opened, or returns null if there is none. */
+    <T> @Nullable T loadCheckpoint(Restorer<T> restorer);
+
+    /** Returns false if no retained record has {@code keyHash}. Uses memory only. */
+    boolean mightContain(long keyHash);
+
+    /** Tells the log time of the records that follow, which drives retention. */
+    void advanceTime(long timeMillis);
+
+    /** Returns whether background writes are so far behind that the shard must admit no new work. */
+    boolean isBacklogged();
+
+    /** Runs {@code task} in the background on at least the records appended so far. Runs {@code onFailure} if it meets damaged data. */
+    <T> void readHistory(Function<HistoryReader, T> task, Consumer<T> onResult, Runnable onFailure);
+
+    /** Makes the history so far and {@code snapshot} durable. The caller starts one checkpoint or installation at a time. */
+    void writeCheckpoint(LogPosition position, Snapshot snapshot, Runnable onDurable);
+
+    /** Exports {@code snapshot} with the history so far, which retention keeps until the export is closed. */
+    void createExport(LogPosition position, Snapshot snapshot, Consumer<ShardExport> onCreated, Runnable onFailure);
+
+    /** Returns whether the latest checkpoint no longer verifies, so that the replica must write another. */
+    boolean isCheckpointDamaged();
+
+    /**
+     * Copies the checkpoint and missing history of {@code sourceNode}, makes them durable and restores them in the background.
+     * The caller appends nothing meanwhile. Fails, leaving the store as it was, if the source stalls or its checkpoint is not
+     * after {@code appliedIndex}.
+     */
+    <T> void installSnapshot(
+            int sourceNode, long appliedIndex, Restorer<T> restorer, Consumer<T> onInstalled, Runnable onFailure);
+}

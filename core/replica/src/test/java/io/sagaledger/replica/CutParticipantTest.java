@@ -1,0 +1,73 @@
+package io.sagaledger.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.model.Principal;
+import io.sagaledger.model.Request;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CutParticipantTest {
+    private long nowNanos;
+    private final HostContext context =
+            new HostContext(Stubs.CONFIG, Topology.createUniform(1, 1, 1), Stubs.createEnvironment(() -> nowNanos));
+    private final Replica replica = new Replica(context, 0, Stubs.createStore(_ -> {}), new ApprovalScheduler(context));
+    private final CutParticipant cuts = new CutParticipant(context, replica);
+    private final List<Reply> replies = new ArrayList<>();
+
+    @Test
+    void capturesDeepAuditOnlyAtCutsThatItsCoordinatorMayName() {
+        var query = new CutQuery(1, createAudit(true), 0);
+
+        assertThat(LongStream.rangeClosed(1, 130).filter(cutNumber -> query.needsCapture(cutNumber, cutNumber)))
+                .containsExactly(64L, 128L);
+        assertThat(CutQuery.selectCutNumber(query.call.query(), 65)).isEqualTo(128);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 64, 400, true", "true, 64, 600, false", "true, 1, 0, false", "false, 1, 600, true"})
+    void answersPassedCutOnlyFromCaptureOfThatCut(
+            boolean deep, long cutNumber, long delayMillis, boolean expectedCaptured) {
+        var opened = (Reply.CutOpened) cuts.openCut(createAudit(deep));
+        advanceCut(1);
+        advanceCut(70);
+        nowNanos += Duration.ofMillis(delayMillis).toNanos();
+        context.readClock();
+        cuts.onTick();
+
+        cuts.captureCut(new Call.CaptureCut(opened.queryId(), cutNumber), replies::add);
+        advanceCut(200);
+
+        assertThat(replies)
+                .singleElement()
+                .isInstanceOf(expectedCaptured ? Reply.CutCaptured.class : Reply.Failed.class);
+    }
+
+    @Test
+    void waitsForNamedCut() {
+        var opened = (Reply.CutOpened) cuts.openCut(createAudit(true));
+        advanceCut(64);
+        cuts.captureCut(new Call.CaptureCut(opened.queryId(), 192), replies::add);
+        advanceCut(128);
+        assertThat(replies).isEmpty();
+
+        advanceCut(192);
+
+        assertThat(replies).singleElement().isInstanceOf(Reply.CutCaptured.class);
+    }
+
+    private static Call.OpenCut createAudit(boolean deep) {
+        return new Call.OpenCut(Principal.OPERATOR, new Request.GetAudit(deep));
+    }
+
+    private void advanceCut(long cutNumber) {
+        long previousCutNumber = replica.getChannels().getCutNumber();
+        replica.getChannels().setCutNumber(cutNumber);
+        cuts.onCuts(previousCutNumber + 1, cutNumber);
+    }
+}

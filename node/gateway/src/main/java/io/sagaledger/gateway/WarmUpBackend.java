@@ -1,0 +1,94 @@
+package io.sagaledger.gateway;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.Limits;
+import io.sagaledger.model.Principal;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.RequestCodec;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.ResponseCodec;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.Step;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferKind;
+import io.sagaledger.model.TransferState;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Answers the requests of {@link WarmUp} with samples, after the encodings that a call to another node uses. */
+final class WarmUpBackend implements Backend {
+    @Override
+    public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
+        ByteWriter writer = new ByteWriter();
+        RequestCodec.writeRequest(request, writer);
+        ResponseCodec.writeResponse(createSample(request), writer);
+        ByteReader reader = new ByteReader(writer.toByteArray());
+        RequestCodec.readRequest(reader);
+        callback.accept(ResponseCodec.readResponse(reader));
+    }
+
+    private static Response createSample(Request request) {
+        if (request instanceof Request.GetAccount) {
+            return new Response.Account(1_234_567, "EUR", 1, AccountStatus.OPEN, 10_000, 0, 1, Limits.NONE);
+        }
+        long nowMillis = System.currentTimeMillis();
+        return new Response.Transfer(
+                new TransferId(1, nowMillis, nowMillis),
+                TransferKind.TRANSFER,
+                "key",
+                1_234_567,
+                7_654_321,
+                1,
+                2,
+                100,
+                1,
+                "EUR",
+                TransferState.COMPLETED,
+                100,
+                null,
+                nowMillis,
+                null,
+                null,
+                List.of(new Step(Step.Name.HOLD, 0, 1, nowMillis)));
+    }
+
+    @Override
+    public void flushRequests() {}
+
+    @Override
+    public long getBatchIntervalNanos() {
+        return 0;
+    }
+
+    @Override
+    public Settings getSettings() {
+        return Settings.EMPTY;
+    }
+
+    @Override
+    public ClusterView getClusterView() {
+        return new ClusterView(true, List.of());
+    }
+
+    @Override
+    public double getRefusedFraction() {
+        return 0;
+    }
+
+    @Override
+    public boolean isReady() {
+        return true;
+    }
+
+    @Override
+    public String getMetricsText() {
+        return "";
+    }
+
+    @Override
+    public List<ExtraRoute> getExtraRoutes() {
+        return List.of();
+    }
+}

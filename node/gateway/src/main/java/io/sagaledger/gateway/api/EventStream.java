@@ -1,0 +1,232 @@
+package io.sagaledger.gateway.api;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.util.concurrent.Future;
+import io.sagaledger.gateway.http.Exchange;
+import io.sagaledger.gateway.http.ExchangeListener;
+import io.sagaledger.gateway.http.FlushQueue;
+import io.sagaledger.gateway.json.ApiException;
+import io.sagaledger.gateway.json.JsonOutput;
+import io.sagaledger.gateway.json.LedgerJson;
+import io.sagaledger.gateway.operation.Admission;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Principal;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * One {@code GET /v1/events}. Each shard is polled independently with local reads, so a slow shard delays only its own
+ * events. A shard's offset advances only after its page is written, so a cursor covers exactly the lines before it.
+ */
+final class EventStream implements ExchangeListener {
+    static final long NO_END_OFFSET = Long.MAX_VALUE;
+
+    private static final int PAGE_TRANSFER_COUNT = 256;
+    private static final int ESTIMATED_LINE_BYTES = 700;
+    private static final long MAX_UNSENT_BYTES = 1L << 20;
+    private static final long TICK_MILLIS = 100;
+    /** A shard's poll interval grows by one tick with each empty page, up to this. */
+    private static final int MAX_POLL_INTERVAL_TICKS = 5;
+
+    private static final int HEARTBEAT_TICKS = 100;
+    /** After a shard has failed or the quorum has been missing for this long, the stream ends so that the client changes site. */
+    private static final int FAILURE_TIMEOUT_TICKS = 50;
+
+    private final LoopContext context;
+    private final Exchange exchange;
+    private final Credential credential;
+    private final Admission.Quota quota;
+    private final long[] offsets;
+    private final List<ShardPoller> pollers;
+    private final FlushQueue.Flush flush;
+    private final Future<?> timer;
+    private long tick;
+    private long lastCursorTick;
+    private long lastQuorumTick;
+
+    EventStream(LoopContext context, ApiRequest request, Admission.Quota quota, long[] offsets, long[] endOffsets) {
+        this.context = context;
+        this.exchange = request.exchange();
+        this.credential = request.credential();
+        this.quota = quota;
+        this.offsets = offsets;
+        this.pollers = IntStream.range(0, offsets.length)
+                .mapToObj(shard -> new ShardPoller(shard, endOffsets[shard]))
+                .toList();
+        this.flush = context.flushQueue().createFlush(this::endGroup);
+        this.timer = context.scheduleRepeatedly(this::onTick, TICK_MILLIS);
+    }
+
+    void startStreaming() {
+        exchange.setListener(this);
+        exchange.startStream(Responder.NDJSON_HEAD);
+        flush.scheduleFlush();
+        pollShards();
+    }
+
+    @Override
+    public void onContentSent() {
+        pollShards();
+    }
+
+    @Override
+    public void onClose() {
+        timer.cancel(false);
+        quota.releaseEventStream();
+    }
+
+    private void onTick() {
+        tick++;
+        if (context.gateway().backend().getClusterView().hasQuorum()) {
+            lastQuorumTick = tick;
+        } else if (tick - lastQuorumTick > FAILURE_TIMEOUT_TICKS) {
+            endWithError(ApiException.of(
+                    ErrorCode.NO_QUORUM, "this node cannot reach a majority of sites; resume at another site"));
+        }
+        endIfRevoked();
+        if (tick - lastCursorTick >= HEARTBEAT_TICKS && exchange.getUnsentBytes() == 0) {
+            flush.scheduleFlush();
+        }
+        pollShards();
+    }
+
+    private void pollShards() {
+        pollers.forEach(ShardPoller::pollIfDue);
+    }
+
+    private void sendTransfers(List<Response.Transfer> transfers) {
+        if (transfers.isEmpty()) {
+            return;
+        }
+        ByteBuf lines = exchange.allocateBuffer(transfers.size() * ESTIMATED_LINE_BYTES);
+        for (Response.Transfer transfer : transfers) {
+            appendLine(lines, "transfer", output -> LedgerJson.writeTransfer(output, transfer, true));
+        }
+        exchange.sendContent(lines);
+        flush.scheduleFlush();
+    }
+
+    private void endGroup() {
+        sendCursor();
+        if (pollers.stream().allMatch(ShardPoller::isFinished)) {
+            exchange.endStream();
+        }
+    }
+
+    private void sendCursor() {
+        lastCursorTick = tick;
+        String cursor =
+                EventCursor.encodeOffsets(offsets, context.gateway().config().historyOrigin());
+        sendLine("cursor", output -> output.getGenerator().writeString(cursor));
+    }
+
+    private void endIfRevoked() {
+        if (credential.isRevoked(context.gateway().settings())) {
+            endWithError(ApiException.of(Credential.INVALID_TOKEN));
+        }
+    }
+
+    private void endWithError(ApiException problem) {
+        sendCursor();
+        sendLine("error", output -> problem.writeBody(output, false));
+        exchange.endStream();
+    }
+
+    private void sendLine(String name, JsonOutput.ValueWriter valueWriter) {
+        ByteBuf line = exchange.allocateBuffer(ESTIMATED_LINE_BYTES);
+        appendLine(line, name, valueWriter);
+        exchange.sendContent(line);
+    }
+
+    private void appendLine(ByteBuf buffer, String name, JsonOutput.ValueWriter valueWriter) {
+        context.output().appendLine(buffer, output -> {
+            output.getGenerator().writeStartObject();
+            output.getGenerator().writeFieldName(name);
+            valueWriter.writeValue(output);
+            output.getGenerator().writeEndObject();
+        });
+    }
+
+    /** Reads the pages of one shard, one at a time. */
+    private final class ShardPoller {
+        private static final long NOT_FAILING = Long.MAX_VALUE;
+
+        private final int shard;
+        private final long endOffset;
+        private boolean pageInFlight;
+        private long nextPollTick;
+        private int pollIntervalTicks;
+        private long firstFailureTick = NOT_FAILING;
+
+        ShardPoller(int shard, long endOffset) {
+            this.shard = shard;
+            this.endOffset = endOffset;
+        }
+
+        boolean isFinished() {
+            return offsets[shard] >= endOffset;
+        }
+
+        void pollIfDue() {
+            if (pageInFlight
+                    || tick < nextPollTick
+                    || isFinished()
+                    || exchange.isClosed()
+                    || exchange.getUnsentBytes() > MAX_UNSENT_BYTES) {
+                return;
+            }
+            pageInFlight = true;
+            Request request = new Request.ListEvents(shard, offsets[shard], PAGE_TRANSFER_COUNT, false);
+            context.backendClient().submitRequest(Principal.OPERATOR, request, this::onResponse);
+        }
+
+        private void onResponse(Response response) {
+            if (response instanceof Response.EventPage page) {
+                VisibilityFilter filter = new VisibilityFilter(
+                        page.transfers(), visibleTransfers -> onPage(page, visibleTransfers), this::onFailure);
+                filter.startFiltering(context.authorizer(), credential.principal());
+            } else {
+                onFailure((Response.Problem) response);
+            }
+        }
+
+        private void onPage(Response.EventPage page, List<Response.Transfer> visibleTransfers) {
+            endIfRevoked();
+            sendTransfers(visibleTransfers);
+            // A replica that lags behind the cursor must not move it back.
+            offsets[shard] = Math.max(offsets[shard], page.nextOffset());
+            if (isFinished()) {
+                flush.scheduleFlush();
+            }
+            firstFailureTick = NOT_FAILING;
+            int intervalTicks = switch (page.transfers().size()) {
+                case PAGE_TRANSFER_COUNT -> 0;
+                case 0 -> pollIntervalTicks + 1;
+                default -> 1;
+            };
+            schedulePoll(intervalTicks);
+        }
+
+        private void onFailure(Response.Problem problem) {
+            firstFailureTick = Math.min(firstFailureTick, tick);
+            boolean retryable = switch (problem.code()) {
+                case OVERLOADED, NO_QUORUM, OUTCOME_UNKNOWN -> tick - firstFailureTick <= FAILURE_TIMEOUT_TICKS;
+                default -> false;
+            };
+            if (retryable) {
+                schedulePoll(pollIntervalTicks + 1);
+            } else {
+                endWithError(ApiException.of(problem));
+            }
+        }
+
+        private void schedulePoll(int intervalTicks) {
+            pageInFlight = false;
+            pollIntervalTicks = Math.min(intervalTicks, MAX_POLL_INTERVAL_TICKS);
+            nextPollTick = tick + pollIntervalTicks;
+            pollIfDue();
+        }
+    }
+}

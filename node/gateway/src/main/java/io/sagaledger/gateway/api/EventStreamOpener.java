@@ -1,0 +1,112 @@
+package io.sagaledger.gateway.api;
+
+import io.sagaledger.gateway.json.ApiException;
+import io.sagaledger.gateway.json.Field;
+import io.sagaledger.gateway.json.Fields;
+import io.sagaledger.gateway.operation.Admission;
+import io.sagaledger.model.Principal;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Probes every shard before an event stream starts, so that an expired cursor or a missing quorum gets its own HTTP status.
+ * The probes also find the confirmed end of each shard, for {@code cursor=now} and {@code follow=false}.
+ */
+final class EventStreamOpener {
+    private static final String CURSOR_NOW = "now";
+
+    private final LoopContext context;
+    private final ApiRequest request;
+    private final Admission.Quota quota;
+    private final boolean follow;
+    private final boolean startsAtEnd;
+    private final long[] startOffsets;
+    private final long[] endOffsets;
+    private int pendingProbeCount;
+    private @Nullable ApiException failure;
+
+    private EventStreamOpener(LoopContext context, ApiRequest request) {
+        Fields fields = context.clearFields();
+        fields.putQuery(request.query(), Field.toMask(Field.CURSOR, Field.FOLLOW));
+        String cursor = fields.hasValue(Field.CURSOR) ? fields.getString(Field.CURSOR) : null;
+        int shardCount = context.gateway().config().shardCount();
+        this.context = context;
+        this.request = request;
+        this.quota = context.gateway().admission().getQuota(request.credential().principal());
+        this.follow = fields.getBooleanOrDefault(Field.FOLLOW, true);
+        this.startsAtEnd = CURSOR_NOW.equals(cursor);
+        this.startOffsets = cursor == null || startsAtEnd
+                ? new long[shardCount]
+                : EventCursor.decodeOffsets(
+                        cursor, shardCount, context.gateway().config().historyOrigin());
+        this.endOffsets = new long[shardCount];
+    }
+
+    static void openStream(LoopContext context, ApiRequest request) {
+        new EventStreamOpener(context, request).sendProbes();
+    }
+
+    private void sendProbes() {
+        quota.acquireEventStream();
+        request.exchange().suspendIdleTimeout();
+        // Events are read as the operator, so no shard would refuse a token whose revocation this node has yet to
+        // apply.
+        sendProbe(
+                new Request.GetSettings(true),
+                response ->
+                        context.gateway().settings().recordSettings(((Response.CurrentSettings) response).settings()));
+        IntStream.range(0, endOffsets.length).forEach(shard -> {
+            sendProbe(
+                    Request.ListEvents.createEndQuery(shard),
+                    response -> endOffsets[shard] = ((Response.EventPage) response).nextOffset());
+            if (startOffsets[shard] != 0) {
+                sendProbe(new Request.ListEvents(shard, startOffsets[shard], 1, false), _ -> {});
+            }
+        });
+    }
+
+    private void sendProbe(Request probe, Consumer<Response> onSuccess) {
+        pendingProbeCount++;
+        context.backendClient().submitRequest(Principal.OPERATOR, probe, response -> {
+            if (response instanceof Response.Problem problem) {
+                failure = ApiException.of(problem);
+            } else {
+                onSuccess.accept(response);
+            }
+            if (--pendingProbeCount == 0) {
+                startStream();
+            }
+        });
+    }
+
+    private void startStream() {
+        ApiException refusal = findRefusal();
+        if (refusal != null) {
+            context.responder().sendResult(request.exchange(), refusal);
+        }
+        if (request.exchange().isClosed()) {
+            quota.releaseEventStream();
+            return;
+        }
+        long[] offsets = startsAtEnd ? endOffsets.clone() : startOffsets;
+        if (follow) {
+            Arrays.fill(endOffsets, EventStream.NO_END_OFFSET);
+        }
+        new EventStream(context, request, quota, offsets, endOffsets).startStreaming();
+    }
+
+    private @Nullable ApiException findRefusal() {
+        if (request.credential().isRevoked(context.gateway().settings())) {
+            return ApiException.of(Credential.INVALID_TOKEN);
+        }
+        if (failure == null
+                && IntStream.range(0, endOffsets.length).anyMatch(shard -> startOffsets[shard] > endOffsets[shard])) {
+            return Fields.createViolation(Field.CURSOR, "is ahead of the history");
+        }
+        return failure;
+    }
+}

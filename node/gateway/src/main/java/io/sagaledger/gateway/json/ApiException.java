@@ -1,0 +1,66 @@
+package io.sagaledger.gateway.json;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Response;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** A refusal that becomes a problem+json body. It has no stack trace, because overload makes it frequent. */
+public final class ApiException extends RuntimeException implements Result {
+    private static final long serialVersionUID = 1;
+
+    private final int status;
+    private final String code;
+    private final @Nullable String field;
+
+    private ApiException(int status, String code, String detail, @Nullable String field) {
+        super(detail, null, false, false);
+        this.status = status;
+        this.code = code;
+        this.field = field;
+    }
+
+    public static ApiException of(int status, String code, String detail) {
+        return new ApiException(status, code, detail, null);
+    }
+
+    public static ApiException of(ErrorCode code, String detail) {
+        return of(new Response.Problem(code, detail));
+    }
+
+    public static ApiException of(Response.Problem problem) {
+        ErrorCode code = problem.code();
+        return new ApiException(code.getHttpStatus(), code.getApiName(), problem.detail(), problem.field());
+    }
+
+    /** Returns a 400 whose detail is {@code field} followed by {@code violation}. */
+    public static ApiException ofInvalidField(String field, String violation) {
+        return new ApiException(400, "invalid_request", field + " " + violation, field);
+    }
+
+    public static ApiException ofInternalError() {
+        return of(
+                500,
+                "internal_error",
+                "the node failed to process the request, and its outcome is unknown; see the node's log");
+    }
+
+    @Override
+    public int getStatus() {
+        return status;
+    }
+
+    @Override
+    public void writeBody(JsonOutput output, boolean includeSteps) throws IOException {
+        JsonGenerator json = output.getGenerator();
+        json.writeStartObject();
+        json.writeNumberField("status", status);
+        json.writeStringField("code", code);
+        json.writeStringField("detail", getMessage());
+        if (field != null) {
+            json.writeStringField("field", field);
+        }
+        json.writeEndObject();
+    }
+}

@@ -1,0 +1,99 @@
+package io.sagaledger.gateway.operation;
+
+import io.netty.util.concurrent.EventExecutor;
+import io.sagaledger.gateway.Backend;
+import io.sagaledger.gateway.http.FlushQueue;
+import io.sagaledger.model.Principal;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import java.util.Objects;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jctools.queues.MpscUnboundedArrayQueue;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Submits the requests of one event loop, and returns their responses to that event loop in batches. */
+public final class BackendClient {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BackendClient.class);
+
+    private static final int MAX_RESPONSES_PER_DRAIN = 4_096;
+
+    private final Backend backend;
+    private final EventExecutor eventLoop;
+    private final FlushQueue.Flush backendFlush;
+    /** Bounded by {@link Admission}. */
+    private final MpscUnboundedArrayQueue<Call> answeredCalls = new MpscUnboundedArrayQueue<>(MAX_RESPONSES_PER_DRAIN);
+
+    private final AtomicBoolean drainScheduled = new AtomicBoolean();
+
+    public BackendClient(Backend backend, EventExecutor eventLoop, FlushQueue flushQueue) {
+        this.backend = backend;
+        this.eventLoop = eventLoop;
+        this.backendFlush = flushQueue.createFlush(backend::flushRequests);
+    }
+
+    /** Calls {@code callback} exactly once, on the event loop, and never during this call. */
+    public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
+        backend.submitRequest(principal, request, new Call(callback));
+        backendFlush.scheduleFlush();
+    }
+
+    private void scheduleDrain() {
+        if (!drainScheduled.get() && drainScheduled.compareAndSet(false, true)) {
+            try {
+                eventLoop.execute(this::drainResponses);
+            } catch (RejectedExecutionException exception) {
+                LOGGER.debug("Dropping responses, because the event loop has shut down", exception);
+            }
+        }
+    }
+
+    private void drainResponses() {
+        int responseCount = answeredCalls.drain(Call::deliverResponse, MAX_RESPONSES_PER_DRAIN);
+        if (responseCount > 0) {
+            // While responses keep arriving, one batch of each worker shares one wakeup and one write per socket.
+            long delayNanos = responseCount == MAX_RESPONSES_PER_DRAIN ? 0 : backend.getBatchIntervalNanos();
+            var _ = eventLoop.schedule(this::drainResponses, delayNanos, TimeUnit.NANOSECONDS);
+            return;
+        }
+        drainScheduled.set(false);
+        // A producer that enqueued after the drain may still have seen drainScheduled=true.
+        if (!answeredCalls.isEmpty()) {
+            scheduleDrain();
+        }
+    }
+
+    private final class Call implements Consumer<Response> {
+        private final Consumer<Response> callback;
+        private @Nullable Response response;
+
+        Call(Consumer<Response> callback) {
+            this.callback = callback;
+        }
+
+        @Override
+        public void accept(Response response) {
+            this.response = response;
+            answeredCalls.add(this);
+            scheduleDrain();
+        }
+
+        void deliverResponse() {
+            Response delivered = Objects.requireNonNull(response);
+            // A call that waited long is in the old generation, where it would keep the young response alive.
+            response = null;
+            try {
+                callback.accept(delivered);
+            } catch (RuntimeException exception) {
+                LOGGER.error(
+                        "Cannot process a response of type {}",
+                        delivered.getClass().getSimpleName(),
+                        exception);
+            }
+        }
+    }
+}

@@ -1,0 +1,189 @@
+package io.sagaledger.gateway;
+
+import static io.sagaledger.gateway.FakeBackend.PAYEE_TOKEN;
+import static io.sagaledger.gateway.FakeBackend.PAYER_TOKEN;
+import static io.sagaledger.gateway.FakeBackend.UNRELATED_TOKEN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Principal;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.TransferState;
+import java.net.http.HttpResponse;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.Test;
+
+class AuthorizationTest extends GatewayTestBase {
+    private static final Response.Transfer HELD_TRANSFER =
+            FakeBackend.createTransfer("key", TransferState.HELD, -1, null);
+    private static final Settings SETTINGS_WITH_NEW_TOKEN =
+            FakeBackend.createSettings(2, Map.of(Tokens.hashToken("new"), new Principal(1, 4)));
+
+    @Test
+    void requiresATokenOnEveryRouteThatIsNotPublic() throws Exception {
+        for (var path : OpenApiValidator.DOCUMENT.get("paths").properties()) {
+            if (path.getKey().matches("/v1/(backup|cluster).*")) {
+                // The server module adds these routes, and OperatorRoutesTest checks their authorization.
+                continue;
+            }
+            for (var method : path.getValue().properties()) {
+                if (!method.getValue().has("security")) {
+                    String route = method.getKey().toUpperCase(Locale.ROOT) + " "
+                            + path.getKey().replaceAll("\\{\\w+}", "1");
+                    assertThat(sendRequest(null, route, "").headers().firstValue("WWW-Authenticate"))
+                            .as(route)
+                            .contains("Bearer");
+                    assertThat(sendRequest("unknown", route, "").status())
+                            .as(route)
+                            .isEqualTo(401);
+                    if (method.getValue().get("summary").asText().endsWith("(operator)")) {
+                        assertThat(sendRequest(PAYER_TOKEN, route, "").status())
+                                .as(route)
+                                .isEqualTo(403);
+                    }
+                }
+            }
+        }
+        assertThat(backend.requests).containsOnly(new Request.GetSettings(true));
+    }
+
+    @Test
+    void participantCannotIssueMoneyInABatch() throws Exception {
+        DuplexClient batch = openStream(false, PAYER_TOKEN, HttpMethod.POST, "/v1/batch");
+        batch.writeJson("""
+                {'op':'deposit','id':1,'key':'a','amount':5}
+                {'op':'withdraw','id':1,'key':'a','amount':5}
+                {'op':'create_account','id':1,'currency':'EUR','opening_balance':1}
+                """);
+        batch.endRequest();
+
+        assertThat(batch.countRemainingLines("forbidden")).isEqualTo(3);
+        assertThat(backend.requests).isEmpty();
+    }
+
+    @Test
+    void verifiesAnUnknownTokenWithAReadThatStartsAfterTheRequest() throws Exception {
+        sendRequest(null, "GET /healthz", "");
+        backend.deferredRequests = Request.GetSettings.class::isInstance;
+        var earlier = client.sendAsync(
+                buildRequest("unknown", "GET /v1/accounts/1", "").build(), HttpResponse.BodyHandlers.ofString());
+        Runnable staleResponse = backend.deferredResponses.take();
+        backend.confirmedSettings = SETTINGS_WITH_NEW_TOKEN;
+
+        var later = client.sendAsync(
+                buildRequest("new", "PATCH /v1/accounts/1", "{'status':'open'}").build(),
+                HttpResponse.BodyHandlers.ofString());
+        sendRequest(null, "GET /healthz", "");
+        staleResponse.run();
+        backend.deferredResponses.take().run();
+
+        assertThat(earlier.get().statusCode()).isEqualTo(401);
+        assertThat(later.get().statusCode()).isEqualTo(200);
+        assertThat(backend.requests).last().isEqualTo(new Request.UpdateAccount(1, AccountStatus.OPEN, null));
+    }
+
+    @Test
+    void answersNoQuorumIfAnUnknownTokenCannotBeVerified() throws Exception {
+        backend.override = _ -> new Response.Problem(ErrorCode.OUTCOME_UNKNOWN, "timeout");
+
+        assertThat(sendRequest("new", "POST /v1/transfers", TRANSFER_BODY).getText("code"))
+                .isEqualTo("no_quorum");
+    }
+
+    @Test
+    void showsATransferOnlyToItsPayerAndPayee() throws Exception {
+        for (Response.Transfer transfer : List.of(HELD_TRANSFER, FakeBackend.createCompletedTransfer("key"))) {
+            backend.override = request -> request instanceof Request.GetTransfer ? transfer : null;
+
+            assertThat(getStatusByRole("GET " + TRANSFER_PATH, "")).containsExactly(200, 200, 404);
+        }
+    }
+
+    @Test
+    void hidesATransferFromAPayeeAccountThatWasCreatedLater() throws Exception {
+        Response declined = FakeBackend.createTransfer("key", TransferState.COMPENSATED, -1, Reason.PAYEE_NOT_FOUND);
+        backend.override = request -> request instanceof Request.GetTransfer ? declined : null;
+
+        assertThat(getStatusByRole("GET " + TRANSFER_PATH, "")).containsExactly(200, 404, 404);
+    }
+
+    @Test
+    void onlyThePayeeDecidesAndRefunds() throws Exception {
+        assertThat(getStatusByRole("POST " + TRANSFER_PATH + "/refunds", "{'amount':1}"))
+                .containsExactly(403, 200, 404);
+        backend.override = request -> request instanceof Request.GetTransfer ? HELD_TRANSFER : null;
+
+        assertThat(getStatusByRole("POST " + TRANSFER_PATH + "/accept", "")).containsExactly(403, 200, 404);
+        assertThat(getStatusByRole("POST " + TRANSFER_PATH + "/reject", "")).containsExactly(403, 200, 404);
+        assertThat(getStatusByRole("POST " + TRANSFER_PATH + "/refunds", "{'amount':1}"))
+                .containsExactly(403, 409, 404);
+        assertThat(backend.requests).filteredOn(Request.Write.class::isInstance).hasSize(3);
+    }
+
+    @Test
+    void refusesAVerdictWithoutRevealingTheTransfer() throws Exception {
+        String route = "POST " + TRANSFER_PATH + "/verdict";
+        String body = "{'approved':true,'epoch':7}";
+        backend.override = request ->
+                request instanceof Request.SubmitVerdict ? new Response.Problem(ErrorCode.FORBIDDEN, "") : null;
+
+        assertThat(sendRequest(PAYEE_TOKEN, route, body).status()).isEqualTo(403);
+        assertThat(sendRequest(UNRELATED_TOKEN, route, body).status()).isEqualTo(404);
+    }
+
+    @Test
+    void onlyThePayeeRetriesARefundWhoseOriginalIsNotRetained() throws Exception {
+        String route = "POST " + TRANSFER_PATH + "/refunds";
+        var notFound = new Response.Problem(ErrorCode.TRANSFER_NOT_FOUND, "");
+        List<Response> responsesByShard = new CopyOnWriteArrayList<>(List.of(notFound, notFound, notFound));
+        backend.override = request -> switch (request) {
+            case Request.GetTransfer _ -> notFound;
+            case Request.FindRefundPayer find -> responsesByShard.get(find.shard());
+            default -> null;
+        };
+        assertThat(getStatusByRole(route, "{'amount':1}")).containsOnly(404);
+
+        responsesByShard.set(0, new Response.Problem(ErrorCode.NO_QUORUM, ""));
+        assertThat(getStatusByRole(route, "{'amount':1}")).containsOnly(503);
+
+        responsesByShard.set(1, FakeBackend.createAccount(2));
+        assertThat(getStatusByRole(route, "{'amount':1}")).containsExactly(404, 200, 404);
+        assertThat(backend.requests).filteredOn(Request.Write.class::isInstance).hasSize(1);
+    }
+
+    @Test
+    void confirmsLocalReadsThatAreTooStale() throws Exception {
+        backend.override = request -> switch (request) {
+            case Request.GetTransfer read ->
+                read.confirmed() ? HELD_TRANSFER : new Response.Problem(ErrorCode.TRANSFER_NOT_FOUND, "");
+            case Request.GetAccount read
+            when !read.confirmed() -> new Response.Problem(ErrorCode.ACCOUNT_NOT_FOUND, "");
+            default -> null;
+        };
+        assertThat(sendRequest(PAYEE_TOKEN, "POST " + TRANSFER_PATH + "/accept", "")
+                        .status())
+                .isEqualTo(200);
+
+        backend.override =
+                request -> request instanceof Request.GetTransfer read && !read.confirmed() ? HELD_TRANSFER : null;
+        assertThat(sendRequest(PAYEE_TOKEN, "POST " + TRANSFER_PATH + "/refunds", "{'amount':1}")
+                        .status())
+                .isEqualTo(200);
+    }
+
+    /** Returns the statuses for the payer's, the payee's and an unrelated participant. */
+    private List<Integer> getStatusByRole(String route, String body) throws Exception {
+        return List.of(
+                sendRequest(PAYER_TOKEN, route, body).status(),
+                sendRequest(PAYEE_TOKEN, route, body).status(),
+                sendRequest(UNRELATED_TOKEN, route, body).status());
+    }
+}

@@ -1,0 +1,164 @@
+package io.sagaledger.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.handler.codec.http.HttpMethod;
+import io.sagaledger.model.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
+class BatchTest extends GatewayTestBase {
+    private static final String READ_LINE = "{'op':'get_account','id':1}\n";
+
+    @Parameter
+    boolean http2;
+
+    @Test
+    void writesEachResultWhenItIsReady() throws Exception {
+        backend.deferredRequests = Request.Write.class::isInstance;
+        DuplexClient batch = openBatch("");
+
+        batch.writeJson("{'op':'create_transfer','key':'é\\n','payer':1,'payee':2,'amount':5}\n" + READ_LINE);
+        assertThat(batch.readLine().get("index").asInt()).isEqualTo(1);
+        batch.endRequest();
+        backend.deferredResponses.take().run();
+
+        JsonNode transfer = batch.readLine().get("body");
+        assertThat(transfer.get("key").asText()).isEqualTo("é\n");
+        assertThat(transfer.has("steps")).isFalse();
+        assertThat(batch.readLine()).isNull();
+    }
+
+    @Test
+    void includesStepsOnRequest() throws Exception {
+        DuplexClient batch = openBatch("?steps=true");
+        batch.writeJson("{'op':'get_transfer','payer':1,'key':'a'}\n");
+
+        assertThat(batch.readLine().at("/body/steps")).hasSize(4);
+    }
+
+    @Test
+    void ignoresByteOrderMarkBlankLinesAndChunkBoundaries() throws Exception {
+        DuplexClient batch = openBatch("");
+        String content = "\uFEFF" + READ_LINE.replace("\n", "\r\n") + "\r\n \t\n" + READ_LINE + READ_LINE.strip();
+        content.chars().forEach(character -> batch.writeJson(Character.toString(character)));
+        batch.endRequest();
+
+        assertThat(readStatuses(batch)).isEqualTo(Map.of(0, 200, 1, 200, 2, 200));
+    }
+
+    @Test
+    void invalidLinesFailSeparately() throws Exception {
+        DuplexClient batch = openBatch("");
+        String longLine = " ".repeat(GatewayLimits.DEFAULT.maxLineBytes() * 10) + READ_LINE;
+        batch.writeJson("{'op':'get_account',\n'id':1}\n" + READ_LINE + longLine
+                + "{'op':'get_audit'}\n{'op':'get_account','id':1,'amount':1}\n" + READ_LINE);
+        batch.endRequest();
+
+        assertThat(readStatuses(batch)).isEqualTo(Map.of(0, 400, 1, 400, 2, 200, 3, 413, 4, 400, 5, 400, 6, 200));
+        assertThat(backend.requests).hasSize(2);
+    }
+
+    @Test
+    void overloadRefusesNewOperationsInAnyLayoutButNotDecisions() throws Exception {
+        backend.refusedFraction = 1;
+        DuplexClient batch = openBatch("");
+        String verdictLine = "{'op':'submit_verdict','id':'%s','approved':true,'epoch':1}\n"
+                .formatted(FakeBackend.TRANSFER_ID.toApiString());
+
+        batch.writeJson(READ_LINE + "\n{ 'id':1, 'op':'get_account' }\n" + verdictLine);
+        batch.endRequest();
+
+        assertThat(readStatuses(batch)).isEqualTo(Map.of(0, 429, 1, 429, 2, 200));
+        assertThat(backend.requests).hasSize(1);
+    }
+
+    @Test
+    void revocationEndsTheStreamAfterTheOutstandingResults() throws Exception {
+        backend.deferredRequests = _ -> true;
+        DuplexClient batch = openBatch("");
+        batch.writeJson(READ_LINE);
+        Runnable outstandingResponse = backend.deferredResponses.take();
+
+        backend.localSettings = FakeBackend.createSettings(2, Map.of());
+        batch.writeJson(READ_LINE);
+        assertThat(batch.readLine().get("status").asInt()).isEqualTo(401);
+        outstandingResponse.run();
+
+        assertThat(readStatuses(batch)).isEqualTo(Map.of(0, 200));
+    }
+
+    @Test
+    void revocationEndsAnIdleStream() throws Exception {
+        DuplexClient batch = openBatch("");
+        batch.writeJson(READ_LINE);
+        batch.readLine();
+
+        backend.localSettings = FakeBackend.createSettings(2, Map.of());
+
+        assertThat(batch.readLine()).isNull();
+    }
+
+    @Test
+    void stopsReadingWhileTooManyLinesAreOutstanding() throws Exception {
+        int lineCount = 220_000;
+        backend.deferredRequests = _ -> true;
+        DuplexClient batch = openBatch("");
+        batch.writeJson(READ_LINE.repeat(lineCount));
+        batch.endRequest();
+        List<Runnable> responses = new ArrayList<>();
+        while (responses.size() < 200_000) {
+            responses.add(backend.deferredResponses.take());
+        }
+
+        // The rest of the last socket read is still executed. A slow host can only shorten this loop.
+        for (Runnable response; (response = backend.deferredResponses.poll(300, TimeUnit.MILLISECONDS)) != null; ) {
+            responses.add(response);
+        }
+        assertThat(responses.size()).isLessThan(lineCount);
+
+        responses.forEach(Runnable::run);
+        for (int index = responses.size(); index < lineCount; index++) {
+            backend.deferredResponses.take().run();
+        }
+        assertThat(batch.countRemainingLines("balance")).isEqualTo(lineCount);
+    }
+
+    @Test
+    void cancellationDiscardsAnUnterminatedLineAndReleasesTheQuota() throws Exception {
+        restartGateway(new GatewayLimits(1_000, 1_000, 10, 60_000, 1, 1_000_000), null);
+        backend.deferredRequests = Request.GetAccount.class::isInstance;
+        DuplexClient batch = openBatch("");
+        batch.writeJson(READ_LINE + READ_LINE.strip());
+        Runnable response = backend.deferredResponses.take();
+
+        batch.cancelRequest();
+        response.run();
+
+        while (sendRequest(FakeBackend.PAYER_TOKEN, "GET /v1/status", "").status() == 429) {
+            Thread.sleep(10);
+        }
+        assertThat(backend.deferredResponses).isEmpty();
+    }
+
+    private DuplexClient openBatch(String query) {
+        return openStream(http2, FakeBackend.PAYER_TOKEN, HttpMethod.POST, "/v1/batch" + query);
+    }
+
+    private static Map<Integer, Integer> readStatuses(DuplexClient batch) throws Exception {
+        return batch.readRemainingLines().stream()
+                .collect(Collectors.toMap(
+                        line -> line.get("index").asInt(),
+                        line -> line.get("status").asInt()));
+    }
+}

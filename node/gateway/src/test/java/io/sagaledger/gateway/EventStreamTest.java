@@ -1,0 +1,194 @@
+package io.sagaledger.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.handler.codec.http.HttpMethod;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class EventStreamTest extends GatewayTestBase {
+    @Test
+    void everyCursorResumesExactlyAfterTheLinesBeforeIt() throws Exception {
+        List<String> keys =
+                IntStream.range(0, 1_000).mapToObj(index -> "key-" + index).toList();
+        IntStream.range(0, keys.size()).forEach(index -> addEvent(index % 3 / 2, keys.get(index)));
+        List<JsonNode> lines =
+                openEvents(FakeBackend.OPERATOR_TOKEN, "follow=false").readRemainingLines();
+        restartGateway(GatewayLimits.DEFAULT, null);
+
+        assertThat(lines.getLast().has("cursor")).isTrue();
+        for (int index = 0; index < lines.size(); index++) {
+            if (lines.get(index).has("cursor")) {
+                List<JsonNode> resumed = new ArrayList<>(lines.subList(0, index));
+                resumed.addAll(openEvents(
+                                FakeBackend.OPERATOR_TOKEN,
+                                "follow=false&cursor="
+                                        + lines.get(index).get("cursor").asText())
+                        .readRemainingLines());
+                assertThat(getKeys(resumed)).containsExactlyInAnyOrderElementsOf(keys);
+            }
+        }
+    }
+
+    @Test
+    void followsNewEventsFromNow() throws Exception {
+        addEvent(0, "old");
+        DuplexClient stream = openEvents(FakeBackend.PAYER_TOKEN, "cursor=now");
+        assertThat(stream.readLine().has("cursor")).isTrue();
+
+        addEvent(0, "new");
+
+        assertThat(stream.readLine().at("/transfer/key").asText()).isEqualTo("new");
+        assertThat(stream.readLine().has("cursor")).isTrue();
+    }
+
+    @Test
+    void filtersByParticipantAndRetriesAFailedPayeeLookup() throws Exception {
+        backend.events
+                .getFirst()
+                .add(FakeBackend.createTransfer("expired", TransferState.COMPENSATED, -1, Reason.EXPIRED));
+        addEvent(0, "completed");
+        AtomicBoolean failed = new AtomicBoolean();
+        backend.override = request -> request instanceof Request.GetAccount && !failed.getAndSet(true)
+                ? new Response.Problem(ErrorCode.OVERLOADED, "")
+                : null;
+
+        assertThat(getKeys(openEvents(FakeBackend.PAYEE_TOKEN, "follow=false").readRemainingLines()))
+                .containsExactly("expired", "completed");
+        assertThat(getKeys(
+                        openEvents(FakeBackend.UNRELATED_TOKEN, "follow=false").readRemainingLines()))
+                .isEmpty();
+    }
+
+    @Test
+    void stalledShardDoesNotDelayOtherShards() throws Exception {
+        backend.deferredRequests =
+                request -> request instanceof Request.ListEvents read && read.shard() == 0 && !read.confirmed();
+        DuplexClient stream = openEvents(FakeBackend.OPERATOR_TOKEN, "");
+        stream.readLine();
+
+        addEvent(1, "key");
+
+        assertThat(stream.readLine().has("transfer")).isTrue();
+    }
+
+    @Test
+    void revocationEndsTheStream() throws Exception {
+        DuplexClient stream = openEvents(FakeBackend.PAYER_TOKEN, "");
+        stream.readLine();
+
+        backend.localSettings = FakeBackend.createSettings(2, Map.of());
+        addEvent(0, "after revocation");
+
+        List<JsonNode> lines = stream.readRemainingLines();
+        assertThat(getKeys(lines)).isEmpty();
+        assertThat(lines.getLast().at("/error/code").asText()).isEqualTo("unauthorized");
+    }
+
+    @Test
+    void refusesATokenWhoseRevocationHasNotReachedTheNode() throws Exception {
+        backend.confirmedSettings = FakeBackend.createSettings(2, Map.of());
+
+        assertThat(sendRequest(FakeBackend.PAYER_TOKEN, "GET /v1/events", "").status())
+                .isEqualTo(401);
+    }
+
+    @Test
+    void lossOfTheQuorumEndsTheStream() throws Exception {
+        DuplexClient stream = openEvents(FakeBackend.OPERATOR_TOKEN, "");
+        backend.hasQuorum = false;
+
+        assertThat(stream.readRemainingLines().getLast().at("/error/code").asText())
+                .isEqualTo("no_quorum");
+    }
+
+    @Test
+    void refusesCursorsThatWouldSkipEvents() throws Exception {
+        addEvent(0, "key");
+        String cursor = readEndCursor();
+
+        String damagedCursor = cursor.substring(0, 3) + "B" + cursor.substring(4);
+        assertThat(sendAsOperator("GET /v1/events?cursor=" + damagedCursor, "").getText("field"))
+                .isEqualTo("cursor");
+
+        backend.events.getFirst().clear();
+        assertThat(sendAsOperator("GET /v1/events?cursor=" + cursor, "").getText("detail"))
+                .contains("ahead of the history");
+
+        backend.override = request -> request instanceof Request.ListEvents read && read.offset() > 0
+                ? new Response.Problem(ErrorCode.CURSOR_EXPIRED, "")
+                : null;
+        assertThat(sendAsOperator("GET /v1/events?cursor=" + cursor, "").status())
+                .isEqualTo(410);
+    }
+
+    @Test
+    void acceptsCursorOfSourceClusterOnlyUpToTheBackup() throws Exception {
+        addEvent(0, "in backup");
+        String cursorAtBackup = readEndCursor();
+        List<Long> endOffsets =
+                backend.events.stream().map(events -> events.size() + 1L).toList();
+        addEvent(0, "lost");
+        String cursorAfterBackup = readEndCursor();
+
+        backend.events.getFirst().removeLast();
+        addEvent(0, "after restore");
+        historyOrigin =
+                new HistoryOrigin("restored", new HistoryOrigin.RestorePoint(historyOrigin.clusterId(), endOffsets));
+        restartGateway(GatewayLimits.DEFAULT, null);
+
+        DuplexClient resumed = openEvents(FakeBackend.OPERATOR_TOKEN, "follow=false&cursor=" + cursorAtBackup);
+        assertThat(getKeys(resumed.readRemainingLines())).containsExactly("after restore");
+        assertCursorRefused(cursorAfterBackup, "after the backup");
+    }
+
+    @Test
+    void refusesCursorOfAnotherCluster() throws Exception {
+        String cursor = readEndCursor();
+        historyOrigin = new HistoryOrigin("other", null);
+        restartGateway(GatewayLimits.DEFAULT, null);
+
+        assertCursorRefused(cursor, "another cluster");
+    }
+
+    private void assertCursorRefused(String cursor, String expectedDetail) throws Exception {
+        Reply reply = sendAsOperator("GET /v1/events?follow=false&cursor=" + cursor, "");
+        assertThat(reply.status()).isEqualTo(400);
+        assertThat(reply.getText("detail")).contains(expectedDetail);
+    }
+
+    private String readEndCursor() throws Exception {
+        return openEvents(FakeBackend.OPERATOR_TOKEN, "follow=false")
+                .readRemainingLines()
+                .getLast()
+                .get("cursor")
+                .asText();
+    }
+
+    private void addEvent(int shard, String key) {
+        backend.events.get(shard).add(FakeBackend.createCompletedTransfer(key));
+    }
+
+    private DuplexClient openEvents(String token, String query) {
+        DuplexClient stream = openStream(false, token, HttpMethod.GET, "/v1/events?" + query);
+        stream.endRequest();
+        return stream;
+    }
+
+    private static List<String> getKeys(List<JsonNode> lines) {
+        return lines.stream()
+                .filter(line -> line.has("transfer"))
+                .map(line -> line.at("/transfer/key").asText())
+                .toList();
+    }
+}

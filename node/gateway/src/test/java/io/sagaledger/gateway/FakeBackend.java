@@ -1,0 +1,201 @@
+package io.sagaledger.gateway;
+
+import io.sagaledger.model.AccountEntry;
+import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Limits;
+import io.sagaledger.model.Principal;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.SagaStatistics;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.ShardStatus;
+import io.sagaledger.model.Step;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferKind;
+import io.sagaledger.model.TransferState;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** A backend with canned responses. Accounts 1 to 3 belong to participants 1 to 3, and the one transfer goes from 1 to 2. */
+class FakeBackend implements Backend {
+    static final HistoryOrigin HISTORY_ORIGIN = new HistoryOrigin("test", null);
+    static final String OPERATOR_TOKEN = "operator-token";
+    static final String PAYER_TOKEN = "payer-token";
+    static final String PAYEE_TOKEN = "payee-token";
+    static final String UNRELATED_TOKEN = "unrelated-token";
+    static final int SHARD_COUNT = 3;
+    static final TransferId TRANSFER_ID = new TransferId(1, 7, 0x1234);
+    static final long TIME_MILLIS = Instant.parse("2027-01-08T03:04:05.067Z").toEpochMilli();
+    static final Settings INITIAL_SETTINGS = new Settings(
+            1,
+            Map.of("bank", new Settings.Participant(1, "bank", null, "secret")),
+            Map.of(
+                    Tokens.hashToken(PAYER_TOKEN),
+                    new Principal(1, 1),
+                    Tokens.hashToken(PAYEE_TOKEN),
+                    new Principal(2, 2),
+                    Tokens.hashToken(UNRELATED_TOKEN),
+                    new Principal(3, 3)),
+            Map.of("EUR", new Settings.FeeSchedule(1, 20)),
+            Map.of());
+    private static final List<Step> STEPS = Stream.of(
+                    Step.Name.HOLD, Step.Name.CHECK, Step.Name.CREDIT, Step.Name.SETTLE)
+            .map(name -> new Step(name, 1, 7, TIME_MILLIS))
+            .toList();
+
+    final Queue<Request> requests = new ConcurrentLinkedQueue<>();
+    /** The responses to requests that match {@link #deferredRequests}; running one delivers it. */
+    final BlockingQueue<Runnable> deferredResponses = new LinkedBlockingQueue<>();
+    /** The history of every shard; the event with index i has offset i + 1. */
+    final List<List<Response.Transfer>> events = Stream.<List<Response.Transfer>>generate(CopyOnWriteArrayList::new)
+            .limit(SHARD_COUNT)
+            .toList();
+
+    volatile Settings localSettings = INITIAL_SETTINGS;
+    volatile Settings confirmedSettings = INITIAL_SETTINGS;
+    volatile boolean hasQuorum = true;
+    volatile double refusedFraction;
+    volatile Predicate<Request> deferredRequests = _ -> false;
+    /** Returns null for the canned response. */
+    volatile Function<Request, Response> override = _ -> null;
+
+    static Response.Transfer createTransfer(String key, TransferState state, int payeeParticipantId, Reason reason) {
+        return new Response.Transfer(
+                TRANSFER_ID,
+                TransferKind.TRANSFER,
+                key,
+                1,
+                2,
+                1,
+                payeeParticipantId,
+                500,
+                3,
+                "EUR",
+                state,
+                state == TransferState.COMPLETED ? 400 : 0,
+                reason,
+                TIME_MILLIS,
+                null,
+                null,
+                STEPS);
+    }
+
+    static Response.Transfer createCompletedTransfer(String key) {
+        return createTransfer(key, TransferState.COMPLETED, 2, null);
+    }
+
+    static Settings createSettings(long version, Map<String, Principal> tokens) {
+        return new Settings(version, INITIAL_SETTINGS.participants(), tokens, INITIAL_SETTINGS.fees(), Map.of());
+    }
+
+    @Override
+    public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
+        requests.add(request);
+        Response response = Objects.requireNonNullElseGet(override.apply(request), () -> createResponse(request));
+        if (deferredRequests.test(request)) {
+            deferredResponses.add(() -> callback.accept(response));
+        } else {
+            callback.accept(response);
+        }
+    }
+
+    Response createResponse(Request request) {
+        return switch (request) {
+            case Request.KeyedWrite write -> createCompletedTransfer(write.key());
+            case Request.ForTransfer _, Request.FindTransfer _ -> createCompletedTransfer("key");
+            case Request.ListEntries _ ->
+                new Response.EntryPage(
+                        List.of(
+                                new AccountEntry(2, TRANSFER_ID, AccountEntry.Type.HOLD, 10, 90, 10, TIME_MILLIS),
+                                new AccountEntry(1, null, AccountEntry.Type.OPENING, 100, 100, 0, TIME_MILLIS)),
+                        42);
+            case Request.ForAccount forAccount -> createAccount(forAccount.account());
+            case Request.GetAccounts(long[] ids) ->
+                new Response.Accounts(
+                        Arrays.stream(ids).mapToObj(FakeBackend::createAccount).toList());
+            case Request.GetAudit _ -> new Response.Audit(Map.of("EUR", new Response.Audit.Totals(100, 90, 10)), 1);
+            case Request.GetStatus _ ->
+                new Response.SiteStatus(List.of(createShardStatus(1, -1), createShardStatus(0, 2)));
+            case Request.FindRefundPayer _ -> new Response.Problem(ErrorCode.TRANSFER_NOT_FOUND, "");
+            case Request.ListEvents list -> listEvents(list);
+            case Request.CreateToken token ->
+                new Response.CurrentSettings(createSettings(2, Map.of(token.tokenHash(), new Principal(1, 9))));
+            default -> new Response.CurrentSettings(confirmedSettings);
+        };
+    }
+
+    private Response listEvents(Request.ListEvents request) {
+        List<Response.Transfer> history = List.copyOf(events.get(request.shard()));
+        int start = request.offset() < 0 ? history.size() : Math.clamp(request.offset() - 1, 0, history.size());
+        int end = Math.min(history.size(), start + request.limit());
+        return new Response.EventPage(history.subList(start, end), end + 1L);
+    }
+
+    static Response.Account createAccount(long id) {
+        return new Response.Account(id, "EUR", (int) id, AccountStatus.OPEN, 90, 10, 2, new Limits(1_000, 0));
+    }
+
+    private static ShardStatus createShardStatus(int shard, int ownerSite) {
+        return new ShardStatus(
+                shard, 0, ownerSite, 4, true, 0, false, true, new SagaStatistics(1, 2, 3, 4, 5, 6, 7, 8, 0, 0));
+    }
+
+    @Override
+    public long getBatchIntervalNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(1);
+    }
+
+    @Override
+    public void flushRequests() {}
+
+    @Override
+    public Settings getSettings() {
+        return localSettings;
+    }
+
+    @Override
+    public ClusterView getClusterView() {
+        return new ClusterView(hasQuorum, List.of(new ClusterView.Node(0, true), new ClusterView.Node(1, false)));
+    }
+
+    @Override
+    public double getRefusedFraction() {
+        return refusedFraction;
+    }
+
+    @Override
+    public boolean isReady() {
+        return hasQuorum;
+    }
+
+    @Override
+    public String getMetricsText() {
+        return "node_metric 1\n";
+    }
+
+    @Override
+    public List<ExtraRoute> getExtraRoutes() {
+        return List.of(new ExtraRoute(
+                "POST",
+                "/echo/{type}",
+                Access.OPERATOR,
+                (parameters, body) -> CompletableFuture.supplyAsync(
+                        () -> new HttpReply(200, "text/" + parameters.get("type"), body))));
+    }
+}

@@ -1,0 +1,292 @@
+package io.sagaledger.gateway;
+
+import static io.sagaledger.gateway.FakeBackend.TRANSFER_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.handler.codec.http.HttpMethod;
+import io.sagaledger.gateway.json.Field;
+import io.sagaledger.gateway.json.Fields;
+import io.sagaledger.gateway.operation.Operation;
+import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Limits;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.TransferState;
+import java.net.http.HttpResponse;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class RoutesTest extends GatewayTestBase {
+    /** A single request, the fields that the equivalent batch line adds to the body, and the request that both become. */
+    private record Example(String route, String body, String batchFields, Request expectedRequest) {}
+
+    private static final String ID_FIELD = ",'id':'" + TRANSFER_ID.toApiString() + "'";
+    private static final List<Example> EXAMPLES = List.of(
+            new Example(
+                    "POST /v1/accounts",
+                    "'id':1,'currency':'EUR','participant':'bank','opening_balance':0,'limits':{'daily':9}",
+                    "'create_account'",
+                    new Request.CreateAccount(1, "EUR", "bank", 0, new Limits(0, 9))),
+            new Example("GET /v1/accounts/1", "", "'get_account','id':1", new Request.GetAccount(1, true)),
+            new Example(
+                    "GET /v1/accounts/1?consistency=local",
+                    "",
+                    "'get_account','id':1,'consistency':'local'",
+                    new Request.GetAccount(1, false)),
+            new Example(
+                    "PATCH /v1/accounts/1",
+                    "'status':'frozen'",
+                    "'update_account','id':1",
+                    new Request.UpdateAccount(1, AccountStatus.FROZEN, null)),
+            new Example(
+                    "PATCH /v1/accounts/1",
+                    "'limits':{}",
+                    "'update_account','id':1",
+                    new Request.UpdateAccount(1, null, Limits.NONE)),
+            new Example(
+                    "POST /v1/accounts/1/deposits",
+                    "'amount':9007199254740991",
+                    "'deposit','id':1,'key':'key'",
+                    new Request.Deposit(1, "key", 9007199254740991L)),
+            new Example(
+                    "POST /v1/accounts/1/withdrawals",
+                    "'amount':5",
+                    "'withdraw','id':1,'key':'key'",
+                    new Request.Withdraw(1, "key", 5)),
+            new Example(
+                    "GET /v1/accounts/1/entries?limit=&cursor=",
+                    "",
+                    "'list_entries','id':1,'cursor':null",
+                    new Request.ListEntries(1, 100, 0, true)),
+            new Example(
+                    "GET /v1/accounts/1/entries?limit=2&cursor=42",
+                    "",
+                    "'list_entries','id':1,'limit':2,'cursor':'42'",
+                    new Request.ListEntries(1, 2, 42, true)),
+            new Example(
+                    "POST /v1/transfers",
+                    "'payer':1,'payee':2,'amount':5",
+                    "'create_transfer','key':'key'",
+                    new Request.CreateTransfer(1, "key", 2, 5, 10_000, null, false, true)),
+            new Example(
+                    "POST /v1/transfers?wait=accepted",
+                    "'payer':1,'payee':2,'amount':5,'timeout_ms':25000,'reference':'5 €'",
+                    "'create_transfer','key':'key','wait':'accepted'",
+                    new Request.CreateTransfer(1, "key", 2, 5, 25_000, "5 €", false, false)),
+            new Example(
+                    "POST /v1/holds",
+                    "'payer':1,'payee':2,'amount':5,'timeout_ms':7776000000",
+                    "'create_hold','key':'key'",
+                    new Request.CreateTransfer(1, "key", 2, 5, 7_776_000_000L, null, true, true)),
+            new Example(
+                    "POST " + TRANSFER_PATH + "/accept",
+                    "",
+                    "'accept_transfer'" + ID_FIELD,
+                    new Request.AcceptHold(TRANSFER_ID, 0)),
+            new Example(
+                    "POST " + TRANSFER_PATH + "/accept",
+                    "'amount':4",
+                    "'accept_transfer'" + ID_FIELD,
+                    new Request.AcceptHold(TRANSFER_ID, 4)),
+            new Example(
+                    "POST " + TRANSFER_PATH + "/reject",
+                    "",
+                    "'reject_transfer'" + ID_FIELD,
+                    new Request.RejectHold(TRANSFER_ID)),
+            new Example(
+                    "POST " + TRANSFER_PATH + "/verdict",
+                    "'approved':false,'epoch':7",
+                    "'submit_verdict'" + ID_FIELD,
+                    new Request.SubmitVerdict(TRANSFER_ID, false, 7)),
+            new Example(
+                    "POST " + TRANSFER_PATH + "/refunds",
+                    "'amount':4",
+                    "'create_refund','key':'key'" + ID_FIELD,
+                    new Request.CreateRefund(2, "key", 1, 4, TRANSFER_ID, 400, FakeBackend.TIME_MILLIS)),
+            new Example(
+                    "GET " + TRANSFER_PATH,
+                    "",
+                    "'get_transfer'" + ID_FIELD,
+                    new Request.GetTransfer(TRANSFER_ID, true)),
+            new Example(
+                    "GET /v1/transfers?payer=1&key=a;b%2B%C3%A9",
+                    "", "'get_transfer','payer':1,'key':'a;b+é'", new Request.FindTransfer(1, "a;b+é", true)),
+            new Example("GET /v1/audit?deep=true", "", null, new Request.GetAudit(true)),
+            new Example("GET /v1/participants", "", null, new Request.GetSettings(true)),
+            new Example("DELETE /v1/participants/bank/tokens/3", "", null, new Request.RevokeToken("bank", 3)),
+            new Example("GET /v1/fees?consistency=local", "", null, new Request.GetSettings(false)),
+            new Example(
+                    "PUT /v1/fees/EUR",
+                    "'fixed':0,'basis_points':25",
+                    null,
+                    new Request.PutFee("EUR", new Settings.FeeSchedule(0, 25))));
+
+    @Test
+    void translatesSingleRequests() throws Exception {
+        for (Example example : EXAMPLES) {
+            String body = example.body().isEmpty() ? "" : "{" + example.body() + "}";
+
+            assertThat(sendAsOperator(example.route(), body).status())
+                    .as(example.route())
+                    .isEqualTo(200);
+            assertThat(backend.requests).last().isEqualTo(example.expectedRequest());
+            if (!body.isEmpty()) {
+                var request = buildRequest(null, example.route(), body).build();
+                OpenApiValidator.checkRequest(request.method(), request.uri().getPath(), MAPPER.readTree(toJson(body)));
+            }
+        }
+    }
+
+    @Test
+    void translatesBatchLinesToTheSameRequests() throws Exception {
+        DuplexClient batch = openStream(true, FakeBackend.OPERATOR_TOKEN, HttpMethod.POST, "/v1/batch");
+        for (Example example : EXAMPLES) {
+            if (example.batchFields() != null) {
+                batch.writeJson("{" + example.body() + (example.body().isEmpty() ? "" : ",") + "'op':"
+                        + example.batchFields() + "}\n");
+
+                assertThat(batch.readLine().get("status").asInt())
+                        .as(example.route())
+                        .isEqualTo(200);
+                assertThat(backend.requests).last().isEqualTo(example.expectedRequest());
+            }
+        }
+    }
+
+    @Test
+    void rendersTransferFields() throws Exception {
+        JsonNode transfer = sendAsOperator("POST /v1/transfers", TRANSFER_BODY).body();
+
+        assertThat(transfer.toString()).startsWith(toJson("""
+                {'id':'1-7-0000000000001234','kind':'transfer','key':'key','payer':1,'payee':2,'amount':500,'fee':3,\
+                'currency':'EUR','state':'completed','captured_amount':400,'reason':null,\
+                'deadline':'2027-01-08T03:04:05.067Z',\
+                'steps':[{'name':'hold','site':'s2','epoch':7,'time':'2027-01-08T03:04:05.067Z'}"""));
+    }
+
+    @Test
+    void readsEachAccountOnceInTheLongestMultiAccountRead() throws Exception {
+        String ids = IntStream.range(0, 1_000)
+                .mapToObj(index -> Long.toString(Fields.MAX_INTEGER - index % 999))
+                .collect(Collectors.joining("%2C"));
+
+        assertThat(sendAsOperator("GET /v1/accounts?ids=" + ids, "").body().get("accounts"))
+                .hasSize(999);
+    }
+
+    @Test
+    void storesOnlyTheHashOfANewTokenAndAcceptsTheToken() throws Exception {
+        assertThat(sendAsOperator("PUT /v1/participants/bank", "{}").getText("signing_secret"))
+                .isEqualTo("secret");
+        Reply created = sendAsOperator("POST /v1/participants/bank/tokens", "");
+
+        assertThat(created.getText("id")).isEqualTo("9");
+        assertThat(backend.requests)
+                .last()
+                .isEqualTo(new Request.CreateToken("bank", Tokens.hashToken(created.getText("token"))));
+        assertThat(sendRequest(created.getText("token"), "GET /v1/accounts/1", "")
+                        .status())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void reportsStatusAndProbesWithoutAQuorum() throws Exception {
+        assertThat(sendRequest(null, "GET /readyz", "").status()).isEqualTo(200);
+        backend.hasQuorum = false;
+
+        JsonNode status = sendAsOperator("GET /v1/status", "").body();
+        assertThat(status.get("has_quorum").asBoolean()).isFalse();
+        assertThat(status.get("shards").findValuesAsText("owner")).containsExactly("s3", "null");
+        assertThat(status.get("sites").findValuesAsText("owned_shards")).containsExactly("0", "0", "1", "0", "0");
+        assertThat(sendRequest(null, "GET /readyz", "").status()).isEqualTo(503);
+        assertThat(sendRequest(null, "GET /healthz", "").status()).isEqualTo(200);
+        assertThat(sendUnchecked(buildRequest(null, "HEAD /healthz", "")).statusCode())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void mapsEveryErrorCodeToAProblem() throws Exception {
+        for (ErrorCode code : ErrorCode.values()) {
+            backend.override = _ -> new Response.Problem(code, "detail");
+
+            Reply reply = sendAsOperator("POST /v1/transfers", TRANSFER_BODY);
+
+            assertThat(reply.status()).isEqualTo(code.getHttpStatus());
+            assertThat(reply.getText("code")).isEqualToIgnoringCase(code.name());
+            assertThat(reply.headers().firstValue("Retry-After").isPresent())
+                    .isEqualTo(code == ErrorCode.OVERLOADED || code == ErrorCode.NO_QUORUM);
+        }
+    }
+
+    @Test
+    void rendersEveryReason() throws Exception {
+        for (Reason reason : Reason.values()) {
+            backend.override = _ -> FakeBackend.createTransfer("key", TransferState.COMPENSATED, -1, reason);
+
+            assertThat(sendAsOperator("GET " + TRANSFER_PATH, "").getText("reason"))
+                    .isEqualToIgnoringCase(reason.name());
+        }
+    }
+
+    @Test
+    void distinguishesUnknownPathsFromUnknownMethods() throws Exception {
+        assertThat(sendAsOperator("GET /v1/transfer", "").getText("code")).isEqualTo("route_not_found");
+        assertThat(sendAsOperator("DELETE /v1/accounts/1", "").headers().firstValue("Allow"))
+                .contains("GET, PATCH");
+    }
+
+    @Test
+    void servesMetricsExtraRoutesAndTheOpenApiFile() throws Exception {
+        sendAsOperator("POST /v1/transfers", TRANSFER_BODY);
+
+        assertThat(sendUnchecked(buildRequest(FakeBackend.OPERATOR_TOKEN, "GET /metrics", ""))
+                        .body()
+                        .lines())
+                .contains(
+                        "node_metric 1",
+                        "sagaledger_gateway_results_total{status=\"200\"} 1",
+                        "sagaledger_gateway_outstanding_operations 0",
+                        "sagaledger_gateway_transfer_duration_seconds_count 1");
+        HttpResponse<String> echo = sendUnchecked(buildRequest(FakeBackend.OPERATOR_TOKEN, "POST /echo/csv", "a,b"));
+        assertThat(echo.body()).isEqualTo("a,b");
+        assertThat(echo.headers().firstValue("Content-Type")).contains("text/csv");
+        assertThat(sendUnchecked(buildRequest(null, "GET /openapi.yaml", "")).body())
+                .startsWith("openapi: 3");
+    }
+
+    @Test
+    void openApiFileListsEveryParameterAndBodyField() {
+        for (Operation operation : Operation.values()) {
+            JsonNode documented = OpenApiValidator.findOperation(operation.getMethod(), operation.getPathPattern());
+            Set<String> names = new HashSet<>();
+            documented
+                    .path("parameters")
+                    .forEach(parameter -> names.add(OpenApiValidator.resolveReference(parameter)
+                            .get("name")
+                            .asText()
+                            .replace("Idempotency-Key", "key")));
+            OpenApiValidator.resolveReference(documented.at("/requestBody/content/application~1json/schema"))
+                    .path("properties")
+                    .fieldNames()
+                    .forEachRemaining(names::add);
+            long mask = operation.getParameterMask() | operation.getBodyMask();
+            Stream<String> implementedNames = Arrays.stream(Field.values())
+                    .filter(field -> (mask & field.getBit()) != 0)
+                    .map(Field::getName);
+
+            assertThat(implementedNames.filter(name -> !name.contains(".")))
+                    .as(operation.getName())
+                    .hasSameElementsAs(names);
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package io.sagaledger.placement;
+
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Principal;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.ShardStatus;
+import io.sagaledger.replica.ShardHost;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** An agent's requests to the shards. Results complete on the agent's thread. */
+final class ControlClient {
+    private final String propertyName;
+    private final PlacementEnvironment environment;
+    private final Supplier<ClusterMap> currentMap;
+
+    ControlClient(String clusterId, PlacementEnvironment environment, Supplier<ClusterMap> currentMap) {
+        // A cluster that is restored from a backup has the original's settings, but not its nodes.
+        propertyName = "cluster_map." + clusterId;
+        this.environment = environment;
+        this.currentMap = currentMap;
+    }
+
+    /** Returns the map in {@code settings} if it is newer than the current one, and the current one otherwise. */
+    ClusterMap selectNewestMap(Settings settings) {
+        String value = settings.properties().get(propertyName);
+        ClusterMap current = currentMap.get();
+        ClusterMap stored = value == null ? current : ClusterMapCodec.decodeText(value);
+        return stored.version() > current.version() ? stored : current;
+    }
+
+    /** Commits {@code change} with a compare-and-set, and returns the new map. */
+    CompletableFuture<ClusterMap> commitChange(Consumer<ClusterMapBuilder> change) {
+        return readSettings().thenCompose(settings -> commitChange(settings, change));
+    }
+
+    /** Fails with {@code CONFLICT} if the map has changed since {@code settings} were read. */
+    CompletableFuture<ClusterMap> commitChange(Settings settings, Consumer<ClusterMapBuilder> change) {
+        ClusterMapBuilder builder = new ClusterMapBuilder(selectNewestMap(settings));
+        change.accept(builder);
+        ClusterMap changed = builder.build();
+        String expectedValue = settings.properties().get(propertyName);
+        return executeRequest(new Request.PutProperty(propertyName, expectedValue, ClusterMapCodec.encodeText(changed)))
+                .thenApply(_ -> changed);
+    }
+
+    CompletableFuture<Settings> readSettings() {
+        return executeRequest(new Request.GetSettings(true))
+                .thenApply(response -> ((Response.CurrentSettings) response).settings());
+    }
+
+    CompletableFuture<ShardHealth> queryHealth(int shard) {
+        return this.<List<ShardStatus>>callWorker(
+                        shard, (host, callback) -> host.collectReplicaStatuses(shard, callback))
+                .thenApply(replicas -> new ShardHealth(shard, replicas));
+    }
+
+    private CompletableFuture<Response> executeRequest(Request request) {
+        int shard = currentMap.get().topology().getShard(request);
+        return this.<Response>callWorker(
+                        shard, (host, callback) -> host.submitRequest(Principal.OPERATOR, request, callback))
+                .thenApply(ControlClient::checkResponse);
+    }
+
+    private static Response checkResponse(Response response) {
+        if (response instanceof Response.Problem problem) {
+            throw new PlacementException(
+                    problem.code(),
+                    problem.code() == ErrorCode.CONFLICT
+                            ? "The cluster map changed concurrently. Repeat the request."
+                            : problem.detail());
+        }
+        return response;
+    }
+
+    private <T> CompletableFuture<T> callWorker(int shard, BiConsumer<ShardHost, Consumer<T>> call) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        environment.postToWorker(
+                currentMap.get().topology().getWorker(shard),
+                host -> call.accept(host, value -> environment.postToAgent(() -> result.complete(value))));
+        return result;
+    }
+}

@@ -1,0 +1,155 @@
+package io.sagaledger.placement;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.consensus.ConsensusNode;
+import io.sagaledger.consensus.DiskVerdict;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Settings;
+import io.sagaledger.storage.NodeStorage;
+import io.sagaledger.storage.file.StorageFileSystem;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one node in line with the cluster map. It owns no thread, clock or socket. One thread calls all methods but
+ * {@link #getMap}, and results complete on that thread.
+ *
+ * <p>The control shard orders the map's versions. They reach a node with the settings, and also by gossip, because a node with
+ * an old map may look for every replica at the wrong peers. Safety never depends on a current map: consensus counts only a
+ * site's newest incarnation, whichever nodes act as its voter.
+ */
+public final class PlacementAgent {
+    public static final Duration TICK_INTERVAL = Duration.ofMillis(200);
+
+    private static final Logger LOG = LoggerFactory.getLogger(PlacementAgent.class);
+
+    /** {@code initialMap} applies until the node has stored or received another. */
+    public record Config(String clusterId, int node, ClusterMap initialMap) {}
+
+    private final int node;
+    /** From the configuration. A stored or received map has the count that applied when it was written. */
+    private final int workerCount;
+
+    private final PlacementEnvironment environment;
+    private final ClusterMapFile file;
+    private final ReplicaSet replicas;
+    private final ControlClient control;
+    private final MoveDriver moves;
+    private volatile ClusterMap map;
+    private long settingsVersion;
+    private int gossipIndex;
+
+    public PlacementAgent(
+            Config config, StorageFileSystem fileSystem, NodeStorage storage, PlacementEnvironment environment)
+            throws IOException {
+        node = config.node();
+        workerCount = config.initialMap().topology().workerCount();
+        this.environment = environment;
+        file = new ClusterMapFile(fileSystem);
+        map = Objects.requireNonNullElse(file.readMap(), config.initialMap()).withWorkerCount(workerCount);
+        replicas = new ReplicaSet(node, storage, environment, this::getMap);
+        control = new ControlClient(config.clusterId(), environment, this::getMap);
+        moves = new MoveDriver(node, control);
+        gossipIndex = node;
+    }
+
+    /** Returns the newest map that this node has stored. Thread-safe. */
+    public ClusterMap getMap() {
+        return map;
+    }
+
+    /** Opens the replicas and starts {@code consensus}, which has replayed its WAL and has no thread yet. */
+    public void startReplicas(ConsensusNode consensus, DiskVerdict verdict) throws IOException {
+        replicas.startReplicas(consensus, verdict);
+    }
+
+    /** Commits {@code change}. The result fails with {@link PlacementException}. */
+    public CompletableFuture<ClusterMap> changeMap(Consumer<ClusterMapBuilder> change) {
+        return control.commitChange(change).thenApply(committed -> {
+            adoptMap(committed);
+            return committed;
+        });
+    }
+
+    /** Records a move of the replica of {@code shard} in the site of {@code destination}, if the other four are healthy. */
+    public CompletableFuture<ClusterMap> startMove(int shard, int destination) {
+        int controlShard = map.topology().sharding().getControlShard();
+        if (shard < 0 || shard > controlShard) {
+            return CompletableFuture.failedFuture(new PlacementException(
+                    ErrorCode.INVALID_REQUEST, "shard=%d must be from 0 to %d".formatted(shard, controlShard)));
+        }
+        return control.queryHealth(shard)
+                .thenCompose(health -> changeMap(builder -> {
+                    List<String> unhealthySites = health.listOtherUnhealthySites(destination);
+                    if (builder.startMove(shard, destination) && !unhealthySites.isEmpty()) {
+                        throw new PlacementException(
+                                ErrorCode.CONFLICT,
+                                "a move needs four other healthy replicas, but shard=%d has none in sites=%s"
+                                        .formatted(shard, unhealthySites));
+                    }
+                }));
+    }
+
+    /** Receives committed settings from any shard, in any order. */
+    public void onSettings(Settings settings) {
+        if (settings.version() > settingsVersion) {
+            settingsVersion = settings.version();
+            adoptMap(control.selectNewestMap(settings));
+        }
+    }
+
+    /** Handles a gossip frame, which holds its sender's map or only the version of that map. */
+    public void onFrame(int sourceNode, byte[] frame) {
+        ByteReader reader = new ByteReader(frame);
+        long version = reader.readVarLong();
+        if (reader.hasRemaining()) {
+            adoptMap(ClusterMapCodec.readMap(reader));
+        } else if (version != map.version()) {
+            sendGossip(sourceNode, version < map.version());
+        }
+    }
+
+    /** Gossips with one peer and advances the moves to this node. Call it every {@link #TICK_INTERVAL}. */
+    public void onTick() {
+        List<Integer> peers = map.nodes().stream().filter(peer -> peer != node).toList();
+        gossipIndex = (gossipIndex + 1) % peers.size();
+        sendGossip(peers.get(gossipIndex), false);
+        moves.advanceMoves(map, this::adoptMap);
+    }
+
+    private void sendGossip(int peer, boolean includeMap) {
+        ByteWriter writer = new ByteWriter();
+        writer.writeVarLong(map.version());
+        if (includeMap) {
+            ClusterMapCodec.writeMap(map, writer);
+        }
+        environment.sendFrame(peer, writer.toByteArray());
+    }
+
+    private void adoptMap(ClusterMap candidate) {
+        if (candidate.version() <= map.version()) {
+            return;
+        }
+        try {
+            // Stored first: a restart with the previous map would discard the replicas that this one adds.
+            file.writeMap(candidate);
+            map = candidate.withWorkerCount(workerCount);
+            LOG.info(
+                    "Applying cluster map version={}: moving shards={} drained={}",
+                    candidate.version(),
+                    candidate.moves().keySet(),
+                    candidate.drainedNodes().contains(node));
+            environment.onMapChanged(candidate);
+            replicas.applyMap();
+        } catch (IOException exception) {
+            environment.onStorageFailed(exception);
+        }
+    }
+}

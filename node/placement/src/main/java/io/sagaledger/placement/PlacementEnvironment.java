@@ -1,0 +1,25 @@
+package io.sagaledger.placement;
+
+import io.sagaledger.consensus.ConsensusNode;
+import io.sagaledger.replica.ShardHost;
+import java.io.IOException;
+import java.util.function.Consumer;
+
+/** The threads and sockets around a {@link PlacementAgent}. Each thread runs its tasks in FIFO order. */
+public interface PlacementEnvironment {
+    /** Queues {@code task} for the agent's own thread, which may block on files. */
+    void postToAgent(Runnable task);
+
+    void postToConsensus(Consumer<ConsensusNode> task);
+
+    void postToWorker(int worker, Consumer<ShardHost> task);
+
+    /** Sends {@code frame} to the agent of {@code node}. It may be lost. */
+    void sendFrame(int node, byte[] frame);
+
+    /** Reports a newer map, before the replicas follow it. */
+    void onMapChanged(ClusterMap map);
+
+    /** Reports a failed disk operation, which must stop the node. */
+    void onStorageFailed(IOException error);
+}

@@ -1,0 +1,140 @@
+package io.sagaledger.placement;
+
+import io.sagaledger.consensus.ConsensusNode;
+import io.sagaledger.consensus.DiskVerdict;
+import io.sagaledger.consensus.GroupSpec;
+import io.sagaledger.replica.ShardHost;
+import io.sagaledger.replica.ShardStore;
+import io.sagaledger.storage.NodeStorage;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Makes the files, state machines and consensus groups of one node match the cluster map. */
+final class ReplicaSet {
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicaSet.class);
+
+    private final int node;
+    private final NodeStorage storage;
+    private final PlacementEnvironment environment;
+    private final Supplier<ClusterMap> currentMap;
+    private final Set<Integer> openShards = new HashSet<>();
+
+    /** Shards whose removal is still passing through the threads. They cannot be opened again until it ends. */
+    private final Set<Integer> closingShards = new HashSet<>();
+
+    ReplicaSet(int node, NodeStorage storage, PlacementEnvironment environment, Supplier<ClusterMap> currentMap) {
+        this.node = node;
+        this.storage = storage;
+        this.environment = environment;
+        this.currentMap = currentMap;
+    }
+
+    /** Opens this node's replicas, queues the loading of their checkpoints, and starts {@code consensus} with their groups. */
+    void startReplicas(ConsensusNode consensus, DiskVerdict verdict) throws IOException {
+        ClusterMap map = currentMap.get();
+        for (int shard : storage.listShards()) {
+            if (!map.hasReplica(shard, node)) {
+                storage.deleteShard(shard);
+            }
+        }
+        Set<Integer> replayedShards = consensus.getReplayedMembers().keySet();
+        List<GroupSpec> resumedGroups = new ArrayList<>();
+        List<GroupSpec> addedGroups = new ArrayList<>();
+        for (int shard : map.listShards(node)) {
+            // Consensus takes an empty WAL for a new cluster, in which a moved replica would vote without its entries.
+            boolean resumed = map.version() == 0 || replayedShards.contains(shard);
+            (resumed ? resumedGroups : addedGroups).add(openReplica(shard, _ -> {}));
+        }
+        consensus.startGroups(verdict, resumedGroups);
+        addedGroups.forEach(consensus::addGroup);
+        configureGroups(consensus, map);
+    }
+
+    /** Queues the changes that the current map requires. */
+    void applyMap() throws IOException {
+        ClusterMap map = currentMap.get();
+        for (int worker = 0; worker < map.topology().workerCount(); worker++) {
+            environment.postToWorker(worker, host -> host.setTopology(map.topology()));
+        }
+        environment.postToConsensus(consensus -> configureGroups(consensus, currentMap.get()));
+        for (int shard = 0; shard < map.topology().sharding().getGroupCount(); shard++) {
+            reconcileReplica(shard);
+        }
+    }
+
+    private void configureGroups(ConsensusNode consensus, ClusterMap map) {
+        consensus.setDrained(map.drainedNodes());
+        for (int shard : map.listShards(node)) {
+            ClusterMap.Move move = map.moves().get(shard);
+            consensus.setMembers(shard, map.topology().members()[shard]);
+            consensus.setGroupDrained(shard, move != null && move.source() == node);
+        }
+    }
+
+    private void reconcileReplica(int shard) throws IOException {
+        if (!currentMap.get().hasReplica(shard, node)) {
+            if (openShards.remove(shard)) {
+                closeReplica(shard);
+            }
+        } else if (!openShards.contains(shard) && !closingShards.contains(shard)) {
+            LOG.info("Adding a replica of shard={}", shard);
+            openReplica(
+                    shard,
+                    group -> environment.postToConsensus(consensus -> {
+                        consensus.addGroup(group);
+                        // The map may have changed while the worker created the replica.
+                        configureGroups(consensus, currentMap.get());
+                    }));
+        }
+    }
+
+    /** Calls {@code onLoaded} on the shard's worker once it has the replica. */
+    private GroupSpec openReplica(int shard, Consumer<GroupSpec> onLoaded) throws IOException {
+        Supplier<int[]> members = () -> currentMap.get().topology().members()[shard];
+        ShardStore store = storage.openShard(shard, callback -> postToWorker(shard, _ -> callback.run()), members);
+        GroupSpec group = new GroupSpec(shard, members.get(), storage.getCheckpointPosition(shard));
+        openShards.add(shard);
+        postToWorker(shard, host -> {
+            host.addReplica(shard, store);
+            onLoaded.accept(group);
+        });
+        return group;
+    }
+
+    /** Removes each part after its producer, so that nothing queued for this replica reaches a later one. */
+    private void closeReplica(int shard) {
+        closingShards.add(shard);
+        Consumer<ShardHost> removeStateMachine = host -> {
+            host.removeReplica(shard);
+            environment.postToAgent(() -> deleteFiles(shard));
+        };
+        Consumer<ConsensusNode> removeGroup = consensus -> {
+            consensus.removeGroup(shard);
+            postToWorker(shard, removeStateMachine);
+        };
+        // An addition reaches consensus through the worker, and its removal must not overtake it.
+        postToWorker(shard, _ -> environment.postToConsensus(removeGroup));
+    }
+
+    private void deleteFiles(int shard) {
+        try {
+            storage.deleteShard(shard);
+            LOG.info("Deleted the replica of shard={}", shard);
+            closingShards.remove(shard);
+            reconcileReplica(shard);
+        } catch (IOException exception) {
+            environment.onStorageFailed(exception);
+        }
+    }
+
+    private void postToWorker(int shard, Consumer<ShardHost> task) {
+        environment.postToWorker(currentMap.get().topology().getWorker(shard), task);
+    }
+}

@@ -1,0 +1,325 @@
+package io.sagaledger.server;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.sagaledger.consensus.ConsensusConfig;
+import io.sagaledger.consensus.ConsensusNode;
+import io.sagaledger.consensus.ConsensusPorts;
+import io.sagaledger.consensus.DiskVerdict;
+import io.sagaledger.consensus.FrameSender;
+import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.gateway.Gateway;
+import io.sagaledger.gateway.GatewayConfig;
+import io.sagaledger.gateway.HistoryOrigin;
+import io.sagaledger.model.Settings;
+import io.sagaledger.placement.PlacementAgent;
+import io.sagaledger.replica.HostConfig;
+import io.sagaledger.replica.ShardHost;
+import io.sagaledger.replica.Topology;
+import io.sagaledger.server.approval.ApprovalPoster;
+import io.sagaledger.server.backup.BackupRoutes;
+import io.sagaledger.server.config.FixedSettingsFile;
+import io.sagaledger.server.config.NodeAddress;
+import io.sagaledger.server.config.NodeConfig;
+import io.sagaledger.server.config.Tuning;
+import io.sagaledger.server.console.ConsoleRoutes;
+import io.sagaledger.server.console.LatencyCollector;
+import io.sagaledger.server.placement.ClusterRoutes;
+import io.sagaledger.server.placement.Membership;
+import io.sagaledger.storage.NodeStorage;
+import io.sagaledger.storage.StorageConfig;
+import io.sagaledger.storage.StoragePorts;
+import io.sagaledger.storage.StorageSizes;
+import io.sagaledger.storage.file.LocalFileSystem;
+import io.sagaledger.storage.file.MappedWitness;
+import io.sagaledger.transport.EventLoops;
+import io.sagaledger.transport.Lane;
+import io.sagaledger.transport.PeerTransport;
+import io.sagaledger.transport.TransportConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One running node. It constructs and connects the components, and stops them in order. */
+public final class Node implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+    private static final Duration STORAGE_TICK_INTERVAL = Duration.ofMillis(25);
+    private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(5);
+    /** Exceeds the longest transfer timeout. */
+    private static final Duration OPEN_REQUEST_TIMEOUT = Duration.ofSeconds(30);
+    /** Lets responses reach their sockets, and peers' calls to this node finish: two WAN round trips and some slack. */
+    private static final Duration LINGER_DURATION = Duration.ofMillis(500);
+
+    private static final Duration SHUTDOWN_POLL_INTERVAL = Duration.ofMillis(20);
+
+    private final NodeConfig config;
+    private final int node;
+    private final long bootNonce = new SecureRandom().nextLong();
+    private final Consumer<Throwable> onFatalError;
+    private final DivergenceMarkers divergenceMarkers;
+    private final Topology topology;
+    private final NodeThreads threads;
+    private final PeerTransport transport;
+    private final Membership membership;
+    private final ApprovalPoster approvals;
+    private final EventLoopGroup apiLoops;
+    private final LoadShedder shedder;
+    private final RequestDispatcher requests;
+    private final HealthMonitor health;
+    private final NodeMetrics metrics = new NodeMetrics();
+    private final LatencyCollector latencies;
+    private final NodeBackend backend;
+    private @Nullable NodeStorage openedStorage;
+
+    private Node(NodeConfig config, Consumer<Throwable> fatalErrorHandler) throws IOException {
+        this.config = config;
+        node = config.self().node();
+        divergenceMarkers = new DivergenceMarkers(config.dataDirectory());
+        Consumer<Throwable> recordError = divergenceMarkers::recordError;
+        onFatalError = recordError.andThen(fatalErrorHandler);
+        topology = config.cluster().createInitialTopology();
+        threads = new NodeThreads(topology.workerCount(), config.tuning().batchIntervalNanos(), onFatalError);
+        transport = new PeerTransport(createTransportConfig(config), threads::getPeerPollIntervalNanos);
+        membership = new Membership(config, transport);
+        approvals = new ApprovalPoster(
+                SslContextBuilder.forClient()
+                        .endpointIdentificationAlgorithm("HTTPS")
+                        .build(),
+                ApprovalPoster.DEFAULT_TIMEOUT,
+                config.approvalHosts()::includesHost);
+        apiLoops = EventLoops.createGroup("api", config.tuning().apiThreadCount(), threads::getApiPollIntervalNanos);
+        shedder = new LoadShedder(node, topology.workerCount(), System.nanoTime());
+        requests = new RequestDispatcher(topology, threads.workers, shedder);
+        health = new HealthMonitor(config, threads, transport, requests, membership);
+        latencies = new LatencyCollector(node, createSender(Lane.CONSOLE), health::getClusterView);
+        backend = new NodeBackend(
+                requests,
+                threads::getBatchIntervalNanos,
+                health,
+                metrics,
+                Stream.of(
+                                ConsoleRoutes.createRoutes(latencies),
+                                new BackupRoutes(config.cluster(), threads.workers).createRoutes(),
+                                new ClusterRoutes(config, membership, threads.placement, threads.consensus)
+                                        .createRoutes())
+                        .flatMap(List::stream)
+                        .toList());
+    }
+
+    /**
+     * Starts a node and returns once its API listens; it becomes ready later.
+     *
+     * @param onFatalError receives uncaught errors and failed disk writes on any thread, and must end the process
+     */
+    public static Node start(NodeConfig config, Consumer<Throwable> onFatalError) throws IOException {
+        Node node = new Node(config, onFatalError);
+        try {
+            node.startReplicas(node.openStorage());
+            node.startMonitoring();
+            node.startGateway();
+            return node;
+        } catch (IOException exception) {
+            node.close();
+            throw new IOException(
+                    "cannot start with data_directory=%s: %s".formatted(config.dataDirectory(), exception), exception);
+        } catch (RuntimeException exception) {
+            node.close();
+            throw exception;
+        }
+    }
+
+    /** Hands over leadership and finishes open requests, as far as a majority of sites is reachable, and then closes. */
+    public void stopGracefully() throws InterruptedException {
+        LOG.info("Stopping: handing over leadership and finishing open requests");
+        backend.refuseNewRequests();
+        threads.consensus.postTask(ConsensusNode::prepareShutdown);
+        waitWhile(this::ownsAnyShard, HANDOVER_TIMEOUT);
+        waitWhile(backend::hasOpenRequests, OPEN_REQUEST_TIMEOUT);
+        Thread.sleep(LINGER_DURATION);
+        close();
+        LOG.info("Stopped");
+    }
+
+    /** Stops at once. To peers and clients this is a crash. */
+    @Override
+    public void close() {
+        try {
+            threads.stopThreads();
+            EventLoops.shutDownGroup(apiLoops);
+            approvals.close();
+            transport.close();
+            if (openedStorage != null) {
+                openedStorage.close();
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private static TransportConfig createTransportConfig(NodeConfig config) {
+        return new TransportConfig(
+                config.cluster().id(),
+                config.cluster().computeFingerprint(),
+                config.self().node(),
+                NodeIds::format,
+                config::findPeerProxy,
+                config.tls() == null ? null : config.tls().loadPeerTls(),
+                TransportConfig.DEFAULT_SILENCE_TIMEOUT_MILLIS,
+                config.tuning().getShardWriteIntervalNanos(config.nodes().size()));
+    }
+
+    private NodeStorage openStorage() throws IOException {
+        String clusterId = config.cluster().id();
+        StoragePorts ports = new StoragePorts(
+                new LocalFileSystem(config.dataDirectory()),
+                MappedWitness.open(config.witnessDirectory(), clusterId, node),
+                threads.wal,
+                threads.storageWrites,
+                threads.storageReads,
+                System::nanoTime,
+                createSender(Lane.STORAGE),
+                new QueuedStorageListener(threads.consensus, onFatalError));
+        openedStorage = NodeStorage.open(
+                new StorageConfig(clusterId, node, bootNonce, config.retentionMillis(), StorageSizes.DEFAULT), ports);
+        new FixedSettingsFile(ports.fileSystem()).checkSettings(config.cluster());
+        divergenceMarkers.deleteMarkedReplicas(openedStorage);
+        return openedStorage;
+    }
+
+    private void startReplicas(NodeStorage storage) throws IOException {
+        ConsensusNode consensus = new ConsensusNode(
+                ConsensusConfig.createDefault(node, bootNonce),
+                new ConsensusPorts(
+                        new SystemClock(),
+                        createSender(Lane.CONSENSUS),
+                        storage.getWal(),
+                        new QueuedConsensusListener(topology, threads.workers)));
+        DiskVerdict verdict = storage.replayWal(consensus::replayWalRecord);
+        LOG.info("Opened data_directory={} with disk_state={}", config.dataDirectory(), verdict);
+
+        FrameDispatcher frames = new FrameDispatcher(threads, storage, latencies, shedder);
+        NodePlacement placement = new NodePlacement(threads, transport, membership, onFatalError);
+        PlacementAgent agent = new PlacementAgent(
+                new PlacementAgent.Config(config.cluster().id(), node, membership.getMap()),
+                new LocalFileSystem(config.dataDirectory()),
+                storage,
+                placement);
+        membership.applyMap(agent.getMap());
+        startWorkers(frames);
+        agent.startReplicas(consensus, verdict);
+        // Peers must not see this node as a candidate for leadership while its workers still load checkpoints.
+        threads.workers.forEach(
+                worker -> worker.postQuery(ShardHost::getReplicaStatuses).join());
+        transport.startListening(
+                new InetSocketAddress(config.self().listenHost(), config.self().peerPort()), frames);
+
+        threads.consensus.startThread(consensus, (state, _) -> state.flushOutput());
+
+        placement.startThread(agent);
+        threads.scheduleTask(STORAGE_TICK_INTERVAL, storage::onTick);
+        metrics.registerStorage(storage::getMetrics);
+        metrics.registerVolume(config.dataDirectory().toFile());
+        metrics.registerPeerTraffic(transport, frames);
+    }
+
+    private void startWorkers(FrameDispatcher frames) {
+        WorkerEnvironment.Outputs outputs = new WorkerEnvironment.Outputs(
+                node, new QueuedConsensusCommands(threads.consensus), transport, frames, approvals, this::onSettings);
+        Tuning tuning = config.tuning();
+        for (int index = 0; index < threads.workers.size(); index++) {
+            Actor<ShardHost> worker = threads.workers.get(index);
+            HostConfig hostConfig = new HostConfig(
+                    node,
+                    index,
+                    bootNonce,
+                    config.cluster().keyHashSeed(),
+                    tuning.entryIntervalNanos(),
+                    tuning.checkpointLogBytes(),
+                    tuning.maxInFlightSagas(),
+                    HostConfig.DEFAULT_MIN_WRITE_WINDOW);
+            worker.startThread(
+                    new ShardHost(hostConfig, membership.getMap().topology(), new WorkerEnvironment(worker, outputs)),
+                    (host, queueDelayNanos) -> {
+                        recordWorkerDelay(hostConfig.worker(), queueDelayNanos, host.takeApplyLagNanos());
+                        threads.storageReads.flushTasks();
+                        return host.flushOutput();
+                    });
+        }
+    }
+
+    /** A long backlog waits in the log instead of the worker's queue. That of a node that still catches up is no overload. */
+    private void recordWorkerDelay(int worker, long queueDelayNanos, long applyLagNanos) {
+        long delayNanos = health.isReady() ? Math.max(queueDelayNanos, applyLagNanos) : 0;
+        shedder.recordQueueDelay(worker, delayNanos, System.nanoTime());
+    }
+
+    private void onSettings(Settings settings) {
+        requests.updateSettings(settings);
+        threads.placement.postTask(agent -> agent.onSettings(settings));
+    }
+
+    private void startMonitoring() {
+        BackgroundAudit audit = new BackgroundAudit(topology.sharding().getControlShard(), health, requests);
+        threads.scheduleTask(HealthMonitor.POLL_INTERVAL, health::pollHealth);
+        threads.scheduleTask(HealthMonitor.POLL_INTERVAL, new ChangeLogger(health)::logChanges);
+        threads.scheduleTask(Duration.ofNanos(config.tuning().auditIntervalNanos()), audit::startAudit);
+        LoadReporter reporter = new LoadReporter(node, shedder, transport);
+        threads.scheduleTask(LoadReporter.INTERVAL, () -> reporter.reportLoad(membership.getMap()));
+        metrics.registerHealth(health);
+        metrics.registerAudit(audit);
+        metrics.registerApprovals(approvals);
+    }
+
+    /** Starts the gateway, whose channels close with {@code apiLoops}. */
+    private void startGateway() throws IOException {
+        NodeAddress self = config.self();
+        SslContext sslContext = config.tls() == null ? null : config.tls().loadApiContext();
+        InetSocketAddress address = new InetSocketAddress(self.listenHost(), self.apiPort());
+        Gateway gateway = Gateway.start(
+                new GatewayConfig(
+                        address,
+                        node,
+                        config.cluster().shardCount(),
+                        new HistoryOrigin(config.cluster().id(), config.restorePoint()),
+                        config.operatorTokenHash(),
+                        sslContext,
+                        config.limits()),
+                backend,
+                apiLoops);
+        latencies.setLocalMetrics(gateway.getMetrics());
+        LOG.info(
+                "Node {} listens on host={} api_port={} peer_port={} tls={}",
+                NodeIds.format(node),
+                self.listenHost(),
+                self.apiPort(),
+                self.peerPort(),
+                sslContext == null ? "off" : SslContext.defaultServerProvider());
+    }
+
+    private FrameSender createSender(Lane lane) {
+        return (destination, frame) -> transport.sendFrame(destination, lane, 0, frame);
+    }
+
+    private boolean ownsAnyShard() {
+        return health.getReplicaStatuses().stream().anyMatch(status -> status.ownerSite() == NodeIds.getSite(node));
+    }
+
+    private void waitWhile(BooleanSupplier condition, Duration timeout) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        while (condition.getAsBoolean() && health.getClusterView().hasQuorum() && System.nanoTime() < deadlineNanos) {
+            Thread.sleep(SHUTDOWN_POLL_INTERVAL);
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package io.sagaledger.server;
+
+import io.sagaledger.gateway.Backend;
+import io.sagaledger.model.Principal;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
+import io.sagaledger.replica.ShardHost;
+import io.sagaledger.replica.Topology;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Queues requests for the worker of their shard, and holds the newest settings that the node has seen. Thread-safe. */
+final class RequestDispatcher {
+    private static final int ESTIMATED_REQUEST_BYTES = 512;
+    private static final long MAX_QUEUED_BYTES = 32L << 20;
+
+    private final Topology topology;
+    private final List<Actor<ShardHost>> workers;
+    private final LoadShedder shedder;
+    private volatile Settings settings = Settings.EMPTY;
+
+    RequestDispatcher(Topology topology, List<Actor<ShardHost>> workers, LoadShedder shedder) {
+        this.topology = topology;
+        this.workers = workers;
+        this.shedder = shedder;
+    }
+
+    /** Queues {@code request}. Follow a burst of calls with {@link #wakeWorkers}. */
+    void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
+        int worker = topology.getWorker(topology.getShard(request));
+        if (shedder.shouldRefuse(request)
+                || !workers.get(worker)
+                        .offerTask(
+                                host -> host.submitRequest(principal, request, callback),
+                                ESTIMATED_REQUEST_BYTES,
+                                MAX_QUEUED_BYTES)) {
+            callback.accept(Backend.OVERLOADED);
+        }
+    }
+
+    double getGatewayRefusedFraction() {
+        return shedder.getGatewayRefusedFraction();
+    }
+
+    void wakeWorkers() {
+        workers.forEach(Actor::wakeThread);
+    }
+
+    /** Executes one of the node's own requests with the operator's rights. */
+    CompletableFuture<Response> executeRequest(Request request) {
+        CompletableFuture<Response> response = new CompletableFuture<>();
+        submitRequest(Principal.OPERATOR, request, response::complete);
+        wakeWorkers();
+        return response;
+    }
+
+    Settings getSettings() {
+        return settings;
+    }
+
+    synchronized void updateSettings(Settings candidate) {
+        if (candidate.version() > settings.version()) {
+            settings = candidate;
+        }
+    }
+}

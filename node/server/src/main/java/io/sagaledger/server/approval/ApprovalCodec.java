@@ -1,0 +1,118 @@
+package io.sagaledger.server.approval;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.engine.ApprovalTask;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.replica.ApprovalBatch;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Map;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
+
+/** The wire format of approval posts and of their responses. */
+final class ApprovalCodec {
+    private static final JsonFactory JSON = new JsonFactoryBuilder()
+            .rootValueSeparator("")
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .build();
+    private static final String SIGNATURE_ALGORITHM = "HmacSHA256";
+    private static final int TYPICAL_LINE_BYTES = 192;
+
+    private ApprovalCodec() {}
+
+    static byte[] encodeBody(ApprovalBatch batch) {
+        ByteArrayOutputStream body = new ByteArrayOutputStream(batch.lines().size() * TYPICAL_LINE_BYTES);
+        String site = NodeIds.formatSite(batch.site());
+        try (JsonGenerator generator = JSON.createGenerator(body)) {
+            for (ApprovalBatch.Line line : batch.lines()) {
+                writeLine(generator, line, site);
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        return body.toByteArray();
+    }
+
+    private static void writeLine(JsonGenerator generator, ApprovalBatch.Line line, String site) throws IOException {
+        ApprovalTask task = line.task();
+        generator.writeStartObject();
+        generator.writeStringField("type", task.cancel() ? "cancel" : "approve");
+        generator.writeStringField("transfer_id", task.id().toApiString());
+        generator.writeNumberField("epoch", line.epoch());
+        generator.writeStringField("site", site);
+        generator.writeNumberField("payer", task.payer());
+        generator.writeNumberField("payee", task.payee());
+        generator.writeNumberField("amount", task.amount());
+        generator.writeStringField(
+                "deadline", Instant.ofEpochMilli(task.deadlineMillis()).toString());
+        generator.writeEndObject();
+        generator.writeRaw('\n');
+    }
+
+    /** Returns the value of the signature header. */
+    static String signBody(String secret, long timeSeconds, byte[] body) {
+        try {
+            Mac mac = Mac.getInstance(SIGNATURE_ALGORITHM);
+            mac.init(new SecretKeySpec(secret.getBytes(StandardCharsets.UTF_8), SIGNATURE_ALGORITHM));
+            mac.update((timeSeconds + ".").getBytes(StandardCharsets.US_ASCII));
+            return "t=" + timeSeconds + ",v1=" + HexFormat.of().formatHex(mac.doFinal(body));
+        } catch (GeneralSecurityException exception) {
+            throw new IllegalStateException("the JVM does not provide " + SIGNATURE_ALGORITHM, exception);
+        }
+    }
+
+    /** Returns the first verdict for each transfer. Skips a line without a valid id and verdict; its saga is posted again. */
+    static Map<TransferId, ApprovalBatch.Verdict> decodeVerdicts(byte[] body) throws IOException {
+        Map<TransferId, ApprovalBatch.Verdict> verdicts = new HashMap<>();
+        try (JsonParser parser = JSON.createParser(body)) {
+            while (parser.nextToken() != null) {
+                if (!parser.isExpectedStartObjectToken()) {
+                    throw new IOException("a response line is not a JSON object");
+                }
+                readLine(parser, verdicts);
+            }
+        }
+        return verdicts;
+    }
+
+    private static void readLine(JsonParser parser, Map<TransferId, ApprovalBatch.Verdict> verdicts)
+            throws IOException {
+        TransferId id = null;
+        ApprovalBatch.Verdict verdict = null;
+        for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
+            String text = parser.nextTextValue();
+            if (text == null) {
+                parser.skipChildren();
+            } else if (field.equals("transfer_id")) {
+                id = TransferId.parse(text);
+            } else if (field.equals("verdict")) {
+                verdict = parseVerdict(text);
+            }
+        }
+        if (id != null && verdict != null) {
+            verdicts.putIfAbsent(id, verdict);
+        }
+    }
+
+    private static ApprovalBatch.@Nullable Verdict parseVerdict(String text) {
+        return switch (text) {
+            case "approved" -> ApprovalBatch.Verdict.APPROVED;
+            case "declined" -> ApprovalBatch.Verdict.DECLINED;
+            case "pending" -> ApprovalBatch.Verdict.PENDING;
+            default -> null;
+        };
+    }
+}

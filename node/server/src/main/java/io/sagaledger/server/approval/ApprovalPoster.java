@@ -1,0 +1,121 @@
+package io.sagaledger.server.approval;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.handler.ssl.SslContext;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.replica.ApprovalBatch;
+import io.sagaledger.transport.EventLoops;
+import java.net.URI;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Posts approval batches from its own event loop. Each participant has its own connections, so a slow one delays no other. */
+@SuppressWarnings("FutureReturnValueIgnored") // The caller handles the result that these callbacks observe.
+public final class ApprovalPoster implements AutoCloseable {
+    public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+
+    private static final Logger LOG = LoggerFactory.getLogger(ApprovalPoster.class);
+    private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final EventLoopGroup group = EventLoops.createGroup("approval", 1);
+    private final EventLoop eventLoop = group.next();
+    private final SslContext sslContext;
+    private final Duration timeout;
+    private final Predicate<String> hostFilter;
+    private final Map<String, Endpoint> endpointsByParticipant = new HashMap<>();
+    private final Map<String, Long> nextWarningNanosByParticipant = new HashMap<>();
+    private final LongAdder postCount = new LongAdder();
+    private final LongAdder failedPostCount = new LongAdder();
+
+    /**
+     * Starts the event loop.
+     *
+     * @param sslContext for https URLs
+     * @param timeout covers a whole post, including its wait for a connection
+     * @param hostFilter a post to a host that it rejects fails without a connection attempt
+     */
+    public ApprovalPoster(SslContext sslContext, Duration timeout, Predicate<String> hostFilter) {
+        this.sslContext = sslContext;
+        this.timeout = timeout;
+        this.hostFilter = hostFilter;
+    }
+
+    /** Posts {@code batch} unless its lease expires first. Thread-safe; the result completes within the timeout. */
+    public CompletableFuture<Map<TransferId, ApprovalBatch.Verdict>> postBatch(ApprovalBatch batch) {
+        ApprovalPost post = new ApprovalPost(batch, new CompletableFuture<>());
+        postCount.increment();
+        eventLoop.execute(() -> startPost(post));
+        return post.result();
+    }
+
+    public long getPostCount() {
+        return postCount.sum();
+    }
+
+    public long getFailedPostCount() {
+        return failedPostCount.sum();
+    }
+
+    @Override
+    public void close() {
+        EventLoops.shutDownGroup(group);
+    }
+
+    private void startPost(ApprovalPost post) {
+        Settings.Participant participant = post.batch().participant();
+        long timeoutMillis = timeout.toMillis();
+        Future<?> timer = eventLoop.schedule(
+                () -> post.recordFailure("no response within " + timeoutMillis + " ms"),
+                timeoutMillis,
+                TimeUnit.MILLISECONDS);
+        post.result().whenComplete((_, failure) -> {
+            timer.cancel(false);
+            if (failure != null) {
+                reportFailure(participant.name(), failure);
+            }
+        });
+        try {
+            Endpoint endpoint = getEndpoint(participant);
+            if (hostFilter.test(endpoint.getHost())) {
+                endpoint.sendPost(post);
+            } else {
+                post.recordFailure("approval_hosts in the configuration excludes host=" + endpoint.getHost());
+            }
+        } catch (IllegalArgumentException _) {
+            post.recordFailure("approval_url is not a valid HTTP URL");
+        }
+    }
+
+    private Endpoint getEndpoint(Settings.Participant participant) {
+        URI url = URI.create(Objects.requireNonNullElse(participant.approvalUrl(), ""));
+        if (url.getHost() == null) {
+            throw new IllegalArgumentException("approvalUrl has no host");
+        }
+        // A replaced endpoint finishes its posts, and its connections then close as idle.
+        return endpointsByParticipant.compute(
+                participant.name(),
+                (_, current) -> current != null && current.getUrl().equals(url)
+                        ? current
+                        : new Endpoint(url, eventLoop, sslContext));
+    }
+
+    private void reportFailure(String participant, Throwable failure) {
+        failedPostCount.increment();
+        long nowNanos = System.nanoTime();
+        if (nowNanos >= nextWarningNanosByParticipant.getOrDefault(participant, nowNanos)) {
+            nextWarningNanosByParticipant.put(participant, nowNanos + WARNING_INTERVAL_NANOS);
+            LOG.warn("Approval post to participant={} failed: {}", participant, failure.getMessage());
+        }
+    }
+}

@@ -1,0 +1,126 @@
+package io.sagaledger.server.backup;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sagaledger.model.Sharding;
+import io.sagaledger.replica.ShardExport;
+import io.sagaledger.storage.backup.ShardArchive;
+import io.sagaledger.storage.file.LocalFileSystem;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.Map;
+
+/**
+ * The file that completes a backup. It is written last, once all other files are durable and verified.
+ *
+ * @param startedAt an RFC 3339 time; the backup has every write acknowledged before it
+ * @param files by name
+ */
+public record BackupManifest(
+        int formatVersion,
+        String clusterId,
+        String keyHashSeed,
+        int shardCount,
+        String startedAt,
+        Map<String, FileSummary> files) {
+    public static final String FILE_NAME = "manifest.json";
+    public static final int FORMAT_VERSION = 1;
+
+    private static final String CHECKSUM_FIELD = "manifest_sha256";
+    private static final ObjectMapper MAPPER = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+            .build();
+
+    public record FileSummary(long bytes, String sha256) {
+        public static FileSummary computeFor(Path file) throws IOException {
+            MessageDigest digest = createDigest();
+            try (InputStream input = new DigestInputStream(Files.newInputStream(file), digest)) {
+                long byteCount = input.transferTo(OutputStream.nullOutputStream());
+                return new FileSummary(byteCount, HexFormat.of().formatHex(digest.digest()));
+            }
+        }
+    }
+
+    public static BackupManifest readFrom(Path directory) throws IOException {
+        Path file = directory.resolve(FILE_NAME);
+        if (!Files.exists(file)) {
+            throw new IOException(
+                    "directory=%s is not a complete backup: it has no %s".formatted(directory, FILE_NAME));
+        }
+        try {
+            // The checksum matters most for keyHashSeed: with a wrong one, retries would silently execute again.
+            if (!(MAPPER.readTree(file.toFile()) instanceof ObjectNode root)
+                    || !root.has(CHECKSUM_FIELD)
+                    || !root.remove(CHECKSUM_FIELD).asText().equals(computeChecksum(root))) {
+                throw new IOException("backup file=%s is damaged: %s does not match".formatted(file, CHECKSUM_FIELD));
+            }
+            if (root.path("format_version").asInt() != FORMAT_VERSION) {
+                throw new IOException("backup file=%s has format_version=%s, but this release supports %d"
+                        .formatted(file, root.path("format_version"), FORMAT_VERSION));
+            }
+            return MAPPER.treeToValue(root, BackupManifest.class);
+        } catch (JacksonException error) {
+            throw new IOException("backup file=%s is damaged: %s".formatted(file, error.getOriginalMessage()), error);
+        }
+    }
+
+    public void writeTo(Path directory) throws IOException {
+        ObjectNode root = MAPPER.valueToTree(this);
+        root.put(CHECKSUM_FIELD, computeChecksum(root));
+        String temporaryName = FILE_NAME + ".tmp";
+        Files.writeString(
+                directory.resolve(temporaryName),
+                root.toPrettyString() + "\n",
+                StandardOpenOption.CREATE_NEW,
+                StandardOpenOption.SYNC);
+        LocalFileSystem fileSystem = new LocalFileSystem(directory);
+        // The entries of the other files must be durable before that of the manifest.
+        fileSystem.syncDirectory("");
+        fileSystem.renameFile(temporaryName, FILE_NAME);
+        fileSystem.syncDirectory("");
+    }
+
+    /** Throws unless the files of every shard are in {@code directory} with their recorded content. */
+    public void verifyFiles(Path directory) throws IOException {
+        for (int shard = 0; shard < new Sharding(shardCount).getGroupCount(); shard++) {
+            for (ShardExport.Part part : ShardExport.Part.values()) {
+                String name = ShardArchive.getFileName(shard, part);
+                Path file = directory.resolve(name);
+                if (!Files.exists(file)) {
+                    throw new IOException("backup file=%s is missing".formatted(file));
+                }
+                FileSummary actual = FileSummary.computeFor(file);
+                if (!actual.equals(files.get(name))) {
+                    throw new IOException("backup file=%s is damaged: found %s, expected %s"
+                            .formatted(file, actual, files.get(name)));
+                }
+            }
+        }
+    }
+
+    private static String computeChecksum(ObjectNode content) {
+        return HexFormat.of().formatHex(createDigest().digest(content.toString().getBytes(StandardCharsets.UTF_8)));
+    }
+
+    private static MessageDigest createDigest() {
+        try {
+            return MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException exception) {
+            throw new IllegalStateException("every Java platform has SHA-256", exception);
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package io.sagaledger.server.backup;
+
+import io.sagaledger.consensus.LogPosition;
+import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.engine.SagaConfig;
+import io.sagaledger.gateway.HistoryOrigin.RestorePoint;
+import io.sagaledger.model.Sharding;
+import io.sagaledger.replica.RestoredState;
+import io.sagaledger.replica.Topology;
+import io.sagaledger.server.config.ClusterIdentity;
+import io.sagaledger.server.config.ClusterInitializer;
+import io.sagaledger.storage.backup.ShardArchive;
+import io.sagaledger.storage.file.StorageFileSystem;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+
+/** Creates a cluster with a new identity whose replicas all start from a backup. */
+public final class ClusterRestorer implements ClusterInitializer.InitialData {
+    private static final Instant EPOCH_ORIGIN = Instant.parse("2025-01-01T00:00:00Z");
+
+    /** Far less than the average time between two elections of a shard. */
+    private static final Duration EPOCH_INTERVAL = Duration.ofMillis(100);
+
+    private static final Duration MAX_CLOCK_ERROR = Duration.ofMinutes(1);
+
+    private final Path backupDirectory;
+    private final BackupManifest manifest;
+    private final Sharding sharding;
+    private final long epoch;
+    private final long settingsVersion;
+    private final List<Long> historyEndOffsets = new ArrayList<>();
+
+    /** Verifies the whole backup, and that {@code now} is not before it. */
+    public ClusterRestorer(Path backupDirectory, Instant now) throws IOException {
+        this.backupDirectory = backupDirectory;
+        manifest = BackupManifest.readFrom(backupDirectory);
+        manifest.verifyFiles(backupDirectory);
+        sharding = new Sharding(manifest.shardCount());
+        // Approval endpoints ignore low epochs, and the backup cannot tell which were used after it, by its own cluster
+        // or by earlier restores. No epoch grows as fast as this function of time.
+        epoch = Duration.between(EPOCH_ORIGIN, now).dividedBy(EPOCH_INTERVAL);
+        for (int shard = 0; shard < sharding.getGroupCount(); shard++) {
+            try (ShardArchive archive = openArchive(shard)) {
+                checkClock(now, archive.getPosition());
+                historyEndOffsets.add(archive.getHistoryEndOffset());
+            }
+        }
+        try (ShardArchive archive = openArchive(sharding.getControlShard())) {
+            settingsVersion = decodeState(archive, sharding.getControlShard())
+                    .getMachine()
+                    .getSettings()
+                    .version();
+        }
+    }
+
+    public BackupManifest getManifest() {
+        return manifest;
+    }
+
+    /** Returns the number that all epochs of the new cluster exceed. */
+    public long getEpoch() {
+        return epoch;
+    }
+
+    @Override
+    public long getKeyHashSeed() {
+        return HexFormat.fromHexDigitsToLong(manifest.keyHashSeed());
+    }
+
+    @Override
+    public RestorePoint getRestorePoint() {
+        return new RestorePoint(manifest.clusterId(), List.copyOf(historyEndOffsets.subList(0, sharding.shardCount())));
+    }
+
+    @Override
+    public void writeReplicas(ClusterIdentity cluster, int node, StorageFileSystem fileSystem) throws IOException {
+        Topology topology = cluster.createInitialTopology();
+        for (int shard = 0; shard < sharding.getGroupCount(); shard++) {
+            if (topology.getNode(shard, NodeIds.getSite(node)) == node) {
+                writeReplica(cluster.id(), shard, fileSystem);
+            }
+        }
+    }
+
+    private void writeReplica(String clusterId, int shard, StorageFileSystem fileSystem) throws IOException {
+        try (ShardArchive archive = openArchive(shard)) {
+            RestoredState state = decodeState(archive, shard);
+            state.getMachine().discardProperties(settingsVersion);
+            LogPosition cut = archive.getPosition();
+            archive.writeReplica(
+                    fileSystem, clusterId, new LogPosition(cut.index(), epoch, cut.timeMillis()), state.takeSnapshot());
+        }
+    }
+
+    private void checkClock(Instant now, LogPosition cut) throws IOException {
+        Instant cutTime = Instant.ofEpochMilli(cut.timeMillis());
+        if (now.plus(MAX_CLOCK_ERROR).isBefore(cutTime) || epoch <= cut.term()) {
+            throw new IOException(
+                    "this host's time=%s is behind the backup, which has time=%s and epoch=%d; correct the clock"
+                            .formatted(now, cutTime, cut.term()));
+        }
+    }
+
+    private ShardArchive openArchive(int shard) throws IOException {
+        return ShardArchive.open(backupDirectory, manifest.clusterId(), shard);
+    }
+
+    private RestoredState decodeState(ShardArchive archive, int shard) {
+        return archive.restoreState(
+                (_, chunks) -> new RestoredState(new SagaConfig(shard, sharding, getKeyHashSeed()), chunks));
+    }
+}

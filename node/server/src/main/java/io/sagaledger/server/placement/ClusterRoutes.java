@@ -1,0 +1,151 @@
+package io.sagaledger.server.placement;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sagaledger.consensus.ConsensusNode;
+import io.sagaledger.gateway.Access;
+import io.sagaledger.gateway.ExtraRoute;
+import io.sagaledger.gateway.HttpReply;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.placement.ClusterMap;
+import io.sagaledger.placement.ClusterMapBuilder;
+import io.sagaledger.placement.PlacementAgent;
+import io.sagaledger.placement.PlacementException;
+import io.sagaledger.placement.RebalancePlanner;
+import io.sagaledger.server.Mailbox;
+import io.sagaledger.server.config.NodeAddress;
+import io.sagaledger.server.config.NodeConfig;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The operator's routes under {@code /v1/cluster}. Every change is idempotent, so a client may repeat it. */
+public final class ClusterRoutes {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterRoutes.class);
+
+    private final NodeConfig config;
+    private final Membership membership;
+    private final Mailbox<PlacementAgent> placement;
+    private final Mailbox<ConsensusNode> consensus;
+
+    public ClusterRoutes(
+            NodeConfig config,
+            Membership membership,
+            Mailbox<PlacementAgent> placement,
+            Mailbox<ConsensusNode> consensus) {
+        this.config = config;
+        this.membership = membership;
+        this.placement = placement;
+        this.consensus = consensus;
+    }
+
+    public List<ExtraRoute> createRoutes() {
+        return List.of(
+                createRoute(
+                        "GET", "", Set.of(), _ -> CompletableFuture.completedFuture(formatMap(membership.getMap()))),
+                createRoute("GET", "/plan", Set.of("exclude"), this::planMoves),
+                createRoute("PUT", "/nodes/{node}", Set.of("node", "host", "api_port", "peer_port"), this::putNode),
+                createRoute(
+                        "DELETE",
+                        "/nodes/{node}",
+                        Set.of("node"),
+                        request -> changeMap(builder -> builder.removeNode(request.getNode("node")))),
+                createRoute(
+                        "PUT",
+                        "/drains/{target}",
+                        Set.of("target"),
+                        request -> changeMap(builder -> builder.drainNodes(request.getTargetNodes(builder.getBase())))),
+                createRoute(
+                        "DELETE",
+                        "/drains/{target}",
+                        Set.of("target"),
+                        request ->
+                                changeMap(builder -> builder.undrainNodes(request.getTargetNodes(builder.getBase())))),
+                createRoute("POST", "/moves", Set.of("shard", "destination"), this::startMove),
+                createRoute("GET", "/local", Set.of(), _ -> queryLocalState()),
+                createRoute("POST", "/local/force-recovery", Set.of("accept_data_loss"), this::forceRecovery));
+    }
+
+    private CompletableFuture<ObjectNode> planMoves(ClusterRequest request) {
+        ClusterMap map = membership.getMap();
+        return CompletableFuture.completedFuture(
+                ClusterJson.formatMoves(map, RebalancePlanner.planMoves(map, request.getExcludedNodes(map))));
+    }
+
+    private CompletableFuture<ObjectNode> putNode(ClusterRequest request) {
+        NodeAddress address = NodeAddress.createValidated(
+                request.getNode("node"),
+                request.getText("host"),
+                request.getInt("api_port"),
+                request.getInt("peer_port"));
+        return changeMap(builder -> {
+            address.checkUnused(membership.listAddresses(builder.getBase()));
+            builder.putNode(
+                    address.node(), new ClusterMap.Address(address.host(), address.apiPort(), address.peerPort()));
+        });
+    }
+
+    private CompletableFuture<ObjectNode> startMove(ClusterRequest request) {
+        int shard = request.getInt("shard");
+        int destination = request.getNode("destination");
+        return callAgent(agent -> agent.startMove(shard, destination));
+    }
+
+    private CompletableFuture<ObjectNode> forceRecovery(ClusterRequest request) {
+        request.checkTrue("accept_data_loss");
+        consensus.postTask(node -> {
+            LOG.warn("The operator forces recovery; blocked shards={}", node.listBlockedRecoveries());
+            node.forceRecovery();
+        });
+        return queryLocalState();
+    }
+
+    private CompletableFuture<ObjectNode> queryLocalState() {
+        return consensus.postQuery(
+                node -> ClusterJson.formatLocalState(config.self().node(), membership.getMap(), node));
+    }
+
+    private CompletableFuture<ObjectNode> changeMap(Consumer<ClusterMapBuilder> change) {
+        return callAgent(agent -> agent.changeMap(change));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // thenCompose unwraps the nested future.
+    private CompletableFuture<ObjectNode> callAgent(Function<PlacementAgent, CompletableFuture<ClusterMap>> call) {
+        return placement.postQuery(call).thenCompose(result -> result).thenApply(this::formatMap);
+    }
+
+    private ObjectNode formatMap(ClusterMap map) {
+        return ClusterJson.formatMap(map, membership.listAddresses(map));
+    }
+
+    private static ExtraRoute createRoute(
+            String method,
+            String path,
+            Set<String> fieldNames,
+            Function<ClusterRequest, CompletableFuture<ObjectNode>> handler) {
+        return new ExtraRoute(
+                method,
+                "/v1/cluster" + path,
+                Access.OPERATOR,
+                (parameters, body) -> CompletableFuture.completedFuture(body)
+                        .thenCompose(content -> handler.apply(ClusterRequest.parse(parameters, content, fieldNames)))
+                        .thenApply(json -> HttpReply.ofJson((json + "\n").getBytes(StandardCharsets.UTF_8)))
+                        .exceptionally(ClusterRoutes::formatFailure));
+    }
+
+    private static HttpReply formatFailure(Throwable wrapper) {
+        Throwable failure = Objects.requireNonNullElse(wrapper.getCause(), wrapper);
+        ErrorCode code = switch (failure) {
+            case PlacementException refusal -> refusal.getCode();
+            case IllegalArgumentException _ -> ErrorCode.INVALID_REQUEST;
+            default -> throw new CompletionException(failure);
+        };
+        return HttpReply.ofProblem(code, String.valueOf(failure.getMessage()));
+    }
+}

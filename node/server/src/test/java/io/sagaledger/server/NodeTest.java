@@ -1,0 +1,141 @@
+package io.sagaledger.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpServer;
+import io.sagaledger.model.TransferId;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class NodeTest {
+    private InProcessCluster cluster;
+
+    @BeforeAll
+    @Timeout(120)
+    void startCluster(@TempDir Path directory) throws Exception {
+        cluster = new InProcessCluster(directory);
+        cluster.startAllNodes();
+    }
+
+    @AfterAll
+    void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void readsTransferAtAnotherSite() throws Exception {
+        JsonNode transfer = completeTransfer(1, 2);
+
+        assertThat(readTransfer(4, transfer)).isEqualTo(transfer);
+        assertThat(cluster.callApi(3, "GET", "/v1/accounts/2", "")
+                        .get("balance")
+                        .asLong())
+                .isEqualTo(130);
+    }
+
+    @Test
+    void answersOpenRequestBeforeGracefulStopEnds() throws Exception {
+        HttpServer endpoint = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        CountDownLatch posted = new CountDownLatch(1);
+        endpoint.createContext("/", exchange -> {
+            posted.countDown();
+            exchange.sendResponseHeaders(204, -1);
+            exchange.close();
+        });
+        endpoint.start();
+        try (ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            cluster.callApi(
+                    0,
+                    "PUT",
+                    "/v1/participants/bank",
+                    "{'approval_url':'http://127.0.0.1:%d/'}"
+                            .formatted(endpoint.getAddress().getPort()));
+            cluster.callApi(
+                    0, "POST", "/v1/accounts", "{'id':3,'currency':'EUR','opening_balance':100,'participant':'bank'}");
+            var response = executor.submit(() -> cluster.sendRequest(
+                    1, "POST", "/v1/transfers", "{'payer':3,'payee':4,'amount':1,'timeout_ms':3000}"));
+            posted.await();
+
+            cluster.stopNode(1);
+
+            assertThat(response.get().body()).contains("\"reason\":\"expired\"");
+        } finally {
+            endpoint.stop(0);
+        }
+        cluster.startNode(1);
+        cluster.waitUntilReady(1);
+    }
+
+    @Test
+    void rebuildsDivergedReplicasAtNextStart() throws Exception {
+        JsonNode transfer = completeTransfer(5, 6);
+        int shard = TransferId.parse(transfer.get("id").asText()).shard();
+        cluster.stopNode(2);
+        Path dataDirectory = cluster.getConfig(2).dataDirectory();
+        Path marker = Files.createFile(dataDirectory.resolve("diverged-" + shard));
+        Path replicaFile =
+                Files.createFile(dataDirectory.resolve("shard-" + shard).resolve("content"));
+
+        cluster.startNode(2);
+        cluster.waitUntilReady(2);
+
+        assertThat(marker).doesNotExist();
+        assertThat(replicaFile).doesNotExist();
+        assertThat(readTransfer(2, transfer)).isEqualTo(transfer);
+    }
+
+    @Test
+    void refusesSecondNodeOnOneDataDirectory() {
+        assertThatThrownBy(() -> Node.start(cluster.getConfig(0), _ -> {}))
+                .hasMessageContaining("is locked by a running node");
+    }
+
+    @Test
+    void exportsEveryMetricThatAlertRulesUse() throws Exception {
+        String metrics = cluster.sendRequest(0, "GET", "/metrics", "").body();
+        String rules = Files.readString(Path.of("../../deploy/alerts.yml"));
+
+        List<String> names = Pattern.compile("sagaledger_[a-z_]+")
+                .matcher(rules)
+                .results()
+                .map(MatchResult::group)
+                .toList();
+
+        assertThat(names).isNotEmpty().allSatisfy(name -> assertThat(metrics).containsPattern("(?m)^" + name + "[ {]"));
+    }
+
+    private JsonNode completeTransfer(long payer, long payee) throws Exception {
+        for (long account : new long[] {payer, payee}) {
+            cluster.callApi(
+                    0, "POST", "/v1/accounts", "{'id':%d,'currency':'EUR','opening_balance':100}".formatted(account));
+        }
+        JsonNode transfer = cluster.callApi(
+                0, "POST", "/v1/transfers", "{'payer':%d,'payee':%d,'amount':30}".formatted(payer, payee));
+        assertThat(transfer.get("state").asText()).isEqualTo("completed");
+        return transfer;
+    }
+
+    private JsonNode readTransfer(int node, JsonNode transfer) throws Exception {
+        return cluster.callApi(
+                node, "GET", "/v1/transfers/" + transfer.get("id").asText(), "");
+    }
+}

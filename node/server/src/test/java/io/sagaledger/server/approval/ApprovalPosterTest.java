@@ -1,0 +1,212 @@
+package io.sagaledger.server.approval;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.sagaledger.engine.ApprovalTask;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.replica.ApprovalBatch;
+import io.sagaledger.transport.CertificateAuthority;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class ApprovalPosterTest {
+    private static final TransferId ID = new TransferId(3, 7, 42);
+    private static final String APPROVED_LINE =
+            "{\"transfer_id\":\"%s\",\"verdict\":\"approved\"}\n".formatted(ID.toApiString());
+    private static final InetSocketAddress ANY_PORT = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+
+    private record ReceivedPost(int clientPort, String signature, String body) {}
+
+    private final List<ReceivedPost> posts = new CopyOnWriteArrayList<>();
+    private HttpServer server;
+    private ApprovalPoster poster;
+
+    @BeforeEach
+    void startEndpoint() throws IOException {
+        server = HttpServer.create(ANY_PORT, 0);
+        server.start();
+        poster = new ApprovalPoster(SslContextBuilder.forClient().build(), Duration.ofMinutes(5), _ -> true);
+    }
+
+    @AfterEach
+    void stopEndpoint() {
+        poster.close();
+        server.stop(0);
+    }
+
+    @Test
+    void postsSignedLinesOverOneConnection() throws Exception {
+        ApprovalBatch batch = createBatch("bank", serveResponse(200, APPROVED_LINE), Long.MAX_VALUE);
+
+        poster.postBatch(batch).join();
+        assertThat(poster.postBatch(batch).join()).isEqualTo(Map.of(ID, ApprovalBatch.Verdict.APPROVED));
+
+        ReceivedPost post = posts.getFirst();
+        assertThat(post.clientPort()).isEqualTo(posts.get(1).clientPort());
+        assertThat(post.body()).isEqualTo("""
+                {"type":"approve","transfer_id":"3-7-000000000000002a","epoch":9,"site":"s2",\
+                "payer":1,"payee":2,"amount":500,"deadline":"1970-01-01T00:00:01.500Z"}
+                """);
+        String time = post.signature().substring("t=".length(), post.signature().indexOf(','));
+        Mac mac = Mac.getInstance("HmacSHA256");
+        mac.init(new SecretKeySpec("secret".getBytes(StandardCharsets.UTF_8), "HmacSHA256"));
+        byte[] digest = mac.doFinal((time + "." + post.body()).getBytes(StandardCharsets.UTF_8));
+        assertThat(post.signature())
+                .isEqualTo("t=" + time + ",v1=" + HexFormat.of().formatHex(digest));
+    }
+
+    @Test
+    void sendsNothingAfterLeaseExpiry() {
+        assertFailure(createBatch("bank", serveResponse(200, APPROVED_LINE), System.nanoTime()), "lease expired");
+        assertThat(posts).isEmpty();
+    }
+
+    @Test
+    void sendsNothingToExcludedHost() throws IOException {
+        replacePoster(Duration.ofMinutes(5), _ -> false);
+
+        assertFailure(
+                createBatch("bank", serveResponse(200, APPROVED_LINE), Long.MAX_VALUE), "excludes host=localhost");
+        assertThat(posts).isEmpty();
+    }
+
+    @Test
+    void ignoresVerdictsOfErrorResponse() {
+        assertFailure(createBatch("bank", serveResponse(500, APPROVED_LINE), Long.MAX_VALUE), "status=500");
+    }
+
+    @Test
+    void failsOnMalformedResponse() {
+        assertFailure(
+                createBatch("bank", serveResponse(200, APPROVED_LINE + "{\"transfer_id\""), Long.MAX_VALUE), "JSON");
+    }
+
+    @Test
+    void failsOnOversizedResponse() {
+        assertFailure(
+                createBatch("bank", serveResponse(200, " ".repeat(Endpoint.MAX_RESPONSE_BYTES + 1)), Long.MAX_VALUE),
+                "TooLong");
+    }
+
+    @Test
+    void acceptsByteOrderMarkBlankLinesAndUnknownFields() throws IOException {
+        String body = "\uFEFF\r\n{\"verdict\":\"approved\"}\r\n\r\n"
+                + APPROVED_LINE.replace("{", "{\"score\":{\"verdict\":\"declined\"},");
+
+        assertThat(ApprovalCodec.decodeVerdicts(body.getBytes(StandardCharsets.UTF_8)))
+                .isEqualTo(Map.of(ID, ApprovalBatch.Verdict.APPROVED));
+    }
+
+    @Test
+    void isolatesParticipantWhoseEndpointNeverAnswers() throws IOException {
+        try (ServerSocket silent = new ServerSocket(0, 200, InetAddress.getLoopbackAddress())) {
+            ApprovalBatch stalled = createBatch("slow", "http://127.0.0.1:" + silent.getLocalPort(), Long.MAX_VALUE);
+            var results = Stream.generate(() -> poster.postBatch(stalled))
+                    .limit(2_000)
+                    .toList();
+
+            assertThat(poster.postBatch(createBatch("bank", serveResponse(200, APPROVED_LINE), Long.MAX_VALUE))
+                            .join())
+                    .hasSize(1);
+            assertThat(results.getFirst()).isNotDone();
+            assertThat(results.getLast()).isCompletedExceptionally();
+        }
+    }
+
+    @Test
+    void failsAfterTimeout() throws IOException {
+        replacePoster(Duration.ofMillis(100), _ -> true);
+        try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            assertFailure(
+                    createBatch("slow", "http://127.0.0.1:" + silent.getLocalPort(), Long.MAX_VALUE),
+                    "no response within 100 ms");
+        }
+    }
+
+    @Test
+    void verifiesHostNameOfHttpsEndpoint() throws Exception {
+        CertificateAuthority authority = new CertificateAuthority("test");
+        CertificateAuthority.Credentials issued = authority.issueCredentials("endpoint", "localhost");
+        SslContext context = SslContextBuilder.forServer(openText(issued.certificate()), openText(issued.privateKey()))
+                .sslProvider(SslProvider.JDK)
+                .build();
+        stopEndpoint();
+        HttpsServer secureServer = HttpsServer.create(ANY_PORT, 0);
+        secureServer.setHttpsConfigurator(new HttpsConfigurator(((JdkSslContext) context).context()));
+        server = secureServer;
+        server.start();
+        poster = new ApprovalPoster(
+                SslContextBuilder.forClient()
+                        .trustManager(openText(authority.getCredentials().certificate()))
+                        .build(),
+                Duration.ofMinutes(5),
+                _ -> true);
+        String url = serveResponse(200, APPROVED_LINE).replace("http:", "https:");
+
+        assertThat(poster.postBatch(createBatch("bank", url, Long.MAX_VALUE)).join())
+                .hasSize(1);
+        assertFailure(createBatch("bank", url.replace("localhost", "127.0.0.1"), Long.MAX_VALUE), "Handshake");
+    }
+
+    private void replacePoster(Duration timeout, Predicate<String> isAllowedHost) throws IOException {
+        poster.close();
+        poster = new ApprovalPoster(SslContextBuilder.forClient().build(), timeout, isAllowedHost);
+    }
+
+    private void assertFailure(ApprovalBatch batch, String expectedMessage) {
+        assertThatThrownBy(() -> poster.postBatch(batch).join()).hasMessageContaining(expectedMessage);
+    }
+
+    private static InputStream openText(String text) {
+        return new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Returns the URL at which the response is served. */
+    private String serveResponse(int status, String body) {
+        server.createContext("/approve", exchange -> {
+            try (exchange) {
+                posts.add(new ReceivedPost(
+                        exchange.getRemoteAddress().getPort(),
+                        exchange.getRequestHeaders().getFirst("Sagaledger-Signature"),
+                        new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8)));
+                exchange.sendResponseHeaders(status, 0);
+                exchange.getResponseBody().write(body.getBytes(StandardCharsets.UTF_8));
+            }
+        });
+        return "http://localhost:%d/approve".formatted(server.getAddress().getPort());
+    }
+
+    private static ApprovalBatch createBatch(String participant, String url, long leaseExpiryNanos) {
+        ApprovalBatch.Line line = new ApprovalBatch.Line(new ApprovalTask(false, 1, ID, 1, 2, 500, 1_500), 9);
+        return new ApprovalBatch(
+                new Settings.Participant(1, participant, url, "secret"), 1, leaseExpiryNanos, List.of(line));
+    }
+}

@@ -1,0 +1,19 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.sagaledger</groupId>
+    <artifactId>sagaledger-parent</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>sagaledger-storage</artifactId>
+  <description>WAL, checkpoints, history and key index</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.sagaledger</groupId>
+      <artifactId>sagaledger-replica</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,250 @@
+package io.sagaledger.storage;
+
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.Snapshot;
+import io.sagaledger.consensus.LogPosition;
+import io.sagaledger.model.HistoryReader;
+import io.sagaledger.replica.ShardExport;
+import io.sagaledger.replica.ShardStore;
+import io.sagaledger.storage.backup.ShardExporter;
+import io.sagaledger.storage.checkpoint.Checkpoint;
+import io.sagaledger.storage.checkpoint.CheckpointFiles;
+import io.sagaledger.storage.checkpoint.CheckpointMetadata;
+import io.sagaledger.storage.history.DamagedPageException;
+import io.sagaledger.storage.history.HistoryLog;
+import io.sagaledger.storage.history.HistoryState;
+import io.sagaledger.storage.history.HistoryView;
+import io.sagaledger.storage.history.SegmentFiles;
+import io.sagaledger.storage.index.IndexUnavailableException;
+import io.sagaledger.storage.index.IndexView;
+import io.sagaledger.storage.index.KeyIndex;
+import io.sagaledger.storage.index.RunFiles;
+import io.sagaledger.storage.task.IoTask;
+import io.sagaledger.storage.task.ReadTracker;
+import io.sagaledger.storage.task.ShardContext;
+import io.sagaledger.storage.transfer.HistoryRepair;
+import io.sagaledger.storage.transfer.ShardPeers;
+import io.sagaledger.storage.transfer.ShardSource;
+import io.sagaledger.storage.transfer.SnapshotInstaller;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Joins the history, key index and checkpoint of one replica, and orders their writes. */
+final class FileShardStore implements ShardStore, Closeable {
+    private final ShardContext context;
+    private final long retentionMillis;
+    private final StorageCounters counters;
+    private final CheckpointFiles checkpoints;
+    private final SegmentFiles segments;
+    private final HistoryLog history;
+    private final KeyIndex index;
+    private final HistoryRepair repair;
+    private final SnapshotInstaller installer;
+    private final ShardExporter exporter;
+    private final Scrubber scrubber;
+
+    /** Opens the files and discards everything after the checkpoint, which the replica applies again from the log. */
+    FileShardStore(
+            ShardContext context,
+            CheckpointFiles checkpoints,
+            ShardPeers peers,
+            long retentionMillis,
+            StorageCounters counters)
+            throws IOException {
+        this.context = context;
+        this.checkpoints = checkpoints;
+        this.retentionMillis = retentionMillis;
+        this.counters = counters;
+        CheckpointMetadata metadata = checkpoints.getMetadata();
+        RunFiles runFiles = new RunFiles(context);
+        segments = SegmentFiles.open(context.directory(), context.sizes(), metadata.history());
+        history = new HistoryLog(context, segments, metadata.history());
+        history.advanceTime(metadata.position().timeMillis());
+        repair = new HistoryRepair(context, history, peers, counters.repairedRangeCount(), this::resumeIndexing);
+        index = new KeyIndex(context, runFiles, history, repair::reportDamage);
+        installer = new SnapshotInstaller(context, peers, checkpoints, runFiles);
+        exporter = new ShardExporter(getSource());
+        scrubber = new Scrubber(getSource());
+        // A discarded run must not reappear after a crash, once history has grown over its range again.
+        context.directory().syncEntries();
+    }
+
+    /** Starts the repairs and merges that are due after opening. */
+    void startBackgroundWork() throws IOException {
+        List<Long> missingPages =
+                segments.findMissingPages(checkpoints.getMetadata().history());
+        context.postToWorker(() -> {
+            missingPages.forEach(repair::reportDamage);
+            resumeIndexing();
+        });
+    }
+
+    private void resumeIndexing() {
+        index.startMaintenance();
+    }
+
+    ShardSource getSource() {
+        return new ShardSource(context, checkpoints, segments, repair);
+    }
+
+    CheckpointMetadata getCheckpointMetadata() {
+        return checkpoints.getMetadata();
+    }
+
+    IndexView peekIndex() {
+        return index.peekView();
+    }
+
+    /** Runs the periodic work of the store. Thread-safe. */
+    void runTimers(long nowNanos) {
+        checkpoints.expirePins(nowNanos);
+        repair.retryFailedRepair();
+        scrubber.queueStep();
+    }
+
+    @Override
+    public long appendRecord(ByteWriter record) {
+        return history.appendPlain(record);
+    }
+
+    @Override
+    public long appendIndexed(long keyHash, ByteWriter record) {
+        long offset = history.appendIndexed(keyHash, record);
+        index.addKey(keyHash, offset);
+        return offset;
+    }
+
+    @Override
+    public long getNextOffset() {
+        return history.getNextOffset();
+    }
+
+    @Override
+    public List<HistoryReader.IndexedRecord> findRecentRecords(long keyHash) {
+        IndexView indexView = index.prepareView();
+        return new ViewReader(history.createMemoryView(), indexView, history.findFirstUnexpiredOffset(retentionMillis))
+                .readMatches(keyHash, indexView.findRecentOffsets(keyHash));
+    }
+
+    @Override
+    public boolean mightContain(long keyHash) {
+        return index.prepareView().mightContain(keyHash);
+    }
+
+    @Override
+    public void advanceTime(long timeMillis) {
+        history.advanceTime(timeMillis);
+    }
+
+    @Override
+    public boolean isBacklogged() {
+        return history.isBacklogged() || index.isBacklogged();
+    }
+
+    @Override
+    public <T> void readHistory(Function<HistoryReader, T> task, Consumer<T> onResult, Runnable onFailure) {
+        HistoryView historyView = history.createView();
+        IndexView indexView = index.prepareView();
+        long firstUnexpiredOffset = history.findFirstUnexpiredOffset(retentionMillis);
+        ReadTracker.Generation generation = context.readTracker().beginRead();
+        context.submitTask(context.queues().reads(), () -> {
+            Runnable callback =
+                    runRead(task, new ViewReader(historyView, indexView, firstUnexpiredOffset), onResult, onFailure);
+            context.postToWorker(() -> {
+                context.readTracker().endRead(generation);
+                callback.run();
+            });
+        });
+    }
+
+    /** Returns the callback for the worker. A read changes nothing, so none of its failures stops the node. */
+    private <T> Runnable runRead(
+            Function<HistoryReader, T> task, HistoryReader reader, Consumer<T> onResult, Runnable onFailure) {
+        try {
+            T result = task.apply(reader);
+            return () -> onResult.accept(result);
+        } catch (RuntimeException error) {
+            return () -> {
+                handleReadError(error);
+                onFailure.run();
+            };
+        }
+    }
+
+    private void handleReadError(RuntimeException error) {
+        switch (error) {
+            case DamagedPageException damage -> repair.reportDamage(damage.getPage());
+            case IndexUnavailableException _ -> resumeIndexing();
+            default -> context.reportWarning("a history read failed: " + error);
+        }
+    }
+
+    @Override
+    public <T> @Nullable T loadCheckpoint(Restorer<T> restorer) {
+        Checkpoint checkpoint = checkpoints.getLatest();
+        return checkpoint == null ? null : checkpoint.restoreState(restorer);
+    }
+
+    @Override
+    public void writeCheckpoint(LogPosition position, Snapshot snapshot, Runnable onDurable) {
+        HistoryState state = history.captureState(exporter.hasOpenExport() ? Long.MAX_VALUE : retentionMillis);
+        IoTask writeTask = () -> {
+            checkpoints.writeCheckpoint(position, state, snapshot);
+            counters.checkpointCount().incrementAndGet();
+            context.postToWorker(() -> {
+                history.dropPagesBefore(state.firstPage());
+                resumeIndexing();
+                onDurable.run();
+            });
+        };
+        history.submitCompletePages();
+        context.submitTask(context.queues().history(), () -> {
+            segments.syncPages();
+            context.submitTask(context.queues().checkpoints(), writeTask);
+        });
+    }
+
+    @Override
+    public boolean isCheckpointDamaged() {
+        return scrubber.isCheckpointDamaged();
+    }
+
+    @Override
+    public void createExport(
+            LogPosition position, Snapshot snapshot, Consumer<ShardExport> onCreated, Runnable onFailure) {
+        history.submitCompletePages();
+        // Expired pages are left out, because a checkpoint in progress may be about to drop them.
+        exporter.createExport(position, history.captureState(retentionMillis), snapshot, onCreated, onFailure);
+    }
+
+    @Override
+    public <T> void installSnapshot(
+            int sourceNode, long appliedIndex, Restorer<T> restorer, Consumer<T> onInstalled, Runnable onFailure) {
+        Consumer<SnapshotInstaller.Result<T>> onDurable = result -> {
+            adoptSnapshot(result);
+            onInstalled.accept(result.state());
+        };
+        history.submitCompletePages();
+        installer.installSnapshot(
+                sourceNode,
+                new SnapshotInstaller.Parameters<>(appliedIndex, history.createView(), restorer, onDurable, onFailure));
+    }
+
+    private void adoptSnapshot(SnapshotInstaller.Result<?> result) {
+        long previousEndOffset = history.getNextOffset();
+        history.adoptState(result.metadata().history());
+        history.advanceTime(result.metadata().position().timeMillis());
+        index.adoptRuns(previousEndOffset, result.runs());
+        counters.installedSnapshotCount().incrementAndGet();
+    }
+
+    @Override
+    public void close() throws IOException {
+        context.scope().stopTasks();
+        context.directory().close();
+    }
+}

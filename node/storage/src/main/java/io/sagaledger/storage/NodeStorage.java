@@ -1,0 +1,243 @@
+package io.sagaledger.storage;
+
+import io.sagaledger.consensus.DiskVerdict;
+import io.sagaledger.consensus.LogPosition;
+import io.sagaledger.consensus.WalWriter;
+import io.sagaledger.replica.ShardStore;
+import io.sagaledger.storage.checkpoint.CheckpointFiles;
+import io.sagaledger.storage.file.Directory;
+import io.sagaledger.storage.file.LocalFileSystem;
+import io.sagaledger.storage.file.StorageFileSystem;
+import io.sagaledger.storage.file.Witness;
+import io.sagaledger.storage.history.HistoryState;
+import io.sagaledger.storage.history.Pages;
+import io.sagaledger.storage.task.ReadTracker;
+import io.sagaledger.storage.task.ShardContext;
+import io.sagaledger.storage.task.TaskQueues;
+import io.sagaledger.storage.task.TaskScope;
+import io.sagaledger.storage.transfer.TransferService;
+import io.sagaledger.storage.wal.WriteAheadLog;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+
+/** The data directory of one node. Thread-safe, except that the WAL writer belongs to one thread. */
+public final class NodeStorage implements Closeable {
+    /** Receives replayed WAL records. */
+    @FunctionalInterface
+    public interface RecordConsumer {
+        void acceptRecord(long position, byte[] record);
+    }
+
+    private static final String SHARD_PREFIX = "shard-";
+    private static final Pattern SHARD_DIRECTORY = Pattern.compile(SHARD_PREFIX + "[0-9]{1,9}");
+    private static final Set<String> ENTRIES_OF_EMPTY_DIRECTORY = Set.of(LocalFileSystem.LOCK_FILE, "lost+found");
+    private static final long STORE_TIMER_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private final StorageConfig config;
+    private final StoragePorts ports;
+    private final Closeable lock;
+    private final TaskScope scope;
+    private final TaskQueues queues;
+    private final WriteAheadLog wal;
+    private final TransferService transfers;
+    private final StorageCounters counters = new StorageCounters();
+    private final Map<Integer, FileShardStore> stores = new ConcurrentSkipListMap<>();
+    private final AtomicLong lastCheckpointId;
+    private volatile long storeTimerNanos;
+
+    private NodeStorage(StorageConfig config, StoragePorts ports, Closeable lock) throws IOException {
+        this.config = config;
+        this.ports = ports;
+        this.lock = lock;
+        scope = TaskScope.createRoot(ports.listener()::onFatalError);
+        queues = TaskQueues.create(ports.writeExecutor(), ports.readExecutor());
+        wal = new WriteAheadLog(config, ports, scope, counters);
+        transfers = new TransferService(
+                config,
+                ports,
+                scope,
+                queues,
+                shard -> Optional.ofNullable(stores.get(shard)).map(FileShardStore::getSource));
+        lastCheckpointId = new AtomicLong(new SplittableRandom(config.bootNonce()).nextLong());
+        storeTimerNanos = ports.monotonicNanos().getAsLong();
+    }
+
+    /** Makes an empty directory a member of a new cluster. */
+    public static void formatDirectory(String clusterId, int node, StorageFileSystem fileSystem, Witness witness)
+            throws IOException {
+        Closeable lock = fileSystem.lockRoot();
+        try (lock) {
+            List<String> entries = fileSystem.listDirectory("");
+            if (!ENTRIES_OF_EMPTY_DIRECTORY.containsAll(entries)) {
+                throw new IOException("data directory %s is not empty: it contains %s".formatted(fileSystem, entries));
+            }
+            IdentityFile.writeIdentity(fileSystem, clusterId, node);
+            WriteAheadLog.createEmptyLog(clusterId, node, fileSystem, witness);
+        }
+    }
+
+    /** Locks and opens the directory. Throws if it belongs to another cluster or node, or has a newer format. */
+    public static NodeStorage open(StorageConfig config, StoragePorts ports) throws IOException {
+        Closeable lock = ports.fileSystem().lockRoot();
+        try {
+            IdentityFile.claimDirectory(ports.fileSystem(), config.clusterId(), config.node());
+            return new NodeStorage(config, ports, lock);
+        } catch (IOException | RuntimeException error) {
+            lock.close();
+            throw error;
+        }
+    }
+
+    /** Returns the directory of a replica, relative to the data directory. */
+    public static String getShardPath(int shard) {
+        return SHARD_PREFIX + shard;
+    }
+
+    /** Returns the WAL, which accepts records after {@link #replayWal}. */
+    public WalWriter getWal() {
+        return wal;
+    }
+
+    /** Syncs and replays the WAL on the calling thread. Call it once. */
+    public DiskVerdict replayWal(RecordConsumer consumer) throws IOException {
+        return wal.replayRecords((record, position) -> consumer.acceptRecord(position, record));
+    }
+
+    /** Returns the shards that have files in the directory. */
+    public List<Integer> listShards() throws IOException {
+        return ports.fileSystem().listDirectory("").stream()
+                .filter(SHARD_DIRECTORY.asMatchPredicate())
+                .map(name -> Integer.valueOf(name.substring(SHARD_PREFIX.length())))
+                .sorted()
+                .toList();
+    }
+
+    /**
+     * Opens or creates a replica's files and verifies its checkpoint. Blocks; shards may be opened in parallel.
+     *
+     * @param worker runs the store's callbacks on the replica's thread
+     * @param members returns, on any thread, the nodes that host the shard, from which damaged history is repaired
+     */
+    public ShardStore openShard(int shard, Executor worker, Supplier<int[]> members) throws IOException {
+        if (stores.containsKey(shard)) {
+            throw new IllegalStateException("shard=%d is already open".formatted(shard));
+        }
+        Directory directory = Directory.open(ports.fileSystem(), getShardPath(shard), config.clusterId());
+        ShardContext context = new ShardContext(
+                shard,
+                directory,
+                config.sizes(),
+                scope.createChild(),
+                queues,
+                worker,
+                new ReadTracker(),
+                ports.listener()::onWarning);
+        try {
+            CheckpointFiles checkpoints = new CheckpointFiles(context, lastCheckpointId::incrementAndGet);
+            FileShardStore store = new FileShardStore(
+                    context, checkpoints, transfers.createPeers(context, members), config.retentionMillis(), counters);
+            store.startBackgroundWork();
+            stores.put(shard, store);
+            return store;
+        } catch (IOException | RuntimeException error) {
+            directory.close();
+            throw error;
+        }
+    }
+
+    /** Returns the position of an open shard's latest checkpoint, or the initial position if there is none. */
+    public LogPosition getCheckpointPosition(int shard) {
+        FileShardStore store = stores.get(shard);
+        if (store == null) {
+            throw new IllegalStateException("shard=%d is not open".formatted(shard));
+        }
+        return store.getCheckpointMetadata().position();
+    }
+
+    /** Closes the shard's store, drops its pending callbacks and deletes its files. It may be opened again at once. */
+    public void deleteShard(int shard) throws IOException {
+        FileShardStore store = stores.remove(shard);
+        if (store != null) {
+            store.close();
+        }
+        if (!listShards().contains(shard)) {
+            return;
+        }
+        StorageFileSystem fileSystem = ports.fileSystem();
+        String path = getShardPath(shard);
+        // Without the checkpoint, the next start discards whatever files a crash leaves behind.
+        fileSystem.deleteIfExists(path + "/" + CheckpointFiles.FILE_NAME);
+        fileSystem.syncDirectory(path);
+        for (String name : fileSystem.listDirectory(path)) {
+            fileSystem.deleteIfExists(path + "/" + name);
+        }
+        fileSystem.deleteIfExists(path);
+        fileSystem.syncDirectory("");
+    }
+
+    /** Handles a peer's frame without blocking. Ignores a frame that cannot be decoded. */
+    public void onFrame(int sourceNode, byte[] frame) {
+        if (scope.isActive()) {
+            transfers.onFrame(sourceNode, frame);
+        }
+    }
+
+    /** Runs the pacing and retries of transfers without blocking. Call it every 10 to 100 ms. */
+    public void onTick() {
+        if (!scope.isActive()) {
+            return;
+        }
+        transfers.runTimers();
+        long nowNanos = ports.monotonicNanos().getAsLong();
+        if (nowNanos - storeTimerNanos >= STORE_TIMER_INTERVAL_NANOS) {
+            storeTimerNanos = nowNanos;
+            stores.values().forEach(store -> store.runTimers(nowNanos));
+        }
+    }
+
+    public StorageMetrics getMetrics() {
+        long historyBytes = 0;
+        long keyCount = 0;
+        long indexMemoryBytes = 0;
+        for (FileShardStore store : stores.values()) {
+            HistoryState history = store.getCheckpointMetadata().history();
+            historyBytes += (history.getEndPage() - history.firstPage()) * Pages.PAGE_BYTES;
+            keyCount += store.peekIndex().estimateKeyCount();
+            indexMemoryBytes += store.peekIndex().getMemoryBytes();
+        }
+        return new StorageMetrics(
+                counters.walSyncCount().get(),
+                counters.walSyncNanos().get(),
+                counters.walWrittenBytes().get(),
+                counters.checkpointCount().get(),
+                counters.installedSnapshotCount().get(),
+                counters.repairedRangeCount().get(),
+                counters.walDiskBytes().get(),
+                historyBytes,
+                keyCount,
+                indexMemoryBytes);
+    }
+
+    /** Closes all files and releases the lock. Nothing needs flushing: closing is equivalent to a crash. */
+    @Override
+    public void close() throws IOException {
+        scope.stopTasks();
+        try (lock;
+                wal) {
+            for (FileShardStore store : stores.values()) {
+                store.close();
+            }
+        }
+    }
+}

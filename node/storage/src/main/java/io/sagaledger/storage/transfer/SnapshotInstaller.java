@@ -1,0 +1,179 @@
+package io.sagaledger.storage.transfer;
+
+import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.replica.ShardStore;
+import io.sagaledger.storage.checkpoint.Checkpoint;
+import io.sagaledger.storage.checkpoint.CheckpointFiles;
+import io.sagaledger.storage.checkpoint.CheckpointMetadata;
+import io.sagaledger.storage.file.StorageFile;
+import io.sagaledger.storage.history.DamagedPageException;
+import io.sagaledger.storage.history.HistoryState;
+import io.sagaledger.storage.history.HistoryView;
+import io.sagaledger.storage.history.Pages;
+import io.sagaledger.storage.history.SegmentFiles;
+import io.sagaledger.storage.index.OffsetRange;
+import io.sagaledger.storage.index.Run;
+import io.sagaledger.storage.index.RunFiles;
+import io.sagaledger.storage.task.ShardContext;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Installs a peer's checkpoint: copy its state, copy the missing history, restore, index the new history, and commit. Until
+ * the final rename it writes only a temporary file and data beyond the local end of history, which the next start discards,
+ * so a failure or crash at any step leaves the store as it was. One installation runs at a time, and one of its steps.
+ */
+public final class SnapshotInstaller {
+    /** A durable installation that the worker has yet to adopt. */
+    public record Result<T>(T state, CheckpointMetadata metadata, List<Run> runs) {}
+
+    /**
+     * The input of an installation. Exactly one callback runs, on the worker thread.
+     *
+     * @param localHistory the local history, whose complete pages are written or on the history queue
+     */
+    public record Parameters<T>(
+            long appliedIndex,
+            HistoryView localHistory,
+            ShardStore.Restorer<T> restorer,
+            Consumer<Result<T>> onInstalled,
+            Runnable onFailure) {}
+
+    private final ShardContext context;
+    private final ShardPeers peers;
+    private final CheckpointFiles checkpoints;
+    private final RunFiles runFiles;
+
+    // The pages that failed installations copied. History is identical on all replicas, so a retry continues after
+    // them.
+    private long copiedStartPage;
+    private long copiedEndPage;
+
+    public SnapshotInstaller(ShardContext context, ShardPeers peers, CheckpointFiles checkpoints, RunFiles runFiles) {
+        this.context = context;
+        this.peers = peers;
+        this.checkpoints = checkpoints;
+        this.runFiles = runFiles;
+    }
+
+    public <T> void installSnapshot(int sourceNode, Parameters<T> parameters) {
+        new Installation<>(sourceNode, parameters).requestOffer();
+    }
+
+    private final class Installation<T> {
+        private final Parameters<T> parameters;
+        private final SegmentFiles segments;
+
+        /** The requested source, followed by the peers to try if its checkpoint is damaged. */
+        private final List<Integer> sourceNodes;
+
+        private int sourceIndex;
+
+        Installation(int sourceNode, Parameters<T> parameters) {
+            this.parameters = parameters;
+            this.segments = parameters.localHistory().files();
+            this.sourceNodes = peers.listPeersFrom(sourceNode);
+        }
+
+        void requestOffer() {
+            peers.requestOffer(sourceNodes.get(sourceIndex), offer -> {
+                if (offer.isPresent() && isAhead(offer.get().metadata())) {
+                    context.submitTask(context.queues().history(), () -> copyState(offer.get()));
+                } else if (sourceIndex > 0) {
+                    tryNextSource();
+                } else {
+                    context.postToWorker(parameters.onFailure());
+                }
+            });
+        }
+
+        private boolean isAhead(CheckpointMetadata offered) {
+            return offered.position().index() > parameters.appliedIndex()
+                    && offered.history().endOffset()
+                            >= parameters.localHistory().endOffset();
+        }
+
+        private void tryNextSource() {
+            if (++sourceIndex < sourceNodes.size()) {
+                requestOffer();
+            } else {
+                context.postToWorker(parameters.onFailure());
+            }
+        }
+
+        /** The state comes first, because only it depends on the source keeping a replaced checkpoint. */
+        private void copyState(ShardPeers.Offer offer) throws IOException {
+            StorageFile file = checkpoints.createTemporaryFile();
+            peers.copyState(offer, file, (succeeded, _) -> {
+                if (succeeded) {
+                    context.submitTask(context.queues().checkpoints(), () -> verifyState(offer, file));
+                } else {
+                    checkpoints.discardTemporaryFile(file);
+                    tryNextSource();
+                }
+            });
+        }
+
+        private void verifyState(ShardPeers.Offer offer, StorageFile file) throws IOException {
+            CheckpointMetadata offered = offer.metadata();
+            HistoryState history =
+                    offered.history().dropPagesBefore(parameters.localHistory().firstPage());
+            Checkpoint checkpoint = checkpoints.completeCopy(
+                    file, new CheckpointMetadata(offered.position(), history, offered.stateBytes()));
+            try {
+                checkpoint.verifyChunks();
+            } catch (MalformedDataException damage) {
+                context.reportWarning("the checkpoint of node=%s is damaged: %s"
+                        .formatted(NodeIds.format(offer.node()), damage.getMessage()));
+                checkpoints.discardTemporaryFile(file);
+                tryNextSource();
+                return;
+            }
+            copyHistory(offer.node(), checkpoint);
+        }
+
+        private void copyHistory(int sourceNode, Checkpoint checkpoint) {
+            HistoryState history = checkpoint.metadata().history();
+            long firstMissingPage = Math.max(
+                    history.firstPage(), Pages.getPage(parameters.localHistory().endOffset()));
+            if (firstMissingPage < copiedStartPage || firstMissingPage > copiedEndPage) {
+                copiedStartPage = firstMissingPage;
+                copiedEndPage = firstMissingPage;
+            }
+            Download.Completion completion = (succeeded, reachedPosition) -> {
+                copiedEndPage = reachedPosition / Pages.PAGE_BYTES;
+                if (succeeded) {
+                    segments.syncPages();
+                    context.submitTask(context.queues().bulk(), () -> commitInstallation(checkpoint));
+                } else {
+                    abortInstallation(checkpoint);
+                }
+            };
+            peers.copyPages(peers.listPeersFrom(sourceNode), copiedEndPage, history.getEndPage(), segments, completion);
+        }
+
+        private void commitInstallation(Checkpoint checkpoint) throws IOException {
+            HistoryView history = checkpoint.metadata().history().createView(segments);
+            OffsetRange addedRange = new OffsetRange(parameters.localHistory().endOffset(), history.endOffset());
+            Result<T> result;
+            try {
+                T state = checkpoint.restoreState(parameters.restorer());
+                result = new Result<>(state, checkpoint.metadata(), runFiles.buildRuns(history, addedRange));
+            } catch (MalformedDataException | DamagedPageException damage) {
+                context.reportWarning("discarding a copied snapshot: " + damage.getMessage());
+                copiedEndPage = copiedStartPage;
+                abortInstallation(checkpoint);
+                return;
+            }
+            checkpoints.commitCheckpoint(checkpoint);
+            context.postToWorker(() -> parameters.onInstalled().accept(result));
+        }
+
+        private void abortInstallation(Checkpoint checkpoint) throws IOException {
+            checkpoints.discardTemporaryFile(checkpoint.file());
+            context.postToWorker(parameters.onFailure());
+        }
+    }
+}

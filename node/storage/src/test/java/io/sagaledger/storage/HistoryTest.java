@@ -1,0 +1,195 @@
+package io.sagaledger.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.model.HistoryReader;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class HistoryTest {
+    private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
+
+    private TestNode node;
+    private TestReplica replica;
+
+    @BeforeEach
+    void startNode() throws IOException {
+        node = new TestCluster(1, 1).nodes.getFirst();
+        replica = new TestReplica(node);
+    }
+
+    @Test
+    void findsEveryKeyWhileItMovesBetweenTiers() {
+        for (int endEntry = 1; endEntry < 1500; endEntry += 1 + node.cluster.random.nextInt(20)) {
+            replica.applyEntries(endEntry);
+            replica.verifyHistory();
+        }
+        node.cluster.drainEvents();
+        replica.verifyHistory();
+        assertThat(node.disk.findFiles(TestNode.SHARD_PATH + "index-")).hasSizeBetween(1, 12);
+        assertThat(node.storage.getMetrics().retainedKeyCount()).isEqualTo(replica.offsets.size());
+    }
+
+    @Test
+    void returnsRecordsWithEqualHashNewestFirst() {
+        for (int number = 0; number < 1000; number++) {
+            ByteWriter record = new ByteWriter();
+            record.writeInt(number);
+            node.store.appendIndexed(-1, record);
+            node.store.appendIndexed(number, record);
+        }
+        node.cluster.drainEvents();
+        assertThat(replica.readHistory(reader -> reader.findByKeyHash(-1).stream()
+                        .map(found -> found.content().readInt())
+                        .toList()))
+                .contains(IntStream.range(0, 1000).boxed().toList().reversed());
+    }
+
+    @Test
+    void findsOnlyTheNewestRecordsWithoutReadingFiles() {
+        for (int number = 0; number < 200; number++) {
+            ByteWriter record = new ByteWriter();
+            record.writeInt(number);
+            record.writeBytes(new byte[node.cluster.random.nextInt(1500)]);
+            node.store.appendIndexed(-1, record);
+            node.cluster.drainEvents();
+            long readCount = node.disk.getReadCount();
+
+            List<Integer> found = node.store.findRecentRecords(-1).stream()
+                    .map(match -> match.content().readInt())
+                    .toList();
+
+            assertThat(found)
+                    .isEqualTo(IntStream.iterate(number, next -> next - 1)
+                            .limit(found.size())
+                            .boxed()
+                            .toList());
+            assertThat(node.disk.getReadCount()).isEqualTo(readCount);
+            if (number == 0) {
+                assertThat(found).isNotEmpty();
+            }
+        }
+    }
+
+    @Test
+    void rejectsEveryOffsetAtWhichNoRecordStarts() {
+        List<Long> offsets = new ArrayList<>();
+        for (int entry = 0; entry < 120; entry++) {
+            offsets.add(node.store.appendRecord(TestReplica.createRecord(TestReplica.createContent(entry))));
+        }
+        node.cluster.drainEvents();
+        LongStream candidates = LongStream.range(-5, node.store.getNextOffset() + 2000);
+        assertThat(replica.readHistory(reader -> candidates
+                        .filter(offset -> isAccepted(reader, offset))
+                        .boxed()
+                        .toList()))
+                .contains(offsets);
+        assertThat(node.warnings).isEmpty();
+    }
+
+    @Test
+    void scansIndexedRecordsWithoutGaps() {
+        List<Long> keyHashes = new ArrayList<>();
+        long offset = 0;
+        for (int round = 0; round < 100; round++) {
+            replica.applyEntries(Math.min(300, 9 * round));
+            long startOffset = offset;
+            HistoryReader.Scan scan = replica.readHistory(reader -> reader.scanIndexed(startOffset, 7))
+                    .orElseThrow();
+            scan.records().forEach(record -> keyHashes.add(record.keyHash()));
+            offset = scan.nextOffset();
+        }
+        assertThat(keyHashes)
+                .isEqualTo(LongStream.range(0, 300)
+                        .map(TestReplica::getKeyHash)
+                        .boxed()
+                        .toList());
+        assertThat(offset).isEqualTo(node.store.getNextOffset());
+    }
+
+    @Test
+    void walksDenseChainBackwardWithFewReads() throws IOException {
+        useDefaultSizes();
+        replica.applyEntries(5000);
+        node.cluster.drainEvents();
+        long readCount = node.disk.getReadCount();
+        assertThat(replica.readHistory(reader ->
+                        replica.offsets.reversed().stream().allMatch(offset -> reader.readRecord(offset) != null)))
+                .contains(true);
+        assertThat(node.disk.getReadCount() - readCount).isLessThan(30);
+    }
+
+    @Test
+    void addsAtMost35BytesPerTransferAndFewFalsePositives() throws IOException {
+        useDefaultSizes();
+        int transferCount = StorageSizes.DEFAULT.recentKeyCount();
+        for (int transfer = 0; transfer < transferCount; transfer++) {
+            node.store.appendIndexed(transfer, TestReplica.createRecord(new byte[90]));
+            for (int entry = 0; entry < 3; entry++) {
+                node.store.appendRecord(TestReplica.createRecord(new byte[25]));
+            }
+        }
+        replica.writeCheckpoint();
+        node.cluster.drainEvents();
+        assertThat(node.disk.getTotalBytes(TestNode.SHARD_PATH)).isLessThan(transferCount * (90 + 3 * 25 + 35L));
+        assertThat(LongStream.range(-100_000, 0)
+                        .filter(node.store::mightContain)
+                        .count())
+                .isLessThan(200);
+    }
+
+    @Test
+    void dropsOnlyRecordsOlderThanRetention() throws IOException {
+        for (int hour = 0; hour < 100; hour++) {
+            node.store.advanceTime(hour * HOUR_MILLIS);
+            replica.applyEntries(30 * (hour + 1));
+            replica.writeCheckpoint();
+            if (hour % 17 == 0) {
+                node.rebootHost();
+            }
+            assertThat(replica.isHistoryReadable(30 * Math.max(0, hour - 24))).isTrue();
+        }
+        node.cluster.drainEvents();
+        long droppedOffset = replica.offsets.get(30 * 70);
+        assertThat(replica.readHistory(reader -> reader.readRecord(droppedOffset) == null))
+                .contains(true);
+        assertThat(replica.readHistory(reader -> reader.scanIndexed(droppedOffset, 1) == null))
+                .contains(true);
+        assertThat(replica.readHistory(reader -> reader.findByKeyHash(TestReplica.getKeyHash(30 * 70))))
+                .contains(List.of());
+        assertThat(replica.readHistory(reader -> reader.scanIndexed(0, 3000).records())
+                        .orElseThrow())
+                .hasSizeBetween(30 * 25, 30 * 27);
+        assertThat(node.disk.getTotalBytes(TestNode.SHARD_PATH)).isLessThan(node.store.getNextOffset() / 2);
+        assertThat(node.storage.getMetrics().retainedKeyCount()).isLessThan(1500);
+    }
+
+    @Test
+    void reportsBacklogUntilWritesCatchUp() {
+        replica.applyEntries(1000);
+        assertThat(node.store.isBacklogged()).isTrue();
+        node.cluster.drainEvents();
+        assertThat(node.store.isBacklogged()).isFalse();
+    }
+
+    private void useDefaultSizes() throws IOException {
+        node.sizes = StorageSizes.DEFAULT;
+        node.restartProcess();
+    }
+
+    private static boolean isAccepted(HistoryReader reader, long offset) {
+        try {
+            return reader.readRecord(offset) != null;
+        } catch (MalformedDataException _) {
+            return false;
+        }
+    }
+}

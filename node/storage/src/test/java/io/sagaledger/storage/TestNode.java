@@ -1,0 +1,120 @@
+package io.sagaledger.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.consensus.DiskVerdict;
+import io.sagaledger.replica.ShardStore;
+import io.sagaledger.storage.file.Witness;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** One node of a {@link TestCluster}, with an in-memory witness, that records what storage reports. */
+final class TestNode implements Witness, StorageListener {
+    static final int SHARD = 3;
+    static final String SHARD_PATH = "shard-3/";
+
+    final int id;
+    final TestCluster cluster;
+    final List<byte[]> replayedRecords = new ArrayList<>();
+    final List<String> warnings = new ArrayList<>();
+    MemoryDisk disk = new MemoryDisk();
+    StorageSizes sizes = StorageSizes.SMALL;
+    NodeStorage storage;
+    ShardStore store;
+    DiskVerdict verdict;
+    long syncedPosition;
+    Throwable fatalError;
+
+    private Mark mark;
+
+    TestNode(TestCluster cluster, int id) {
+        this.cluster = cluster;
+        this.id = id;
+    }
+
+    /** Ends the process, if any, and starts another on the same page cache and witness. */
+    void restartProcess() throws IOException {
+        if (storage != null) {
+            storage.close();
+        }
+        fatalError = null;
+        replayedRecords.clear();
+        var config = new StorageConfig(
+                TestCluster.CLUSTER_ID, id, cluster.random.nextLong(), StorageConfig.MIN_RETENTION_MILLIS, sizes);
+        storage = NodeStorage.open(config, createPorts());
+        verdict = storage.replayWal((_, record) -> replayedRecords.add(record));
+        openShard();
+    }
+
+    /** Ends an injected failure, and restarts after a process crash or a power failure that the witness survives. */
+    void recoverFromCrash() throws IOException {
+        disk.failAfter(Long.MAX_VALUE);
+        if (cluster.random.nextInt(4) > 0) {
+            disk.losePower(cluster.random);
+        }
+        restartProcess();
+    }
+
+    void rebootHost() throws IOException {
+        mark = null;
+        disk.losePower(cluster.random);
+        restartProcess();
+    }
+
+    void openShard() throws IOException {
+        store = storage.openShard(
+                SHARD,
+                cluster::scheduleTask,
+                () -> IntStream.range(0, cluster.nodes.size()).toArray());
+    }
+
+    StoragePorts createPorts() {
+        Executor executor = cluster::scheduleTask;
+        return new StoragePorts(
+                disk,
+                this,
+                executor,
+                executor,
+                executor,
+                () -> cluster.nowNanos,
+                (destination, frame) -> cluster.sendFrame(id, destination, frame),
+                this);
+    }
+
+    /** Returns false if the node stopped before {@code condition} held. */
+    boolean waitUntil(BooleanSupplier condition) {
+        cluster.runUntil(() -> condition.getAsBoolean() || fatalError != null);
+        return condition.getAsBoolean();
+    }
+
+    @Override
+    public Mark readMark() {
+        return mark;
+    }
+
+    @Override
+    public void writeMark(Mark newMark) {
+        mark = newMark;
+    }
+
+    @Override
+    public void onWalSynced(long position) {
+        assertThat(mark.position()).as("witnessed position").isEqualTo(position);
+        syncedPosition = position;
+    }
+
+    @Override
+    public void onFatalError(Throwable error) {
+        assertThat(error).isInstanceOf(IOException.class);
+        fatalError = error;
+    }
+
+    @Override
+    public void onWarning(String message) {
+        warnings.add(message);
+    }
+}

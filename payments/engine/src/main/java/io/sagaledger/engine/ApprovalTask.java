@@ -1,0 +1,7 @@
+package io.sagaledger.engine;
+
+import io.sagaledger.model.TransferId;
+
+/** A call that the owner must make to an approval endpoint: {@code approve}, or {@code cancel} after compensation. */
+public record ApprovalTask(
+        boolean cancel, int participantId, TransferId id, long payer, long payee, long amount, long deadlineMillis) {}

@@ -1,0 +1,17 @@
+package io.sagaledger.engine;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+
+/** Identifies a write that needs more issuance allowance than its shard has; {@code requestId} is its key hash or account id. */
+record IssuanceClaim(String currency, long amount, long requestId) {
+    void writeTo(ByteWriter writer) {
+        writer.writeString(currency);
+        writer.writeVarLong(amount);
+        writer.writeLong(requestId);
+    }
+
+    static IssuanceClaim readFrom(ByteReader reader) {
+        return new IssuanceClaim(reader.readString(), reader.readVarLong(), reader.readLong());
+    }
+}

@@ -1,0 +1,96 @@
+package io.sagaledger.engine;
+
+import static io.sagaledger.engine.TestCluster.PAYEE;
+import static io.sagaledger.engine.TestCluster.PAYER;
+import static io.sagaledger.engine.TestCluster.SHARDING;
+import static io.sagaledger.engine.TestCluster.assertProblem;
+import static io.sagaledger.engine.TestCluster.createRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Limits;
+import io.sagaledger.model.Principal;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class AccessTest {
+    private final TestCluster cluster = new TestCluster();
+    private final Principal bank = cluster.createParticipant("bank", null);
+    private final Principal other = cluster.createParticipant("other", null);
+
+    @BeforeEach
+    void createAccount() {
+        cluster.createAccount(PAYER, "bank", 1_000);
+    }
+
+    @Test
+    void authorizesBeforeLookingUpKeys() {
+        cluster.submitRequest(bank, createRequest("used", PAYEE, 1, true));
+        for (Request request : List.of(
+                createRequest("used", PAYEE, 2, true),
+                createRequest("unused", PAYEE, 1, true),
+                new Request.FindTransfer(PAYER, "used", true),
+                new Request.FindTransfer(PAYER, "unused", true),
+                new Request.GetAccount(PAYER, true),
+                new Request.ListEntries(PAYER, 1, 0, true),
+                new Request.UpdateAccount(PAYER, null, Limits.NONE))) {
+            assertProblem(cluster.submitRequest(other, request), ErrorCode.FORBIDDEN);
+        }
+    }
+
+    @Test
+    void restrictsIssuanceAndSettingsToTheOperator() {
+        for (Request request : List.of(
+                new Request.Deposit(PAYER, "key", 1),
+                new Request.Withdraw(PAYER, "key", 1),
+                new Request.CreateAccount(900, "EUR", null, 1, Limits.NONE),
+                new Request.CreateAccount(900, "EUR", "other", 0, Limits.NONE),
+                new Request.CreateToken("other", "hash"),
+                new Request.GetSettings(true))) {
+            assertProblem(cluster.submitRequest(bank, request), ErrorCode.FORBIDDEN);
+        }
+    }
+
+    @Test
+    void onlyOperatorLiftsOperatorFreeze() {
+        setStatus(Principal.OPERATOR, AccountStatus.FROZEN);
+        assertThat(setStatus(bank, AccountStatus.FROZEN)).isInstanceOf(Response.Account.class);
+        assertProblem(setStatus(bank, AccountStatus.CLOSED), ErrorCode.FORBIDDEN);
+        assertProblem(setStatus(bank, AccountStatus.OPEN), ErrorCode.FORBIDDEN);
+
+        setStatus(Principal.OPERATOR, AccountStatus.OPEN);
+        setStatus(bank, AccountStatus.FROZEN);
+        assertThat(cluster.runSaga(new Request.Withdraw(PAYER, "key", 1)).reason())
+                .isEqualTo(Reason.PAYER_FROZEN);
+        setStatus(bank, AccountStatus.OPEN);
+        assertThat(cluster.getAccount(PAYER).status()).isEqualTo(AccountStatus.OPEN);
+    }
+
+    @Test
+    void reportsRevocationAsEnforcedOnlyAfterEveryShardConfirms() {
+        SagaMachine control = cluster.getOwner(SHARDING.getControlShard()).machine;
+        assertProblem(
+                cluster.submitRequest(new Request.RevokeToken("other", bank.tokenId())), ErrorCode.TOKEN_NOT_FOUND);
+        cluster.submitRequest(new Request.RevokeToken("bank", bank.tokenId()));
+        for (int shard = 0; shard < SHARDING.shardCount(); shard++) {
+            assertThat(control.getEnforcedSettingsVersion())
+                    .isLessThan(control.getSettings().version());
+            cluster.deliverMessage(SHARDING.getControlShard());
+            cluster.deliverMessage(shard);
+        }
+        assertThat(control.getEnforcedSettingsVersion())
+                .isEqualTo(control.getSettings().version());
+        assertThat(cluster.getOwner(0).machine.getSettings()).isEqualTo(control.getSettings());
+        assertProblem(cluster.submitRequest(bank, createRequest("key", PAYEE, 1, false)), ErrorCode.UNAUTHORIZED);
+        assertProblem(cluster.submitRequest(bank, new Request.GetAccount(PAYER, true)), ErrorCode.UNAUTHORIZED);
+    }
+
+    private Response setStatus(Principal principal, AccountStatus status) {
+        return cluster.submitRequest(principal, new Request.UpdateAccount(PAYER, status, null));
+    }
+}

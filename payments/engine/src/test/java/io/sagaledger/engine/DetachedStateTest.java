@@ -1,0 +1,67 @@
+package io.sagaledger.engine;
+
+import static io.sagaledger.engine.TestReplica.encodeChunks;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.model.Request;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class DetachedStateTest {
+    private static final SagaConfig CONFIG = new SagaConfig(0, TestCluster.SHARDING, 0);
+
+    private final TestCluster cluster = new TestCluster();
+    private final TestReplica replica = cluster.getOwner(0);
+
+    @Test
+    void discardsAppliedAndUndeliveredPropertiesButKeepsLaterOnes() {
+        cluster.createParticipant("bank", null);
+        long version = cluster.changeSettings(new Request.PutProperty("applied", null, "1"))
+                .version();
+        DetachedState state = new DetachedState(CONFIG, encodeChunks(replica.machine.takeSnapshot())::remove);
+        state.discardProperties(version + 1);
+        SagaMachine machine =
+                SagaMachines.restore(CONFIG, replica.history, replica, encodeChunks(state.takeSnapshot())::remove);
+
+        for (String name : List.of("undelivered", "later")) {
+            assertThat(machine.getSettings().properties()).isEmpty();
+            ByteWriter message = new ByteWriter();
+            MessageCodec.writeMessage(new Message.SettingsChange(new Request.PutProperty(name, null, "1")), message);
+            machine.applyMessage(TestCluster.SHARDING.getControlShard(), new ByteReader(message.toByteArray()));
+        }
+        assertThat(machine.getSettings().properties()).containsOnlyKeys("later");
+        assertThat(machine.getSettings().participants()).containsOnlyKeys("bank");
+    }
+
+    @Test
+    void decodesOrRejectsEveryMutatedSnapshot() {
+        cluster.createParticipant("bank", "https://bank.example/approvals");
+        cluster.createAccount(TestCluster.PAYER, "bank", 1L << 40);
+        for (int index = 0; index < 4; index++) {
+            cluster.runSaga(TestCluster.createRequest("key" + index, TestCluster.PAYEE, 10, true));
+            cluster.advanceTime(TestCluster.TIMEOUT_MILLIS / 3);
+            cluster.expireSagas();
+        }
+        byte[] original = encodeChunks(replica.machine.takeSnapshot()).remove().getArray();
+        Random random = new Random(1);
+        int rejectedCount = 0;
+        for (int iteration = 0; iteration < 20_000; iteration++) {
+            byte[] mutated = original.clone();
+            int start = random.nextInt(mutated.length);
+            Arrays.fill(
+                    mutated, start, Math.min(mutated.length, start + random.nextInt(1, 6)), (byte) random.nextInt());
+            ByteReader chunk = new ByteReader(mutated);
+            try {
+                var _ = new DetachedState(CONFIG, () -> chunk);
+            } catch (MalformedDataException _) {
+                rejectedCount++;
+            }
+        }
+        assertThat(rejectedCount).isPositive();
+    }
+}

@@ -1,0 +1,186 @@
+package io.sagaledger.engine;
+
+import static io.sagaledger.engine.TestCluster.SHARDING;
+
+import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.Limits;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.TransferState;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** The specification of transfers in one currency. It stores only sagas, and derives balances and limit usage from them. */
+final class ReferenceModel {
+    static final int ACCOUNT_COUNT = 6;
+    static final long OPENING_BALANCE = 1_000;
+    static final Limits LIMITS = new Limits(450, 1_500);
+
+    static final class ModelSaga {
+        final Request.CreateTransfer terms;
+        final ModelSaga original;
+        final long startMillis;
+        final Settings.FeeSchedule schedule;
+        TransferState state;
+        Reason reason;
+        long capturedAmount;
+        boolean credited;
+
+        ModelSaga(Request.CreateTransfer terms, ModelSaga original, long startMillis, Settings.FeeSchedule schedule) {
+            this.terms = terms;
+            this.original = original;
+            this.startMillis = startMillis;
+            this.schedule = schedule;
+        }
+
+        long addFee(long amount) {
+            return amount + schedule.fixed() + (amount * schedule.basisPoints() + 5_000) / 10_000;
+        }
+
+        long getDebitedAmount() {
+            return state == TransferState.COMPLETED ? capturedAmount : terms.amount();
+        }
+    }
+
+    final List<ModelSaga> sagas = new ArrayList<>();
+    final Map<Long, AccountStatus> statuses = new HashMap<>();
+    private final Map<Integer, ArrayDeque<Runnable>> outboxes = new HashMap<>();
+
+    static boolean needsApproval(long account) {
+        return account % 3 == 0;
+    }
+
+    long getBalance(long account) {
+        return OPENING_BALANCE
+                - listDebits(account)
+                        .mapToLong(saga -> saga.addFee(saga.getDebitedAmount()))
+                        .sum()
+                + sagas.stream()
+                        .filter(saga -> saga.credited && saga.terms.payee() == account)
+                        .mapToLong(saga -> saga.capturedAmount)
+                        .sum();
+    }
+
+    long getHeld(long account) {
+        return listDebits(account)
+                .filter(saga -> !saga.state.isTerminal())
+                .mapToLong(saga -> saga.addFee(saga.terms.amount()))
+                .sum();
+    }
+
+    void startSaga(ModelSaga saga) {
+        Reason refusal = checkPayer(saga);
+        sagas.add(saga);
+        if (refusal != null) {
+            finishSaga(saga, refusal);
+        } else if (needsApproval(saga.terms.account())) {
+            saga.state = TransferState.APPROVING;
+        } else {
+            approveSaga(saga);
+        }
+    }
+
+    void decideSaga(ModelSaga saga, TransferState waitingState, long timeMillis, Runnable decision) {
+        if (saga.state != waitingState) {
+            return;
+        }
+        if (timeMillis >= saga.startMillis + saga.terms.timeoutMillis()) {
+            finishSaga(saga, Reason.EXPIRED);
+        } else {
+            decision.run();
+        }
+    }
+
+    void expireSagas(long timeMillis) {
+        for (ModelSaga saga : sagas) {
+            decideSaga(saga, TransferState.APPROVING, timeMillis, () -> {});
+            decideSaga(saga, TransferState.HELD, timeMillis, () -> {});
+        }
+    }
+
+    void approveSaga(ModelSaga saga) {
+        if (saga.terms.hold()) {
+            saga.state = TransferState.HELD;
+        } else {
+            captureAmount(saga, saga.terms.amount());
+        }
+    }
+
+    void captureAmount(ModelSaga saga, long amount) {
+        long payer = saga.terms.account();
+        long payee = saga.terms.payee();
+        saga.state = TransferState.CREDITING;
+        saga.capturedAmount = amount;
+        sendMessage(payer, payee, () -> {
+            Reason refusal = checkPayee(payee);
+            saga.credited = refusal == null;
+            sendMessage(payee, payer, () -> finishSaga(saga, refusal));
+        });
+    }
+
+    void finishSaga(ModelSaga saga, Reason reason) {
+        saga.state = reason == null ? TransferState.COMPLETED : TransferState.COMPENSATED;
+        saga.reason = reason;
+    }
+
+    void deliverMessage(int sourceShard) {
+        outboxes.get(sourceShard).remove().run();
+    }
+
+    private void sendMessage(long sourceAccount, long destinationAccount, Runnable delivery) {
+        int sourceShard = SHARDING.getShard(sourceAccount);
+        if (sourceShard == SHARDING.getShard(destinationAccount)) {
+            delivery.run();
+        } else {
+            outboxes.computeIfAbsent(sourceShard, _ -> new ArrayDeque<>()).add(delivery);
+        }
+    }
+
+    private Reason checkPayee(long payee) {
+        if (payee > ACCOUNT_COUNT) {
+            return Reason.PAYEE_NOT_FOUND;
+        }
+        return statuses.get(payee) == AccountStatus.CLOSED ? Reason.PAYEE_CLOSED : null;
+    }
+
+    private Reason checkPayer(ModelSaga saga) {
+        long payer = saga.terms.account();
+        long amount = saga.terms.amount();
+        if (saga.original != null
+                && amount + sumDebits(payer, other -> saga.original.equals(other.original))
+                        > saga.original.capturedAmount) {
+            return Reason.REFUND_EXCEEDS_CAPTURED;
+        }
+        AccountStatus status = statuses.getOrDefault(payer, AccountStatus.OPEN);
+        if (status != AccountStatus.OPEN) {
+            return status == AccountStatus.FROZEN ? Reason.PAYER_FROZEN : Reason.PAYER_CLOSED;
+        }
+        if (saga.addFee(amount) > getBalance(payer)) {
+            return Reason.INSUFFICIENT_FUNDS;
+        }
+        long dailyUsage = sumDebits(
+                payer,
+                other -> Duration.ofMillis(other.startMillis).toDays()
+                        == Duration.ofMillis(saga.startMillis).toDays());
+        return amount > LIMITS.perTransfer() || dailyUsage + amount > LIMITS.daily() ? Reason.LIMIT_EXCEEDED : null;
+    }
+
+    private long sumDebits(long account, Predicate<ModelSaga> filter) {
+        return listDebits(account)
+                .filter(filter)
+                .mapToLong(ModelSaga::getDebitedAmount)
+                .sum();
+    }
+
+    private Stream<ModelSaga> listDebits(long account) {
+        return sagas.stream()
+                .filter(saga -> saga.terms.account() == account && saga.state != TransferState.COMPENSATED);
+    }
+}

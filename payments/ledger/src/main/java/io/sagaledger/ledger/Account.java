@@ -1,0 +1,227 @@
+package io.sagaledger.ledger;
+
+import io.sagaledger.ledger.table.Row;
+import io.sagaledger.ledger.table.RowMap;
+import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.Limits;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.Response;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A short-lived view of one 56-byte account row, valid until the ledger creates an account or takes a snapshot. Every
+ * movement of money also updates the running totals of the currency.
+ */
+public final class Account {
+    static final int BALANCE = 1;
+    static final int HELD = 2;
+    static final int COLUMN_COUNT = 7;
+    /** The day of {@code DAILY_USAGE} above {@code SEQUENCE_BITS} bits of entry sequence. */
+    private static final int DAY_AND_SEQUENCE = 3;
+
+    private static final int DAILY_USAGE = 4;
+    private static final int LAST_ENTRY_OFFSET = 5;
+    /** From the low bits: profile index, status, operator lock, {@link CreationTerms} handle. */
+    private static final int ATTRIBUTES = 6;
+
+    private static final int SEQUENCE_BITS = 46;
+    private static final long SEQUENCE_MASK = (1L << SEQUENCE_BITS) - 1;
+    private static final long DAY_MASK = -1L >>> SEQUENCE_BITS;
+    private static final int STATUS_SHIFT = 27;
+    private static final long PROFILE_MASK = (1L << STATUS_SHIFT) - 1;
+    private static final long STATUS_MASK = 3L << STATUS_SHIFT;
+    private static final long OPERATOR_LOCK = 1L << 29;
+    private static final int TERMS_SHIFT = 30;
+
+    private static final long MILLIS_PER_DAY = 86_400_000;
+    /** Usage saturates here, far above any limit, because an unlimited account can turn over any sum in a day. */
+    private static final long MAX_DAILY_USAGE = 1L << 62;
+
+    private static final AccountStatus[] STATUSES = AccountStatus.values();
+
+    private final Row row;
+    private final ProfilePool profiles;
+    private AccountProfile profile;
+
+    Account(Row row, ProfilePool profiles) {
+        this.row = row;
+        this.profiles = profiles;
+        profile = profiles.get(getProfileIndex(row));
+    }
+
+    static Account initializeRow(Row row, ProfilePool profiles, AccountProfile profile, long termsHandle) {
+        row.set(ATTRIBUTES, (termsHandle << TERMS_SHIFT) | profiles.acquireIndex(profile));
+        return new Account(row, profiles);
+    }
+
+    static int getProfileIndex(Row row) {
+        return (int) (row.get(ATTRIBUTES) & PROFILE_MASK);
+    }
+
+    public long getId() {
+        return row.get(RowMap.KEY_COLUMN);
+    }
+
+    public String getCurrency() {
+        return profile.currency().code;
+    }
+
+    public int getParticipantId() {
+        return profile.participantId();
+    }
+
+    /** Returns the available balance, which excludes the held amount. */
+    public long getBalance() {
+        return row.get(BALANCE);
+    }
+
+    public long getHeld() {
+        return row.get(HELD);
+    }
+
+    /** Returns the sequence of the last entry, or 0. */
+    public long getSequence() {
+        return row.get(DAY_AND_SEQUENCE) & SEQUENCE_MASK;
+    }
+
+    /** Returns the history offset of the last entry, or 0. */
+    public long getLastEntryOffset() {
+        return row.get(LAST_ENTRY_OFFSET);
+    }
+
+    public AccountStatus getStatus() {
+        return STATUSES[(int) ((row.get(ATTRIBUTES) & STATUS_MASK) >>> STATUS_SHIFT)];
+    }
+
+    /** Returns whether the operator froze or closed the account, so that only the operator may change its status. */
+    public boolean isLockedByOperator() {
+        return (row.get(ATTRIBUTES) & OPERATOR_LOCK) != 0;
+    }
+
+    long getTermsHandle() {
+        return row.get(ATTRIBUTES) >>> TERMS_SHIFT;
+    }
+
+    public void setStatus(AccountStatus status, boolean lockedByOperator) {
+        setAttributes(
+                STATUS_MASK | OPERATOR_LOCK,
+                ((long) status.ordinal() << STATUS_SHIFT) | (lockedByOperator ? OPERATOR_LOCK : 0));
+    }
+
+    public void setLimits(Limits limits) {
+        profiles.releaseIndex(getProfileIndex(row));
+        profile = new AccountProfile(profile.currency(), profile.participantId(), limits);
+        setAttributes(PROFILE_MASK, profiles.acquireIndex(profile));
+    }
+
+    /** Increments the sequence for the entry at {@code historyOffset}. */
+    public void linkEntry(long historyOffset) {
+        row.add(DAY_AND_SEQUENCE, 1);
+        row.set(LAST_ENTRY_OFFSET, historyOffset);
+    }
+
+    /** Returns why {@code amount} cannot be debited, or null if it can. */
+    public @Nullable Reason checkDebit(long amount) {
+        return switch (getStatus()) {
+            case FROZEN -> Reason.PAYER_FROZEN;
+            case CLOSED -> Reason.PAYER_CLOSED;
+            case OPEN -> amount > getBalance() ? Reason.INSUFFICIENT_FUNDS : null;
+        };
+    }
+
+    /** Returns why an amount in {@code currency} cannot be credited, or null if it can. */
+    public @Nullable Reason checkCredit(String currency) {
+        if (getStatus() == AccountStatus.CLOSED) {
+            return Reason.PAYEE_CLOSED;
+        }
+        return getCurrency().equals(currency) ? null : Reason.CURRENCY_MISMATCH;
+    }
+
+    public boolean exceedsLimits(long amount, long timeMillis) {
+        Limits limits = profile.limits();
+        return (limits.perTransfer() != Limits.UNLIMITED && amount > limits.perTransfer())
+                || (limits.daily() != Limits.UNLIMITED && getDailyUsage(timeMillis) + amount > limits.daily());
+    }
+
+    public void addDailyUsage(long amount, long timeMillis) {
+        row.set(DAILY_USAGE, Math.min(MAX_DAILY_USAGE, getDailyUsage(timeMillis) + amount));
+        row.set(DAY_AND_SEQUENCE, (toDay(timeMillis) << SEQUENCE_BITS) | getSequence());
+    }
+
+    /** Undoes usage that was added at {@code addedAtMillis}, unless a later day has replaced it. */
+    public void restoreDailyUsage(long amount, long addedAtMillis) {
+        row.add(DAILY_USAGE, -Math.min(amount, getDailyUsage(addedAtMillis)));
+    }
+
+    public void depositFunds(long amount) {
+        addBalance(amount);
+        profile.currency().issued += amount;
+    }
+
+    public void withdrawFunds(long amount) {
+        addBalance(-amount);
+        profile.currency().issued -= amount;
+    }
+
+    public void holdFunds(long amount) {
+        addBalance(-amount);
+        addHeld(amount);
+    }
+
+    public void releaseHold(long amount) {
+        addHeld(-amount);
+        addBalance(amount);
+    }
+
+    public void creditFunds(long amount) {
+        addBalance(amount);
+    }
+
+    /** Closes a hold of {@code creditedAmount + fee}, and moves {@code fee} to the shard's fee account. */
+    public void settleHold(long creditedAmount, long fee) {
+        addHeld(-(creditedAmount + fee));
+        profile.currency().feeAccountBalance += fee;
+    }
+
+    public Response.Account toResponse() {
+        return new Response.Account(
+                getId(),
+                getCurrency(),
+                getParticipantId(),
+                getStatus(),
+                getBalance(),
+                getHeld(),
+                getSequence(),
+                profile.limits());
+    }
+
+    private void addBalance(long delta) {
+        addAmount(BALANCE, delta);
+        profile.currency().balances += delta;
+    }
+
+    private void addHeld(long delta) {
+        addAmount(HELD, delta);
+        profile.currency().held += delta;
+    }
+
+    private void addAmount(int column, long delta) {
+        if (row.get(column) + delta < 0) {
+            throw new IllegalStateException(
+                    "delta=%d makes column=%d negative in %s".formatted(delta, column, toResponse()));
+        }
+        row.add(column, delta);
+    }
+
+    private long getDailyUsage(long timeMillis) {
+        return (row.get(DAY_AND_SEQUENCE) >>> SEQUENCE_BITS) == toDay(timeMillis) ? row.get(DAILY_USAGE) : 0;
+    }
+
+    private void setAttributes(long mask, long bits) {
+        row.set(ATTRIBUTES, (row.get(ATTRIBUTES) & ~mask) | bits);
+    }
+
+    private static long toDay(long timeMillis) {
+        return (timeMillis / MILLIS_PER_DAY) & DAY_MASK;
+    }
+}

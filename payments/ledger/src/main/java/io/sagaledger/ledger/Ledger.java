@@ -1,0 +1,120 @@
+package io.sagaledger.ledger;
+
+import com.carrotsearch.hppc.LongArrayList;
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.ChunkReader;
+import io.sagaledger.codec.SnapshotPart;
+import io.sagaledger.ledger.table.Row;
+import io.sagaledger.ledger.table.RowMap;
+import io.sagaledger.model.Limits;
+import io.sagaledger.model.Response;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The accounts, fee accounts and running totals of one shard. */
+public final class Ledger {
+    /** Gives pages of about 23 KiB at 667,000 accounts. */
+    private static final int ACCOUNT_PAGE_COUNT = 2048;
+
+    private final RowMap accounts = new RowMap(Account.COLUMN_COUNT, ACCOUNT_PAGE_COUNT);
+    private final ProfilePool profiles = new ProfilePool();
+    private final CreationTerms creationTerms = new CreationTerms();
+    private final List<CurrencyTotals> currencies = new ArrayList<>();
+    private final Map<String, CurrencyTotals> currenciesByCode = new HashMap<>();
+
+    public int getAccountCount() {
+        return accounts.size();
+    }
+
+    public @Nullable Account findAccount(long id) {
+        Row row = accounts.findRow(id);
+        return row == null ? null : new Account(row, profiles);
+    }
+
+    /** See {@link RowMap#prefetchRows}. */
+    public long prefetchAccounts(LongArrayList ids) {
+        return accounts.prefetchRows(ids);
+    }
+
+    /** Returns an account that is known to exist. Accounts are never deleted. */
+    public Account getAccount(long id) {
+        Account account = findAccount(id);
+        if (account == null) {
+            throw new IllegalStateException("account id=%d does not exist".formatted(id));
+        }
+        return account;
+    }
+
+    /** Creates an open, empty account with an unused {@code id}. The caller deposits {@code openingBalance}. */
+    public Account createAccount(long id, String currency, int participantId, Limits limits, long openingBalance) {
+        AccountProfile profile = new AccountProfile(getTotals(currency), participantId, limits);
+        return Account.initializeRow(
+                accounts.findOrInsert(id), profiles, profile, creationTerms.createHandle(openingBalance, limits));
+    }
+
+    public boolean wasCreatedWith(Account account, long openingBalance, Limits limits) {
+        return creationTerms.matchesHandle(account.getTermsHandle(), openingBalance, limits);
+    }
+
+    /** Returns the small number that stands for {@code code} in this shard's tables. */
+    public int getCurrencyIndex(String code) {
+        return getTotals(code).index;
+    }
+
+    public String getCurrencyCode(int index) {
+        return currencies.get(index).code;
+    }
+
+    /** Returns the running totals by currency. */
+    public Map<String, Response.Audit.Totals> getAuditTotals() {
+        Map<String, Response.Audit.Totals> totals = new TreeMap<>();
+        currencies.forEach(currency -> totals.put(currency.code, currency.toAuditTotals()));
+        return totals;
+    }
+
+    public DeepAudit captureDeepAudit() {
+        return new DeepAudit(currencies, profiles.copyProfiles(), accounts.captureRows());
+    }
+
+    public SnapshotPart takeSnapshot() {
+        return SnapshotPart.concatenateParts(
+                SnapshotPart.encodeItem(this::writeCurrencies),
+                profiles.takeSnapshot(),
+                creationTerms.takeSnapshot(),
+                accounts.takeSnapshot());
+    }
+
+    /** Loads a snapshot into this empty ledger. */
+    public void restore(ChunkReader chunks) {
+        ByteReader reader = chunks.beginItem();
+        for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+            getTotals(reader.readString()).readAmounts(reader);
+        }
+        profiles.restore(chunks, currencies);
+        creationTerms.restore(chunks);
+        accounts.restore(chunks);
+    }
+
+    private void writeCurrencies(ByteWriter writer) {
+        writer.writeVarLong(currencies.size());
+        for (CurrencyTotals currency : currencies) {
+            writer.writeString(currency.code);
+            currency.writeAmounts(writer);
+        }
+    }
+
+    private CurrencyTotals getTotals(String code) {
+        CurrencyTotals totals = currenciesByCode.get(code);
+        if (totals == null) {
+            totals = new CurrencyTotals(currencies.size(), code);
+            currencies.add(totals);
+            currenciesByCode.put(code, totals);
+        }
+        return totals;
+    }
+}

@@ -1,0 +1,89 @@
+package io.sagaledger.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sagaledger.model.Limits;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.Duration;
+import java.util.stream.LongStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.LongRange;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LedgerTest {
+    private static final long MIDNIGHT_MILLIS = Duration.ofDays(20_000).toMillis();
+
+    private final Ledger ledger = new Ledger();
+
+    @Property
+    void roundsFeeHalfUpWithoutOverflow(
+            @ForAll @LongRange(max = Money.MAX_AMOUNT) long amount,
+            @ForAll @LongRange(max = Money.MAX_AMOUNT) long fixed,
+            @ForAll @IntRange(max = 10_000) int basisPoints) {
+        long proportional = BigDecimal.valueOf(amount)
+                .multiply(BigDecimal.valueOf(basisPoints, 4))
+                .setScale(0, RoundingMode.HALF_UP)
+                .longValueExact();
+        assertThat(Money.calculateFee(new Settings.FeeSchedule(fixed, basisPoints), amount))
+                .isEqualTo(fixed + proportional);
+    }
+
+    @Test
+    void doesNotRestoreUsageOfThePreviousDay() {
+        Account account = ledger.createAccount(1, "EUR", 0, new Limits(0, 100), 0);
+        account.addDailyUsage(100, MIDNIGHT_MILLIS - 1);
+        assertThat(account.exceedsLimits(1, MIDNIGHT_MILLIS - 1)).isTrue();
+        assertThat(account.exceedsLimits(100, MIDNIGHT_MILLIS)).isFalse();
+
+        account.addDailyUsage(100, MIDNIGHT_MILLIS);
+        account.restoreDailyUsage(100, MIDNIGHT_MILLIS - 1);
+        assertThat(account.exceedsLimits(1, MIDNIGHT_MILLIS)).isTrue();
+    }
+
+    @Test
+    void saturatesDailyUsage() {
+        Account account = ledger.createAccount(1, "EUR", 0, Limits.NONE, 0);
+        for (int count = 0; count < 1_500; count++) {
+            account.addDailyUsage(Money.MAX_AMOUNT, MIDNIGHT_MILLIS);
+        }
+        account.setLimits(new Limits(0, Money.MAX_AMOUNT));
+        assertThat(account.exceedsLimits(1, MIDNIGHT_MILLIS)).isTrue();
+    }
+
+    @Test
+    void changesLimitsOfOnlyOneAccountWithSharedProfile() {
+        ledger.createAccount(1, "EUR", 0, new Limits(5, 0), 0);
+        ledger.createAccount(2, "EUR", 0, new Limits(5, 0), 0).setLimits(new Limits(6, 0));
+        ledger.getAccount(2).setLimits(new Limits(7, 0));
+        ledger.createAccount(3, "EUR", 0, new Limits(6, 0), 0);
+        assertThat(LongStream.of(1, 2, 3)
+                        .map(id -> ledger.getAccount(id).toResponse().limits().perTransfer()))
+                .containsExactly(5L, 7L, 6L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {29, 30, 31})
+    void deepAuditSumsHoldRecordsAndIgnoresLaterDeposits(long recordedHold) {
+        Account account = ledger.createAccount(1, "EUR", 0, Limits.NONE, 0);
+        account.depositFunds(100);
+        account.holdFunds(30);
+        DeepAudit audit = ledger.captureDeepAudit();
+        ledger.getAccount(1).depositFunds(1);
+        audit.addHold(ledger.getCurrencyIndex("EUR"), recordedHold);
+        assertThat(audit.computeTotals()).containsEntry("EUR", new Response.Audit.Totals(100, 70, recordedHold));
+    }
+
+    @Test
+    void throwsInsteadOfOverdrawing() {
+        Account account = ledger.createAccount(1, "EUR", 0, Limits.NONE, 0);
+        assertThatThrownBy(() -> account.holdFunds(1)).isInstanceOf(IllegalStateException.class);
+    }
+}

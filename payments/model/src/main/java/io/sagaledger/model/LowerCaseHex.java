@@ -1,0 +1,25 @@
+package io.sagaledger.model;
+
+/** Parses lower-case hexadecimal digits. The JDK's parsers also accept upper case, which would not be canonical. */
+final class LowerCaseHex {
+    private static final long ONE_PER_BYTE = 0x0101010101010101L;
+    private static final long LOW_NIBBLES = 0xF * ONE_PER_BYTE;
+
+    private LowerCaseHex() {}
+
+    static boolean isDigit(char character) {
+        return (character >= '0' && character <= '9') || (character >= 'a' && character <= 'f');
+    }
+
+    /** Returns the value of eight ASCII digits, the first of them in the lowest byte, or -1 if one is invalid. */
+    static long parseEightDigits(long digits) {
+        // Bit 6 marks a letter, whose low nibble is its value minus 9.
+        long nibbles = ((digits & LOW_NIBBLES) + 9 * ((digits >>> 6) & ONE_PER_BYTE)) & LOW_NIBBLES;
+        return formatNibbles(nibbles) == digits ? Long.compress(Long.reverseBytes(nibbles), LOW_NIBBLES) : -1;
+    }
+
+    private static long formatNibbles(long nibbles) {
+        long letters = ((nibbles + 6 * ONE_PER_BYTE) >>> 4) & ONE_PER_BYTE;
+        return nibbles + '0' * ONE_PER_BYTE + ('a' - '9' - 1) * letters;
+    }
+}

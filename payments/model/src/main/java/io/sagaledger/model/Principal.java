@@ -1,0 +1,27 @@
+package io.sagaledger.model;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+
+/** The authenticated caller. Shards check that {@code tokenId} is still valid when they apply a request. */
+public record Principal(int participantId, int tokenId) {
+    /** Participant id 0 also owns the accounts that were created without a participant. */
+    public static final Principal OPERATOR = new Principal(0, 0);
+
+    public boolean isOperator() {
+        return participantId == 0;
+    }
+
+    public boolean canAccess(int ownerParticipantId) {
+        return isOperator() || participantId == ownerParticipantId;
+    }
+
+    public void writeTo(ByteWriter writer) {
+        writer.writeVarLong(participantId);
+        writer.writeVarLong(tokenId);
+    }
+
+    public static Principal readFrom(ByteReader reader) {
+        return new Principal(reader.readVarInt(), reader.readVarInt());
+    }
+}

@@ -1,0 +1,72 @@
+package io.sagaledger.model;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The result of a {@link Request}. */
+public sealed interface Response {
+    /** A refusal; {@code field} names the invalid field of the public request. */
+    record Problem(ErrorCode code, String detail, @Nullable String field) implements Response {
+        public Problem(ErrorCode code, String detail) {
+            this(code, detail, null);
+        }
+
+        public static Problem ofInvalidField(String field, String detail) {
+            return new Problem(ErrorCode.INVALID_REQUEST, detail, field);
+        }
+    }
+
+    record Account(
+            long id,
+            String currency,
+            int participantId,
+            AccountStatus status,
+            long balance,
+            long held,
+            long sequence,
+            Limits limits)
+            implements Response {}
+
+    /**
+     * A saga, or a deposit ({@code payer} 0) or withdrawal ({@code payee} 0).
+     *
+     * @param payeeParticipantId -1 until the payee's shard has reported it
+     */
+    record Transfer(
+            TransferId id,
+            TransferKind kind,
+            String key,
+            long payer,
+            long payee,
+            int payerParticipantId,
+            int payeeParticipantId,
+            long amount,
+            long fee,
+            String currency,
+            TransferState state,
+            long capturedAmount,
+            @Nullable Reason reason,
+            long deadlineMillis,
+            @Nullable String reference,
+            @Nullable TransferId refundOf,
+            List<Step> steps)
+            implements Response {}
+
+    /** A page of entries; {@code nextCursor} is 0 after the oldest retained entry. */
+    record EntryPage(List<AccountEntry> entries, long nextCursor) implements Response {}
+
+    record EventPage(List<Transfer> transfers, long nextOffset) implements Response {}
+
+    /** Answers settings reads and writes. */
+    record CurrentSettings(Settings settings) implements Response {}
+
+    record Accounts(List<Account> accounts) implements Response {}
+
+    record Audit(Map<String, Totals> currencies, long inFlight) implements Response {
+        public record Totals(long issued, long balances, long openHolds) {}
+    }
+
+    /** The replicas of this site that answered. */
+    record SiteStatus(List<ShardStatus> shards) implements Response {}
+}

@@ -1,0 +1,112 @@
+package io.sagaledger.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.MalformedDataException;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.jspecify.annotations.Nullable;
+
+class ProtocolCodecTest {
+    @Property
+    void roundTripsEveryRequest(@ForAll Random random) throws ReflectiveOperationException {
+        Request request = (Request) generateValue(Request.class, random);
+        ByteReader reader = new ByteReader(encodeValue(request, RequestCodec::writeRequest));
+        assertThat(RequestCodec.readRequest(reader))
+                .hasSameClassAs(request)
+                .usingRecursiveComparison()
+                .isEqualTo(request);
+        assertThat(reader.hasRemaining()).isFalse();
+    }
+
+    @Property
+    void roundTripsEveryResponse(@ForAll Random random) throws ReflectiveOperationException {
+        Response response = (Response) generateValue(Response.class, random);
+        ByteReader reader = new ByteReader(encodeValue(response, ResponseCodec::writeResponse));
+        assertThat(ResponseCodec.readResponse(reader)).isEqualTo(response);
+        assertThat(reader.hasRemaining()).isFalse();
+    }
+
+    @Property(tries = 5_000)
+    void throwsOnlyMalformedDataForCorruptBytes(@ForAll Random random) throws ReflectiveOperationException {
+        decodeCorrupted(
+                encodeValue((Request) generateValue(Request.class, random), RequestCodec::writeRequest),
+                random,
+                RequestCodec::readRequest);
+        decodeCorrupted(
+                encodeValue((Response) generateValue(Response.class, random), ResponseCodec::writeResponse),
+                random,
+                ResponseCodec::readResponse);
+    }
+
+    private static void decodeCorrupted(byte[] bytes, Random random, Consumer<ByteReader> decoder) {
+        assertThatThrownBy(() -> decoder.accept(new ByteReader(bytes, 0, random.nextInt(bytes.length))))
+                .isInstanceOf(MalformedDataException.class);
+        bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+        Throwable thrown = catchThrowable(() -> decoder.accept(new ByteReader(bytes)));
+        if (thrown != null) {
+            assertThat(thrown).isInstanceOf(MalformedDataException.class);
+        }
+    }
+
+    private static <T> byte[] encodeValue(T value, BiConsumer<T, ByteWriter> encoder) {
+        ByteWriter writer = new ByteWriter();
+        encoder.accept(value, writer);
+        return writer.toByteArray();
+    }
+
+    /** Generates values by reflection, so that a new variant or component is covered without a change here. */
+    private static Object generateValue(Type type, Random random) throws ReflectiveOperationException {
+        if (type instanceof ParameterizedType generic) {
+            Type[] arguments = generic.getActualTypeArguments();
+            Object first = generateValue(arguments[0], random);
+            Object second = generateValue(arguments[arguments.length - 1], random);
+            return generic.getRawType().equals(List.class) ? List.of(first, second) : Map.of(first, second);
+        }
+        return switch (type.getTypeName()) {
+            case "long" -> random.nextLong() >>> random.nextInt(64);
+            case "int" -> random.nextInt(100_000);
+            case "boolean" -> random.nextBoolean();
+            case "long[]" -> random.longs(3).toArray();
+            case "java.lang.String" ->
+                random.nextBoolean()
+                        ? new UUID(random.nextLong(), random.nextLong()).toString()
+                        : "\u20ac" + random.nextInt();
+            default -> generateInstance((Class<?>) type, random);
+        };
+    }
+
+    private static Object generateInstance(Class<?> type, Random random) throws ReflectiveOperationException {
+        if (type.isEnum()) {
+            return type.getEnumConstants()[random.nextInt(type.getEnumConstants().length)];
+        }
+        if (type.isSealed()) {
+            return generateInstance(
+                    type.getPermittedSubclasses()[random.nextInt(type.getPermittedSubclasses().length)], random);
+        }
+        List<Object> arguments = new ArrayList<>();
+        for (RecordComponent component : type.getRecordComponents()) {
+            boolean isNull = component.getAnnotatedType().isAnnotationPresent(Nullable.class) && random.nextBoolean();
+            arguments.add(isNull ? null : generateValue(component.getGenericType(), random));
+        }
+        Class<?>[] componentTypes = Arrays.stream(type.getRecordComponents())
+                .map(RecordComponent::getType)
+                .toArray(Class<?>[]::new);
+        return type.getConstructor(componentTypes).newInstance(arguments.toArray());
+    }
+}

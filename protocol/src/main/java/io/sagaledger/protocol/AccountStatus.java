@@ -1,8 +1,0 @@
-package io.sagaledger.protocol;
-
-/** A frozen account can be credited but not debited; a closed account allows neither. */
-public enum AccountStatus {
-    OPEN,
-    FROZEN,
-    CLOSED
-}

@@ -1,7 +1,0 @@
-package io.sagaledger.saga;
-
-import io.sagaledger.protocol.TransferId;
-
-/** A call that the owner must make to an approval endpoint: {@code approve}, or {@code cancel} after compensation. */
-public record ApprovalTask(
-        boolean cancel, int participantId, TransferId id, long payer, long payee, long amount, long deadlineMillis) {}

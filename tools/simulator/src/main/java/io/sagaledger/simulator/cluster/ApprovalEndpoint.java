@@ -1,0 +1,101 @@
+package io.sagaledger.simulator.cluster;
+
+import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
+
+import io.sagaledger.model.Request;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.replica.ApprovalBatch;
+import io.sagaledger.simulator.runtime.TaskGroup;
+import io.sagaledger.simulator.runtime.Trace;
+import io.sagaledger.simulator.runtime.TraceEvent;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** A participant's approval service. It records every call, and answers by a replaceable policy. */
+public final class ApprovalEndpoint {
+    /** The approval URL of simulated participants. Nothing connects to it. */
+    public static final String URL = "http://approval.invalid/";
+
+    private static final long TYPICAL_RESPONSE_NANOS = 40 * MILLISECOND;
+    private static final long TYPICAL_FAILURE_NANOS = 100 * MILLISECOND;
+
+    private final SplittableRandom random;
+    private final Trace trace;
+    private final List<ApprovalBatch.Line> calls = new ArrayList<>();
+    private final Set<Request.SubmitVerdict> answers = new HashSet<>();
+    private final Set<TransferId> cancelledTransfers = new HashSet<>();
+    private Function<ApprovalBatch.Line, ApprovalBatch.Verdict> policy = _ -> ApprovalBatch.Verdict.APPROVED;
+    private double failureProbability;
+
+    ApprovalEndpoint(SplittableRandom random, Trace trace) {
+        this.random = random;
+        this.trace = trace;
+    }
+
+    public void setPolicy(Function<ApprovalBatch.Line, ApprovalBatch.Verdict> policy) {
+        this.policy = policy;
+    }
+
+    /** Sets the fraction of posts of which the request or the response is lost. */
+    public void setFailureProbability(double probability) {
+        failureProbability = probability;
+    }
+
+    /** Returns the received lines in order of arrival. */
+    public List<ApprovalBatch.Line> getCalls() {
+        return Collections.unmodifiableList(calls);
+    }
+
+    /** Returns whether the response to a post contained {@code verdict}. */
+    public boolean hasAnswered(Request.SubmitVerdict verdict) {
+        return answers.contains(verdict);
+    }
+
+    public boolean isCancelled(TransferId id) {
+        return cancelledTransfers.contains(id);
+    }
+
+    void receivePost(
+            ApprovalBatch batch,
+            TaskGroup caller,
+            Consumer<Map<TransferId, ApprovalBatch.Verdict>> onVerdicts,
+            Runnable onFailure) {
+        if (random.nextDouble() >= failureProbability) {
+            Map<TransferId, ApprovalBatch.Verdict> verdicts = decideBatch(batch);
+            caller.scheduleTask(caller.drawDelayNanos(TYPICAL_RESPONSE_NANOS), () -> onVerdicts.accept(verdicts));
+            return;
+        }
+        if (random.nextBoolean()) {
+            decideBatch(batch);
+        }
+        caller.scheduleTask(caller.drawDelayNanos(TYPICAL_FAILURE_NANOS), onFailure);
+    }
+
+    private Map<TransferId, ApprovalBatch.Verdict> decideBatch(ApprovalBatch batch) {
+        Map<TransferId, ApprovalBatch.Verdict> verdicts = new HashMap<>();
+        for (ApprovalBatch.Line line : batch.lines()) {
+            calls.add(line);
+            if (line.task().cancel()) {
+                trace.recordEvent(TraceEvent.APPROVAL_CANCELLED, line);
+                cancelledTransfers.add(line.task().id());
+            } else {
+                ApprovalBatch.Verdict verdict = policy.apply(line);
+                trace.recordEvent(TraceEvent.APPROVAL_REQUESTED, line, verdict);
+                verdicts.put(line.task().id(), verdict);
+                if (verdict != ApprovalBatch.Verdict.PENDING) {
+                    answers.add(new Request.SubmitVerdict(
+                            line.task().id(), verdict == ApprovalBatch.Verdict.APPROVED, line.epoch()));
+                }
+            }
+        }
+        return verdicts;
+    }
+}

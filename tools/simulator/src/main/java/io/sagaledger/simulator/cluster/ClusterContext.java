@@ -1,0 +1,41 @@
+package io.sagaledger.simulator.cluster;
+
+import io.sagaledger.replica.Topology;
+import io.sagaledger.simulator.network.SimulatedNetwork;
+import io.sagaledger.simulator.runtime.Scheduler;
+import io.sagaledger.simulator.runtime.Trace;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** What the nodes of a simulated cluster share. */
+record ClusterContext(
+        ClusterConfig config,
+        Topology topology,
+        Scheduler scheduler,
+        Trace trace,
+        SimulatedNetwork network,
+        List<SimulatedNode> nodes,
+        ReplicationChecker checker,
+        ApprovalEndpoint approvalEndpoint) {
+    static final String CLUSTER_ID = "simulation";
+
+    List<Integer> listShards(SimulatedNode node) {
+        return IntStream.range(0, topology.sharding().getGroupCount())
+                .filter(shard -> topology.getNode(shard, node.getSite()) == node.getId())
+                .boxed()
+                .toList();
+    }
+
+    /** Sends {@code frame} to whichever process runs on {@code destination} when it arrives. */
+    void sendFrame(int source, int destination, byte[] frame, Consumer<NodeProcess> receiver) {
+        trace.updateDigest(Arrays.hashCode(frame));
+        network.sendFrame(source, destination, () -> {
+            NodeProcess process = nodes.get(destination).findProcess();
+            if (process != null) {
+                receiver.accept(process);
+            }
+        });
+    }
+}

@@ -1,0 +1,394 @@
+package io.sagaledger.simulator.cluster;
+
+import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
+
+import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.consensus.ConsensusCommands;
+import io.sagaledger.consensus.ConsensusConfig;
+import io.sagaledger.consensus.ConsensusNode;
+import io.sagaledger.consensus.ConsensusPorts;
+import io.sagaledger.consensus.DiskVerdict;
+import io.sagaledger.consensus.FrameSender;
+import io.sagaledger.model.Principal;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.ShardStatus;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.placement.ClusterMap;
+import io.sagaledger.placement.PlacementAgent;
+import io.sagaledger.placement.PlacementEnvironment;
+import io.sagaledger.placement.PlacementException;
+import io.sagaledger.replica.ApprovalBatch;
+import io.sagaledger.replica.HostConfig;
+import io.sagaledger.replica.HostEnvironment;
+import io.sagaledger.replica.ShardHost;
+import io.sagaledger.simulator.runtime.EventLoop;
+import io.sagaledger.simulator.runtime.TaskGroup;
+import io.sagaledger.simulator.runtime.TraceEvent;
+import io.sagaledger.storage.NodeStorage;
+import io.sagaledger.storage.StorageConfig;
+import io.sagaledger.storage.StorageListener;
+import io.sagaledger.storage.StoragePorts;
+import io.sagaledger.storage.StorageSizes;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** One run of a node: the production storage, consensus and shard workers, connected by simulated threads. */
+public final class NodeProcess {
+    private static final long STORAGE_TICK_NANOS = 50 * MILLISECOND;
+    private static final long KEY_HASH_SEED = 0x5EED;
+
+    private final ClusterContext context;
+    private final SimulatedNode node;
+    private final TaskGroup tasks;
+    private final TaskGroup walThread;
+    private final TaskGroup readThreads;
+    private final TaskGroup writeThreads;
+    private final List<TaskGroup> threads = new ArrayList<>();
+    private final List<ShardWorker> workers = new ArrayList<>();
+    private final EventLoop consensusLoop;
+    private final NodeStorage storage;
+    private final CheckedWalWriter wal;
+    private final ConsensusNode consensus;
+    private final EventLoop placementLoop;
+    private final PlacementAgent placement;
+    private long placementTickNanos = Long.MIN_VALUE;
+
+    NodeProcess(ClusterContext context, SimulatedNode node, TaskGroup tasks, long bootNonce) throws IOException {
+        this.context = context;
+        this.node = node;
+        this.tasks = tasks;
+        walThread = createThread("wal");
+        readThreads = createThread("storage-read");
+        consensusLoop = createLoop("consensus");
+        writeThreads = createThread("storage-write");
+        storage = openStorage(bootNonce);
+        wal = new CheckedWalWriter(storage.getWal(), context.checker(), node);
+        consensus = createConsensus(bootNonce);
+        DiskVerdict verdict = storage.replayWal((position, record) -> {
+            wal.onReplayed(position, record);
+            consensus.replayWalRecord(position, record);
+        });
+        placementLoop = createLoop("placement");
+        placement = createPlacement();
+        for (int worker = 0; worker < context.config().workerCount(); worker++) {
+            workers.add(createWorker(worker, bootNonce));
+        }
+
+        node.onStarted(verdict);
+        placement.startReplicas(consensus, verdict);
+        placementLoop.startLoop(this::tickPlacement);
+        consensusLoop.startLoop(consensus::flushOutput);
+        tickStorage();
+    }
+
+    public boolean isAlive() {
+        return tasks.isAlive();
+    }
+
+    /** Returns the threads and thread pools, each of which can be stalled alone. */
+    public List<TaskGroup> getThreads() {
+        return threads;
+    }
+
+    public TaskGroup getReadThreads() {
+        return readThreads;
+    }
+
+    public TaskGroup getWriteThreads() {
+        return writeThreads;
+    }
+
+    public TaskGroup getWalThread() {
+        return walThread;
+    }
+
+    public List<ShardStatus> getReplicaStatuses() {
+        return workers.stream()
+                .flatMap(worker -> worker.getHost().getReplicaStatuses().stream())
+                .toList();
+    }
+
+    /** Resumes the stalled threads, except the one that waits for an fsync of the WAL. */
+    public void endCpuStarvation() {
+
+        threads.stream().filter(thread -> !thread.equals(walThread)).forEach(TaskGroup::resumeTasks);
+    }
+
+    /** Does what the gateway does with a parsed request. */
+    public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
+        getWorker(context.topology().getShard(request))
+                .enqueueInput(host -> host.submitRequest(principal, request, callback));
+    }
+
+    public ClusterMap getClusterMap() {
+        return placement.getMap();
+    }
+
+    /** Does what an operator's route does. */
+    public void changePlacement(Function<PlacementAgent, CompletableFuture<ClusterMap>> change) {
+        placementLoop.execute(() -> {
+            var _ = change.apply(placement).whenComplete((_, failure) -> {
+                if (failure != null) {
+                    tasks.scheduleTask(0, () -> checkRefusal(failure));
+                }
+            });
+        });
+    }
+
+    private void checkRefusal(Throwable failure) {
+        if (!(failure.getCause() instanceof PlacementException refusal)) {
+            throw new IllegalStateException("a placement change failed on node=" + node, failure);
+        }
+        context.trace().recordEvent(TraceEvent.MAP_CHANGE_REFUSED, node, refusal);
+    }
+
+    /** Returns whether no move is unfinished, and the node runs and stores exactly the replicas of its map. */
+    boolean isPlacementApplied() {
+        List<Integer> expectedShards = getClusterMap().listShards(node.getId());
+        try {
+            return getClusterMap().moves().isEmpty()
+                    && getReplicaStatuses().stream()
+                            .map(ShardStatus::shard)
+                            .sorted()
+                            .toList()
+                            .equals(expectedShards)
+                    && storage.listShards().equals(expectedShards);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    private NodeStorage openStorage(long bootNonce) throws IOException {
+        long delayNanos = context.config().delays().diskNanos();
+        var config = new StorageConfig(
+                ClusterContext.CLUSTER_ID,
+                node.getId(),
+                bootNonce,
+                StorageConfig.MIN_RETENTION_MILLIS,
+                StorageSizes.SMALL);
+        var ports = new StoragePorts(
+                node.getDisk().mount(tasks::isAlive),
+                node.getWitness(),
+                walThread.createExecutor(delayNanos),
+                writeThreads.createExecutor(delayNanos),
+                readThreads.createExecutor(delayNanos),
+                node.getClock()::getMonotonicNanos,
+                (destination, frame) -> sendFrame(
+                        destination,
+                        frame,
+                        peer -> peer.tasks.scheduleTask(0, () -> peer.storage.onFrame(node.getId(), frame))),
+                new StorageEvents());
+        return NodeStorage.open(config, ports);
+    }
+
+    private ConsensusNode createConsensus(long bootNonce) {
+        ClusterConfig.Capacities capacities = context.config().capacities();
+        var config = new ConsensusConfig(
+                node.getId(),
+                bootNonce,
+                capacities.retainedLogBytes(),
+                capacities.unappliedBytes(),
+                capacities.windowBytes());
+        FrameSender sender = (destination, frame) -> sendFrame(
+                destination,
+                frame,
+                peer -> peer.consensusLoop.execute(() -> peer.consensus.onFrame(node.getId(), frame)));
+        return new ConsensusNode(
+                config,
+                new ConsensusPorts(
+                        node.getClock(), sender, wal, new CheckedConsensusListener(context, node, this::getWorker)));
+    }
+
+    private ShardWorker createWorker(int worker, long bootNonce) {
+        ClusterConfig config = context.config();
+        var hostConfig = new HostConfig(
+                node.getId(),
+                worker,
+                bootNonce,
+                KEY_HASH_SEED,
+                config.delays().batchNanos(),
+                config.capacities().checkpointLogBytes(),
+                config.capacities().maxInFlightSagas(),
+                config.capacities().minWriteWindow());
+        EventLoop loop = createLoop("worker-" + worker);
+        return new ShardWorker(
+                new ShardHost(hostConfig, placement.getMap().topology(), new WorkerEnvironment(loop)), loop);
+    }
+
+    private PlacementAgent createPlacement() throws IOException {
+        ClusterMap initialMap =
+                ClusterMap.createInitial(context.topology(), context.config().nodesPerSite());
+        return new PlacementAgent(
+                new PlacementAgent.Config(ClusterContext.CLUSTER_ID, node.getId(), initialMap),
+                node.getDisk().mount(tasks::isAlive),
+                storage,
+                new AgentEnvironment());
+    }
+
+    private long tickPlacement() {
+        long nowNanos = node.getClock().getMonotonicNanos();
+        if (nowNanos >= placementTickNanos) {
+            placementTickNanos = nowNanos + PlacementAgent.TICK_INTERVAL.toNanos();
+            placement.onTick();
+        }
+        return placementTickNanos;
+    }
+
+    private ShardWorker getWorker(int shard) {
+        return workers.get(context.topology().getWorker(shard));
+    }
+
+    private TaskGroup createThread(String name) {
+        TaskGroup thread = tasks.createChild(name);
+        threads.add(thread);
+        return thread;
+    }
+
+    private EventLoop createLoop(String name) {
+        return new EventLoop(
+                createThread(name),
+                node.getClock()::getMonotonicNanos,
+                context.config().delays().queueNanos());
+    }
+
+    private void tickStorage() {
+        storage.onTick();
+        tasks.scheduleTask(STORAGE_TICK_NANOS, this::tickStorage);
+    }
+
+    private void sendFrame(int destination, byte[] frame, Consumer<NodeProcess> receiver) {
+        if (isAlive()) {
+            context.sendFrame(node.getId(), destination, frame, receiver);
+        }
+    }
+
+    private final class StorageEvents implements StorageListener {
+        @Override
+        public void onWalSynced(long position) {
+            wal.onSynced(position);
+            consensusLoop.execute(() -> consensus.onWalSynced(position));
+        }
+
+        @Override
+        public void onFatalError(Throwable error) {
+            node.onStorageFailed(tasks, error);
+        }
+
+        @Override
+        public void onWarning(String message) {
+            context.trace().recordEvent(TraceEvent.STORAGE_WARNING, node, message);
+        }
+    }
+
+    private final class AgentEnvironment implements PlacementEnvironment {
+        private List<Integer> tracedShards = context.listShards(node);
+
+        @Override
+        public void postToAgent(Runnable task) {
+            placementLoop.execute(task);
+        }
+
+        @Override
+        public void postToConsensus(Consumer<ConsensusNode> task) {
+            consensusLoop.execute(() -> task.accept(consensus));
+        }
+
+        @Override
+        public void postToWorker(int worker, Consumer<ShardHost> task) {
+            workers.get(worker).enqueueInput(host -> {
+                try {
+                    task.accept(host);
+                } catch (MalformedDataException exception) {
+                    node.onCheckpointLoadFailed(exception);
+                } catch (UncheckedIOException exception) {
+                    node.onStorageFailed(tasks, exception);
+                }
+            });
+        }
+
+        @Override
+        public void sendFrame(int destination, byte[] frame) {
+            NodeProcess.this.sendFrame(
+                    destination,
+                    frame,
+                    peer -> peer.placementLoop.execute(() -> peer.placement.onFrame(node.getId(), frame)));
+        }
+
+        @Override
+        public void onMapChanged(ClusterMap map) {
+            context.trace()
+                    .recordEvent(
+                            TraceEvent.MAP_APPLIED,
+                            node,
+                            "version",
+                            map.version(),
+                            map.moves().values());
+            List<Integer> shards = map.listShards(node.getId());
+            shards.stream()
+                    .filter(shard -> !tracedShards.contains(shard) && map.isMovingTo(shard, node.getId()))
+                    .forEach(shard -> context.trace().recordEvent(TraceEvent.REPLICA_MOVED, node, "shard", shard));
+            if (!shards.equals(tracedShards)) {
+                tracedShards = shards;
+                node.onTransition();
+            }
+        }
+
+        @Override
+        public void onStorageFailed(IOException error) {
+            node.onStorageFailed(tasks, error);
+        }
+    }
+
+    private final class WorkerEnvironment implements HostEnvironment {
+        private final EventLoop loop;
+        private final ConsensusCommands commands =
+                new QueuedConsensusCommands(consensus, consensusLoop, context.trace(), node);
+
+        WorkerEnvironment(EventLoop loop) {
+            this.loop = loop;
+        }
+
+        @Override
+        public long getNanoTime() {
+            return node.getClock().getMonotonicNanos();
+        }
+
+        @Override
+        public ConsensusCommands getConsensus() {
+            return commands;
+        }
+
+        @Override
+        public void sendFrame(int destination, int worker, byte[] frame) {
+            NodeProcess.this.sendFrame(
+                    destination,
+                    frame,
+                    peer -> peer.workers.get(worker).enqueueInput(host -> host.onFrame(node.getId(), frame)));
+        }
+
+        @Override
+        public void postApprovals(
+                ApprovalBatch batch, Consumer<Map<TransferId, ApprovalBatch.Verdict>> onVerdicts, Runnable onFailure) {
+            context.checker().checkApprovalCall(node, batch);
+            context.approvalEndpoint()
+                    .receivePost(
+                            batch,
+                            tasks,
+                            verdicts -> loop.execute(() -> onVerdicts.accept(verdicts)),
+                            () -> loop.execute(onFailure));
+        }
+
+        @Override
+        public void onSettings(Settings settings) {
+            placementLoop.execute(() -> placement.onSettings(settings));
+        }
+    }
+}

@@ -1,0 +1,149 @@
+package io.sagaledger.simulator.cluster;
+
+import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
+import static io.sagaledger.simulator.runtime.Nanos.SECOND;
+
+import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.replica.Topology;
+import io.sagaledger.simulator.network.Link;
+import io.sagaledger.simulator.network.SimulatedNetwork;
+import io.sagaledger.simulator.runtime.Invariant;
+import io.sagaledger.simulator.runtime.Scheduler;
+import io.sagaledger.simulator.runtime.Trace;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Five sites of production nodes on one thread, with virtual time, network and disks. */
+public final class SimulatedCluster {
+    public static final List<Integer> SITES =
+            IntStream.range(0, NodeIds.SITE_COUNT).boxed().toList();
+    /** The time within which the product promises progress once a majority is up. */
+    public static final long LIVENESS_TIMEOUT_NANOS = 30 * SECOND;
+
+    private static final long POLL_INTERVAL_NANOS = 50 * MILLISECOND;
+
+    private final ClusterContext context;
+
+    /** Formats and starts the nodes. {@code traceOutput} receives one line per event, unless it is null. */
+    public SimulatedCluster(ClusterConfig config, SplittableRandom random, @Nullable Consumer<String> traceOutput) {
+        Scheduler scheduler = new Scheduler();
+        Trace trace = new Trace(scheduler, traceOutput);
+        Topology topology = Topology.createUniform(config.shardCount(), config.nodesPerSite(), config.workerCount());
+        var network = new SimulatedNetwork(
+                scheduler,
+                random.split(),
+                config.getNodeCount(),
+                config.delays().maxSiteNanos());
+        var checker = new ReplicationChecker(
+                scheduler, trace, network, topology.sharding().getGroupCount());
+        List<SimulatedNode> nodes = new ArrayList<>();
+        context = new ClusterContext(
+                config,
+                topology,
+                scheduler,
+                trace,
+                network,
+                nodes,
+                checker,
+                new ApprovalEndpoint(random.split(), trace));
+        for (int id = 0; id < config.getNodeCount(); id++) {
+            nodes.add(new SimulatedNode(context, id, random.split()));
+        }
+        nodes.forEach(SimulatedNode::startProcess);
+    }
+
+    public Scheduler getScheduler() {
+        return context.scheduler();
+    }
+
+    public Trace getTrace() {
+        return context.trace();
+    }
+
+    public Topology getTopology() {
+        return context.topology();
+    }
+
+    public SimulatedNetwork getNetwork() {
+        return context.network();
+    }
+
+    public ApprovalEndpoint getApprovalEndpoint() {
+        return context.approvalEndpoint();
+    }
+
+    /** Returns the nodes, indexed by id. */
+    public List<SimulatedNode> getNodes() {
+        return context.nodes();
+    }
+
+    public List<SimulatedNode> getNodesOfSites(List<Integer> sites) {
+        return getNodes().stream()
+                .filter(node -> sites.contains(node.getSite()))
+                .toList();
+    }
+
+    /** Returns the node that won the latest election of {@code shard}. */
+    public SimulatedNode getLastLeader(int shard) {
+        return getNodes().get(context.checker().getLastLeader(shard));
+    }
+
+    /** Returns both directions of the links between {@code nodes} and all other nodes. */
+    public List<Link> listBoundaryLinks(List<SimulatedNode> nodes) {
+        return Link.listBothWays(
+                getIds(nodes),
+                getIds(getNodes().stream().filter(node -> !nodes.contains(node)).toList()));
+    }
+
+    public static List<Integer> getIds(List<SimulatedNode> nodes) {
+        return nodes.stream().map(SimulatedNode::getId).toList();
+    }
+
+    /** Starts, resumes and connects {@code nodes}. */
+    public void healNodes(List<SimulatedNode> nodes) {
+        getNetwork().connectNodes(getIds(nodes));
+        nodes.forEach(SimulatedNode::clearFaults);
+    }
+
+    /** Runs until all moves have finished and every replica of every node serves. */
+    public void awaitServing() {
+        long deadlineNanos = getScheduler().getNowNanos() + LIVENESS_TIMEOUT_NANOS;
+        for (List<Object> unready = listUnready(); !unready.isEmpty(); unready = listUnready()) {
+            Invariant.LIVENESS.checkCondition(
+                    getScheduler().getNowNanos() < deadlineNanos,
+                    "replicas of a healed cluster do not serve: %s",
+                    unready);
+            getScheduler().runFor(POLL_INTERVAL_NANOS);
+        }
+    }
+
+    private long getNewestMapVersion() {
+        return getNodes().stream()
+                .flatMap(node -> Stream.ofNullable(node.findProcess()))
+                .mapToLong(process -> process.getClusterMap().version())
+                .max()
+                .orElse(0);
+    }
+
+    private List<Object> listUnready() {
+        List<Object> unready = new ArrayList<>();
+        for (SimulatedNode node : getNodes()) {
+            NodeProcess process = node.findProcess();
+            if (process == null
+                    || !process.isPlacementApplied()
+                    || process.getClusterMap().version() < getNewestMapVersion()) {
+                unready.add(node);
+            } else {
+                process.getReplicaStatuses().stream()
+                        .filter(status -> !status.serving())
+                        .forEach(unready::add);
+            }
+        }
+        return unready;
+    }
+}

@@ -1,0 +1,89 @@
+package io.sagaledger.simulator.history;
+
+import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
+import static io.sagaledger.simulator.runtime.Nanos.SECOND;
+
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferState;
+import io.sagaledger.simulator.cluster.SimulatedCluster;
+import io.sagaledger.simulator.cluster.SimulatedNode;
+import io.sagaledger.simulator.runtime.Invariant;
+import io.sagaledger.simulator.runtime.Scheduler;
+import io.sagaledger.simulator.runtime.TraceEvent;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Checks the promises against what clients and the approval endpoint saw. It uses only the request interface. */
+public final class HistoryChecker {
+    private static final long AUDIT_INTERVAL_NANOS = 100 * MILLISECOND;
+
+    private final SimulatedCluster cluster;
+    private final RecordingClient client;
+
+    public HistoryChecker(SimulatedCluster cluster, RecordingClient client) {
+        this.cluster = cluster;
+        this.client = client;
+    }
+
+    /** Runs the cluster until an audit at {@code node} shows no saga in flight. Fails after 30 s. */
+    public void awaitAllOutcomes(SimulatedNode node) {
+        Scheduler scheduler = cluster.getScheduler();
+        long deadlineNanos = scheduler.getNowNanos() + SimulatedCluster.LIVENESS_TIMEOUT_NANOS;
+        for (Response.Audit audit = readAudit(node); audit.inFlight() > 0; audit = readAudit(node)) {
+            Invariant.P2_ONE_OUTCOME.checkCondition(
+                    scheduler.getNowNanos() < deadlineNanos,
+                    "sagas are in flight after 30 s with a majority: %s",
+                    audit);
+            scheduler.runFor(AUDIT_INTERVAL_NANOS);
+        }
+    }
+
+    /** Checks a healed cluster whose clients have stopped. */
+    public void checkHistory() {
+        SimulatedNode node = cluster.getNodes().getFirst();
+        List<Long> accounts = listAccounts(client.awaitAllResponses());
+        // A write that was answered with OUTCOME_UNKNOWN may still take effect when its delayed frame arrives.
+        Scheduler scheduler = cluster.getScheduler();
+        scheduler.runFor(cluster.getNetwork().getLastReorderedArrivalNanos() + SECOND - scheduler.getNowNanos());
+        awaitAllOutcomes(node);
+        FinalLedger ledger = new FinalLedgerReader(cluster, client, accounts).readLedger();
+        List<Response.Account> finalAccounts = client.executeAll(
+                node,
+                accounts.stream()
+                        .map(account -> new Request.GetAccount(account, true))
+                        .toList(),
+                Response.Account.class);
+        new LedgerChecker(ledger).checkLedger(finalAccounts, readAudit(node));
+
+        List<Operation> operations = client.awaitAllResponses();
+        WriteIndex writes = new WriteIndex(operations);
+        ResponseChecker responses = new ResponseChecker(ledger);
+        operations.forEach(responses::checkResponse);
+        OutcomeChecker outcomes = new OutcomeChecker(writes);
+        ledger.getTransfers().forEach(outcomes::checkOutcome);
+        new ReadOrderChecker(ledger).checkOrder(operations);
+        new SettingsChecker(operations, writes).checkEnforcement(ledger);
+        new ApprovalChecker(cluster, ledger, writes).checkApprovals();
+        for (Response.Transfer transfer : ledger.getTransfers()) {
+            boolean completed = transfer.state() == TransferState.COMPLETED;
+            cluster.getTrace()
+                    .recordEvent(completed ? TraceEvent.TRANSFER_COMPLETED : TraceEvent.TRANSFER_COMPENSATED, transfer);
+        }
+    }
+
+    private Response.Audit readAudit(SimulatedNode node) {
+        return client.executeRequest(node, new Request.GetAudit(true), Response.Audit.class);
+    }
+
+    private static List<Long> listAccounts(List<Operation> operations) {
+        Set<Long> accounts = new TreeSet<>();
+        for (Operation operation : operations) {
+            if (operation.getRequest() instanceof Request.CreateAccount creation && operation.isSuccessful()) {
+                accounts.add(creation.account());
+            }
+        }
+        return List.copyOf(accounts);
+    }
+}

@@ -1,0 +1,52 @@
+package io.sagaledger.simulator.history;
+
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Step;
+import io.sagaledger.model.TransferKind;
+import io.sagaledger.model.TransferState;
+import io.sagaledger.simulator.runtime.Invariant;
+
+/** Checks that each transfer and its outcome follow from requests that were not refused, and from its deadline. */
+final class OutcomeChecker {
+    private final WriteIndex writes;
+
+    OutcomeChecker(WriteIndex writes) {
+        this.writes = writes;
+    }
+
+    void checkOutcome(Response.Transfer transfer) {
+        Invariant.REFUSAL_HAS_NO_EFFECT.checkCondition(
+                !writes.listCreations(transfer).isEmpty(), "every request for %s was refused", transfer);
+        boolean consistent = transfer.state() == TransferState.COMPLETED
+                ? transfer.reason() == null
+                        && (transfer.kind() == TransferKind.HOLD || transfer.capturedAmount() == transfer.amount())
+                : transfer.reason() != null && transfer.capturedAmount() == 0 && transfer.fee() == 0;
+        Invariant.P2_ONE_OUTCOME.checkCondition(
+                consistent, "%s is neither fully completed nor fully compensated", transfer);
+        Invariant.REFUSAL_HAS_NO_EFFECT.checkCondition(
+                hasRequiredDecision(transfer), "every request for the decision of %s was refused", transfer);
+        transfer.steps().forEach(step -> checkDeadline(transfer, step));
+    }
+
+    private boolean hasRequiredDecision(Response.Transfer transfer) {
+        if (transfer.kind() == TransferKind.HOLD && transfer.state() == TransferState.COMPLETED) {
+            return writes.containsDecision(new Request.AcceptHold(transfer.id(), transfer.capturedAmount()))
+                    || (transfer.capturedAmount() == transfer.amount()
+                            && writes.containsDecision(new Request.AcceptHold(transfer.id(), 0)));
+        }
+        return transfer.reason() != Reason.REJECTED || writes.containsDecision(new Request.RejectHold(transfer.id()));
+    }
+
+    private static void checkDeadline(Response.Transfer transfer, Step step) {
+        boolean overdue = step.timeMillis() >= transfer.deadlineMillis();
+        boolean valid = switch (step.name()) {
+            case APPROVE, ACCEPT -> !overdue;
+            case RELEASE -> overdue || transfer.reason() != Reason.EXPIRED;
+            case HOLD, CHECK, CREDIT, SETTLE -> true;
+        };
+        Invariant.P4_HOLD_DEADLINE.checkCondition(
+                valid, "%s is on the wrong side of the deadline of %s", step, transfer);
+    }
+}

@@ -1,0 +1,139 @@
+package io.sagaledger.simulator.history;
+
+import io.sagaledger.model.AccountEntry;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferState;
+import io.sagaledger.simulator.runtime.Invariant;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Checks that each response shows a state that the final ledger passed through. */
+final class ResponseChecker {
+    private final FinalLedger ledger;
+
+    ResponseChecker(FinalLedger ledger) {
+        this.ledger = ledger;
+    }
+
+    void checkResponse(Operation operation) {
+        switch (operation.getResponse()) {
+            case null -> {}
+            case Response.Problem problem ->
+                Invariant.VALID_RESPONSE.checkCondition(
+                        isPossibleError(operation, problem.code()), "unexpected error in %s", operation);
+            case Response.Transfer transfer -> {
+                checkTransfer(operation, transfer);
+                checkAnswersRequest(operation, transfer);
+            }
+            case Response.EventPage page -> page.transfers().forEach(transfer -> checkTransfer(operation, transfer));
+            case Response.Account account -> checkAccount(operation, account, 0);
+            case Response.Accounts accounts -> checkCut(operation, new AccountCut(ledger, accounts));
+            case Response.EntryPage page -> checkEntries(operation, page.entries());
+            case Response.Audit audit -> audit.currencies().values().forEach(totals -> checkTotals(operation, totals));
+            case Response.CurrentSettings _, Response.SiteStatus _ -> {}
+        }
+    }
+
+    private boolean isPossibleError(Operation operation, ErrorCode code) {
+        Request request = operation.getRequest();
+        return switch (code) {
+            case OVERLOADED, NO_QUORUM -> true;
+            case OUTCOME_UNKNOWN -> request instanceof Request.Write;
+            case UNAUTHORIZED, FORBIDDEN -> !operation.getPrincipal().isOperator();
+            case STALE_EPOCH -> request instanceof Request.SubmitVerdict;
+            case INVALID_STATE -> request instanceof Request.AcceptHold || request instanceof Request.RejectHold;
+            // ReadOrderChecker decides whether a confirmed read should have found the transfer.
+            case TRANSFER_NOT_FOUND -> request instanceof Request.Read;
+            case ACCOUNT_NOT_FOUND -> request instanceof Request.Read read && !read.confirmed();
+            case IDEMPOTENCY_KEY_REUSED -> request instanceof Request.KeyedWrite write && isKeyOfOtherRequest(write);
+            default -> false;
+        };
+    }
+
+    private boolean isKeyOfOtherRequest(Request.KeyedWrite write) {
+        Response.Transfer original = ledger.findTransfer(ScopedKey.of(write));
+        return original != null && !WriteIndex.isResultOf(write, original);
+    }
+
+    private void checkTransfer(Operation operation, Response.Transfer transfer) {
+        Response.Transfer last = ledger.getTransfer(transfer.id());
+        boolean consistent = transfer.state().isTerminal()
+                ? transfer.equals(last)
+                : Collections.indexOfSubList(last.steps(), transfer.steps()) == 0;
+        Invariant.P2_ONE_OUTCOME.checkCondition(consistent, "%s contradicts the outcome %s", operation, last);
+    }
+
+    private static void checkAnswersRequest(Operation operation, Response.Transfer transfer) {
+        boolean matches = switch (operation.getRequest()) {
+            case Request.KeyedWrite write -> WriteIndex.isResultOf(write, transfer);
+            case Request.FindTransfer read -> ScopedKey.of(transfer).equals(new ScopedKey(read.account(), read.key()));
+            case Request.ForTransfer request -> request.id().equals(transfer.id());
+            default -> false;
+        };
+        Invariant.P8_IDEMPOTENCY.checkCondition(matches, "%s answers another request", operation);
+        boolean mayBeInFlight = switch (operation.getRequest()) {
+            case Request.CreateTransfer request ->
+                !request.waitForOutcome() || (request.hold() && transfer.state() != TransferState.APPROVING);
+            case Request.SubmitVerdict _, Request.Read _ -> true;
+            default -> false;
+        };
+        Invariant.VALID_RESPONSE.checkCondition(
+                mayBeInFlight || transfer.state().isTerminal(), "%s did not wait for the outcome", operation);
+    }
+
+    private void checkAccount(Operation operation, Response.Account account, long creditedAmount) {
+        AccountEntry entry = ledger.getEntry(account.id(), account.sequence());
+        Invariant.P5_CONSERVATION.checkCondition(
+                account.balance() == entry.balance() && account.held() == entry.held() - creditedAmount,
+                "%s contradicts %s of account=%s with creditedAmount=%s",
+                operation,
+                entry,
+                account.id(),
+                creditedAmount);
+    }
+
+    private void checkCut(Operation operation, AccountCut cut) {
+        Map<Long, Long> creditedAmounts = new HashMap<>();
+        for (Response.Transfer transfer : cut.listInternalTransfers()) {
+            boolean held = cut.includesStep(transfer, AccountEntry.Type.HOLD);
+            boolean credited = cut.includesStep(transfer, AccountEntry.Type.CREDIT);
+            boolean settled = cut.includesStep(transfer, AccountEntry.Type.SETTLE);
+            Invariant.P5_CONSERVATION.checkCondition(
+                    (held || !credited) && (credited || !settled),
+                    "%s includes a step of %s without the previous step",
+                    operation,
+                    transfer);
+            if (credited && !settled) {
+                creditedAmounts.merge(transfer.payer(), transfer.capturedAmount(), Long::sum);
+            }
+        }
+        for (Response.Account account : cut.getAccounts()) {
+            long minCreditedAmount = creditedAmounts.getOrDefault(account.id(), 0L);
+            // The read does not show whether a payee outside it has been credited.
+            long maxCreditedAmount = minCreditedAmount + cut.sumUnsettledExternalAmounts(account.id());
+            long omittedAmount =
+                    ledger.getEntry(account.id(), account.sequence()).held() - account.held();
+            checkAccount(operation, account, Math.clamp(omittedAmount, minCreditedAmount, maxCreditedAmount));
+        }
+    }
+
+    private void checkEntries(Operation operation, List<AccountEntry> entries) {
+        long account = ((Request.ListEntries) operation.getRequest()).account();
+        for (int index = 0; index < entries.size(); index++) {
+            AccountEntry expected = ledger.getEntry(account, entries.getFirst().sequence() - index);
+            Invariant.P9_ENTRY_ORDER.checkCondition(
+                    entries.get(index).equals(expected), "%s contradicts %s", operation, expected);
+        }
+    }
+
+    private static void checkTotals(Operation operation, Response.Audit.Totals totals) {
+        Invariant.P5_CONSERVATION.checkCondition(
+                totals.issued() == totals.balances() + totals.openHolds() && totals.openHolds() >= 0,
+                "%s does not balance",
+                operation);
+    }
+}

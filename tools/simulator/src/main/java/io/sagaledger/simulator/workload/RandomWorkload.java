@@ -1,0 +1,172 @@
+package io.sagaledger.simulator.workload;
+
+import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
+import static io.sagaledger.simulator.runtime.Nanos.SECOND;
+
+import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.Principal;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferKind;
+import io.sagaledger.model.TransferState;
+import io.sagaledger.replica.ApprovalBatch;
+import io.sagaledger.simulator.cluster.SimulatedCluster;
+import io.sagaledger.simulator.cluster.SimulatedNode;
+import io.sagaledger.simulator.history.Operation;
+import io.sagaledger.simulator.history.RecordingClient;
+import io.sagaledger.simulator.runtime.Randoms;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+
+/** Clients at all sites. They send random requests at a fixed rate, retry, and react to what they are told. */
+public final class RandomWorkload {
+    private static final long MIN_INTERVAL_NANOS = 15 * MILLISECOND;
+    private static final long MAX_INTERVAL_NANOS = 200 * MILLISECOND;
+    private static final long MAX_RETRY_DELAY_NANOS = SECOND;
+    private static final long MAX_VERDICT_DELAY_NANOS = 3 * SECOND;
+    private static final long DECISION_SPREAD_NANOS = 200 * MILLISECOND;
+
+    private final SimulatedCluster cluster;
+    private final RecordingClient client;
+    private final SplittableRandom random;
+    private final Population population;
+    private final RequestGenerator generator;
+    private final long intervalNanos;
+    private final Map<TransferId, Boolean> lastVerdicts = new HashMap<>();
+    private final Set<TransferId> scheduledHolds = new HashSet<>();
+    private int completedCount;
+    private boolean running;
+
+    public RandomWorkload(SimulatedCluster cluster, RecordingClient client, SplittableRandom random) {
+        this.cluster = cluster;
+        this.client = client;
+        this.random = random;
+        population = new Population(random.split());
+        generator = new RequestGenerator(
+                random.split(), population, cluster.getTopology().sharding().shardCount());
+        intervalNanos = Randoms.drawLogUniform(random, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+    }
+
+    /** Creates the participants and accounts, and starts the clients. */
+    public void startClients() {
+        population.createInCluster(client, drawNode());
+        cluster.getApprovalEndpoint().setPolicy(this::decideApproval);
+        running = true;
+        submitNextRequest();
+    }
+
+    /** Suspends or resumes new requests, retries and decisions. */
+    public void setRunning(boolean running) {
+        this.running = running;
+    }
+
+    /** Returns how many writes were answered with a completed transfer between two accounts. */
+    public int getCompletedCount() {
+        return completedCount;
+    }
+
+    private void submitNextRequest() {
+        cluster.getScheduler().scheduleTask(random.nextLong(2 * intervalNanos), this::submitNextRequest);
+        if (!running) {
+            return;
+        }
+        Request request = generator.createRequest();
+        if (request instanceof Request.KeyedWrite && random.nextInt(8) == 0) {
+            cluster.getNodes().subList(0, NodeIds.SITE_COUNT).forEach(node -> submitRequest(node, request));
+        } else {
+            submitRequest(drawNode(), request);
+        }
+    }
+
+    private void scheduleRequest(long delayNanos, Request request) {
+        cluster.getScheduler().scheduleTask(Math.max(0, delayNanos), () -> {
+            if (running) {
+                submitRequest(drawNode(), request);
+            }
+        });
+    }
+
+    private void submitRequest(SimulatedNode node, Request request) {
+        Principal principal = switch (request) {
+            case Request.Deposit _, Request.Withdraw _, Request.UpdateAccount _ -> Principal.OPERATOR;
+            case Request.ForAccount forAccount -> population.drawPrincipal(forAccount.account());
+            default -> Principal.OPERATOR;
+        };
+        client.submitRequest(node, principal, request, this::onResponse);
+    }
+
+    private void onResponse(Operation operation) {
+        Request request = operation.getRequest();
+        if (!operation.hasResult()) {
+            if (request instanceof Request.Write
+                    && !(request instanceof Request.SettingsWrite)
+                    && random.nextBoolean()) {
+                scheduleRequest(random.nextLong(MAX_RETRY_DELAY_NANOS), request);
+            }
+        } else if (request instanceof Request.Write && operation.getResponse() instanceof Response.Transfer transfer) {
+            onTransferWritten(transfer);
+        } else if (request instanceof Request.CreateToken token
+                && operation.getResponse() instanceof Response.CurrentSettings(Settings settings)) {
+            population.addToken(token, settings);
+        } else if (request instanceof Request.UpdateAccount update && update.status() == AccountStatus.FROZEN) {
+            scheduleRequest(
+                    random.nextLong(2 * SECOND), new Request.UpdateAccount(update.account(), AccountStatus.OPEN, null));
+        }
+    }
+
+    private void onTransferWritten(Response.Transfer transfer) {
+        if (random.nextInt(3) == 0) {
+            scheduleRequest(0, generator.createDependentRead(transfer));
+        }
+        if (transfer.kind() == TransferKind.HOLD
+                && !transfer.state().isTerminal()
+                && scheduledHolds.add(transfer.id())) {
+            scheduleDecisions(transfer);
+        }
+        if (transfer.state() == TransferState.COMPLETED
+                && (transfer.kind() == TransferKind.TRANSFER || transfer.kind() == TransferKind.HOLD)) {
+            completedCount++;
+            if (random.nextInt(8) == 0) {
+                scheduleRequest(0, generator.createRefund(transfer));
+                scheduleRequest(random.nextLong(DECISION_SPREAD_NANOS), generator.createRefund(transfer));
+            }
+        }
+    }
+
+    /** Lets an accept, a reject and, for half of the holds, the deadline compete. */
+    private void scheduleDecisions(Response.Transfer hold) {
+        long untilDeadlineNanos =
+                (hold.deadlineMillis() - cluster.getScheduler().getWallMillis()) * MILLISECOND;
+        long delayNanos = random.nextBoolean() ? 0 : untilDeadlineNanos - DECISION_SPREAD_NANOS;
+        if (random.nextInt(4) != 0) {
+            scheduleRequest(
+                    delayNanos + random.nextLong(DECISION_SPREAD_NANOS),
+                    new Request.AcceptHold(hold.id(), random.nextBoolean() ? 0 : 1 + random.nextLong(hold.amount())));
+        }
+        if (random.nextBoolean()) {
+            scheduleRequest(delayNanos + random.nextLong(DECISION_SPREAD_NANOS), new Request.RejectHold(hold.id()));
+        }
+    }
+
+    /** Gives each new owner the opposite of the previous verdict, at once or through a late request. */
+    private ApprovalBatch.Verdict decideApproval(ApprovalBatch.Line line) {
+        TransferId id = line.task().id();
+        boolean approved = lastVerdicts.merge(id, random.nextInt(4) != 0, (previous, _) -> !previous);
+        if (random.nextBoolean()) {
+            return approved ? ApprovalBatch.Verdict.APPROVED : ApprovalBatch.Verdict.DECLINED;
+        }
+        scheduleRequest(
+                random.nextLong(MAX_VERDICT_DELAY_NANOS), new Request.SubmitVerdict(id, approved, line.epoch()));
+        return ApprovalBatch.Verdict.PENDING;
+    }
+
+    private SimulatedNode drawNode() {
+        return Randoms.drawElement(random, cluster.getNodes());
+    }
+}

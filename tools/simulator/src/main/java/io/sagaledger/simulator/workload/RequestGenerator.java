@@ -1,0 +1,143 @@
+package io.sagaledger.simulator.workload;
+
+import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.TransferKind;
+import io.sagaledger.model.TransferState;
+import io.sagaledger.simulator.runtime.Randoms;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Draws requests. Each seed has its own mix, in which some kinds of request are absent. */
+final class RequestGenerator {
+    private static final long MIN_TIMEOUT_MILLIS = 200;
+    private static final long MAX_TIMEOUT_MILLIS = 5000;
+
+    private final SplittableRandom random;
+    private final Population population;
+    private final int shardCount;
+    private final List<Supplier<Request>> weightedFactories = new ArrayList<>();
+    private final List<Request.KeyedWrite> keyedWrites = new ArrayList<>();
+    private int keyCount;
+
+    RequestGenerator(SplittableRandom random, Population population, int shardCount) {
+        this.random = random;
+        this.population = population;
+        this.shardCount = shardCount;
+        addFactory(24, () -> createTransfer(false));
+        addFactory(3, () -> new Request.Deposit(population.drawAccount(), createKey(), drawAmount()));
+        addOptionalWrites();
+        addOptionalReads();
+    }
+
+    private void addOptionalWrites() {
+        addOptionalFactory(16, () -> createTransfer(true));
+        addOptionalFactory(2, () -> new Request.Withdraw(population.drawAccount(), createKey(), drawAmount()));
+        addOptionalFactory(6, () -> deriveFromEarlierWrite(write -> write));
+        addOptionalFactory(
+                2,
+                () -> deriveFromEarlierWrite(write -> new Request.Deposit(write.account(), write.key(), drawAmount())));
+        addOptionalFactory(
+                2,
+                () -> new Request.UpdateAccount(
+                        population.drawAccount(),
+                        random.nextInt(3) == 0 ? AccountStatus.FROZEN : AccountStatus.OPEN,
+                        null));
+        addOptionalFactory(
+                1,
+                () -> new Request.PutFee(
+                        Population.CURRENCY, new Settings.FeeSchedule(random.nextInt(3), random.nextInt(1000))));
+        addOptionalFactory(1, () -> new Request.CreateToken(Population.PLAIN_PARTICIPANT, createKey()));
+        addOptionalFactory(
+                1,
+                () -> new Request.RevokeToken(
+                        Population.PLAIN_PARTICIPANT,
+                        population.drawToken(Population.PLAIN_PARTICIPANT).tokenId()));
+    }
+
+    private void addOptionalReads() {
+        addOptionalFactory(8, () -> new Request.GetAccount(population.drawAccount(), drawConfirmed()));
+        addOptionalFactory(
+                3, () -> new Request.ListEntries(population.drawAccount(), random.nextInt(1, 30), 0, drawConfirmed()));
+        addOptionalFactory(
+                4,
+                () -> deriveFromEarlierWrite(
+                        write -> new Request.FindTransfer(write.account(), write.key(), drawConfirmed())));
+        addOptionalFactory(
+                1, () -> new Request.ListEvents(random.nextInt(shardCount), 0, random.nextInt(1, 30), drawConfirmed()));
+        addOptionalFactory(3, () -> new Request.GetAccounts(population.drawAccounts()));
+        addOptionalFactory(2, () -> new Request.GetAudit(random.nextBoolean()));
+        addOptionalFactory(1, () -> random.nextBoolean() ? new Request.GetSettings(true) : new Request.GetStatus());
+    }
+
+    Request createRequest() {
+        Request request = Randoms.drawElement(random, weightedFactories).get();
+        if (request instanceof Request.KeyedWrite write) {
+            keyedWrites.add(write);
+        }
+        return request;
+    }
+
+    Request.CreateRefund createRefund(Response.Transfer original) {
+        return new Request.CreateRefund(
+                original.payee(),
+                createKey(),
+                original.payer(),
+                1 + random.nextLong(original.capturedAmount()),
+                original.id(),
+                original.capturedAmount(),
+                original.steps().getLast().timeMillis());
+    }
+
+    /** Returns a confirmed read that must reflect {@code transfer}. */
+    Request createDependentRead(Response.Transfer transfer) {
+        boolean credited = transfer.state() == TransferState.COMPLETED && transfer.kind() != TransferKind.WITHDRAWAL;
+        return credited && random.nextBoolean()
+                ? new Request.GetAccount(transfer.payee(), true)
+                : new Request.GetTransfer(transfer.id(), true);
+    }
+
+    private Request createTransfer(boolean hold) {
+        long payer = population.drawAccount();
+        long timeoutMillis = Randoms.drawLogUniform(random, MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
+        return new Request.CreateTransfer(
+                payer,
+                createKey(),
+                population.drawPayee(payer),
+                drawAmount(),
+                timeoutMillis,
+                random.nextBoolean() ? null : "invoice " + keyCount,
+                hold,
+                random.nextInt(4) != 0);
+    }
+
+    private Request deriveFromEarlierWrite(Function<Request.KeyedWrite, Request> factory) {
+        return keyedWrites.isEmpty() ? createTransfer(false) : factory.apply(Randoms.drawElement(random, keyedWrites));
+    }
+
+    private void addFactory(int weight, Supplier<Request> factory) {
+        weightedFactories.addAll(Collections.nCopies(weight, factory));
+    }
+
+    private void addOptionalFactory(int weight, Supplier<Request> factory) {
+        addFactory(random.nextInt(4) == 0 ? 0 : weight, factory);
+    }
+
+    private String createKey() {
+        return "key-" + ++keyCount;
+    }
+
+    private long drawAmount() {
+        return 1 + random.nextLong(Population.MAX_AMOUNT);
+    }
+
+    private boolean drawConfirmed() {
+        return random.nextInt(4) != 0;
+    }
+}
