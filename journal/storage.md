@@ -47,10 +47,10 @@ The test disk keeps a random subset of unsynced sectors and directory changes. E
 | The WAL sync | `WalTest` |
 | The rewrite of an unwitnessed batch | `WalTest.rewritesCachedBatchWhoseSyncFailed` |
 | The history sync before a checkpoint | `CheckpointTest`, `HistoryTest` |
-| The history sync before an installation commits | `SnapshotTransferTest` |
-| The directory syncs of checkpoints | `CheckpointTest`, `HistoryTest`, `SnapshotTransferTest` |
-| The restriction of merges to a contiguous prefix of runs | `CheckpointTest`, `HistoryTest`, `RepairTest`, `SnapshotTransferTest` |
-| Shortening a run to the checkpoint | `CheckpointTest`, `SnapshotTransferTest` |
+| The history sync before an installation commits | `SnapshotCopyTest` |
+| The directory syncs of checkpoints | `CheckpointTest`, `HistoryTest`, `SnapshotCopyTest` |
+| The restriction of merges to a contiguous prefix of runs | `CheckpointTest`, `HistoryTest`, `RepairTest`, `SnapshotCopyTest` |
+| Shortening a run to the checkpoint | `CheckpointTest`, `SnapshotCopyTest` |
 
 ## Not done
 

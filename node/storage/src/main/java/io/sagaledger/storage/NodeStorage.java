@@ -15,7 +15,7 @@ import io.sagaledger.storage.task.ReadTracker;
 import io.sagaledger.storage.task.ShardContext;
 import io.sagaledger.storage.task.TaskQueues;
 import io.sagaledger.storage.task.TaskScope;
-import io.sagaledger.storage.transfer.TransferService;
+import io.sagaledger.storage.snapshotcopy.SnapshotCopyService;
 import io.sagaledger.storage.wal.WriteAheadLog;
 import java.io.Closeable;
 import java.io.IOException;
@@ -50,7 +50,7 @@ public final class NodeStorage implements Closeable {
     private final TaskScope scope;
     private final TaskQueues queues;
     private final WriteAheadLog wal;
-    private final TransferService transfers;
+    private final SnapshotCopyService snapshotCopies;
     private final StorageCounters counters = new StorageCounters();
     private final Map<Integer, FileShardStore> stores = new ConcurrentSkipListMap<>();
     private final AtomicLong lastCheckpointId;
@@ -63,7 +63,7 @@ public final class NodeStorage implements Closeable {
         scope = TaskScope.createRoot(ports.listener()::onFatalError);
         queues = TaskQueues.create(ports.writeExecutor(), ports.readExecutor());
         wal = new WriteAheadLog(config, ports, scope, counters);
-        transfers = new TransferService(
+        snapshotCopies = new SnapshotCopyService(
                 config,
                 ports,
                 scope,
@@ -146,7 +146,7 @@ public final class NodeStorage implements Closeable {
         try {
             CheckpointFiles checkpoints = new CheckpointFiles(context, lastCheckpointId::incrementAndGet);
             FileShardStore store = new FileShardStore(
-                    context, checkpoints, transfers.createPeers(context, members), config.retentionMillis(), counters);
+                    context, checkpoints, snapshotCopies.createPeers(context, members), config.retentionMillis(), counters);
             store.startBackgroundWork();
             stores.put(shard, store);
             return store;
@@ -189,16 +189,16 @@ public final class NodeStorage implements Closeable {
     /** Handles a peer's frame without blocking. Ignores a frame that cannot be decoded. */
     public void onFrame(int sourceNode, byte[] frame) {
         if (scope.isActive()) {
-            transfers.onFrame(sourceNode, frame);
+            snapshotCopies.onFrame(sourceNode, frame);
         }
     }
 
-    /** Runs the pacing and retries of transfers without blocking. Call it every 10 to 100 ms. */
+    /** Runs the pacing and retries of snapshot copies without blocking. Call it every 10 to 100 ms. */
     public void onTick() {
         if (!scope.isActive()) {
             return;
         }
-        transfers.runTimers();
+        snapshotCopies.runTimers();
         long nowNanos = ports.monotonicNanos().getAsLong();
         if (nowNanos - storeTimerNanos >= STORE_TIMER_INTERVAL_NANOS) {
             storeTimerNanos = nowNanos;

@@ -5,7 +5,7 @@ import io.sagaledger.storage.checkpoint.Checkpoint;
 import io.sagaledger.storage.file.ChunkReader;
 import io.sagaledger.storage.history.Pages;
 import io.sagaledger.storage.task.ShardContext;
-import io.sagaledger.storage.transfer.ShardSource;
+import io.sagaledger.storage.snapshotcopy.ShardSource;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;

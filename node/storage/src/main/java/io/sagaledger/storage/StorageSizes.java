@@ -1,7 +1,7 @@
 package io.sagaledger.storage;
 
 /**
- * The sizes of files, buffers and transfers. They may differ between nodes and between starts.
+ * The sizes of files, buffers and snapshot copies. They may differ between nodes and between starts.
  *
  * @param walBlockBytes the alignment of WAL writes, a multiple of 64
  * @param walInitialSegmentBytes the size of a WAL segment while the node is nearly idle
@@ -11,9 +11,9 @@ package io.sagaledger.storage;
  * @param syncIntervalBytes how much a background writer writes between two syncs of a file
  * @param recentKeyCount how many keys the in-memory table of a shard takes before it is written; at most 65,536
  * @param largeRunKeyCount the size from which an index run gets a compact filter and absorbs newer runs early
- * @param transferChunkBytes the unit in which a snapshot is transferred
- * @param transferWindowBytes the limit on the bytes that a node has requested and not yet written
- * @param transferBytesPerSecond the limit on the rate at which a node requests snapshot data
+ * @param copyChunkBytes the unit in which a snapshot is copied
+ * @param copyWindowBytes the limit on the bytes that a node has requested and not yet written
+ * @param copyBytesPerSecond the limit on the rate at which a node requests snapshot data
  * @param scrubBytesPerSecond the rate at which each replica rereads its files
  * @param scrubPauseSeconds the pause before each pass over a replica's files
  */
@@ -26,9 +26,9 @@ public record StorageSizes(
         int syncIntervalBytes,
         int recentKeyCount,
         int largeRunKeyCount,
-        int transferChunkBytes,
-        int transferWindowBytes,
-        long transferBytesPerSecond,
+        int copyChunkBytes,
+        int copyWindowBytes,
+        long copyBytesPerSecond,
         int scrubBytesPerSecond,
         int scrubPauseSeconds) {
     private static final int KIB = 1 << 10;
@@ -49,7 +49,7 @@ public record StorageSizes(
             256 * KIB,
             600);
 
-    /** Sizes at which a few hundred records exercise segment reuse, index merges and chunked transfers. */
+    /** Sizes at which a few hundred records exercise segment reuse, index merges and chunked copies. */
     public static final StorageSizes SMALL = new StorageSizes(
             64, 4 * KIB, 16 * KIB, 4 * KIB, 2 * KIB, 2 * KIB, 8, 512, KIB, 64 * KIB, 4L * MIB, 8 * KIB, 5);
 }

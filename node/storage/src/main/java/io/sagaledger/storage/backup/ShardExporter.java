@@ -8,7 +8,7 @@ import io.sagaledger.storage.history.HistoryState;
 import io.sagaledger.storage.history.Pages;
 import io.sagaledger.storage.task.IoTask;
 import io.sagaledger.storage.task.ShardContext;
-import io.sagaledger.storage.transfer.ShardSource;
+import io.sagaledger.storage.snapshotcopy.ShardSource;
 import java.io.IOException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

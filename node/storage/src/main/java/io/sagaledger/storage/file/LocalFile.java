@@ -7,8 +7,8 @@ import java.nio.file.Path;
 
 /** A file of the operating system. */
 final class LocalFile implements StorageFile {
-    /** The JDK copies heap buffers through a per-thread direct buffer as large as the largest transfer. */
-    private static final int MAX_TRANSFER_BYTES = 1 << 20;
+    /** The JDK copies heap buffers through a per-thread direct buffer as large as the largest read or write. */
+    private static final int MAX_IO_BYTES = 1 << 20;
 
     private static final boolean LINUX = "Linux".equals(System.getProperty("os.name"));
 
@@ -47,7 +47,7 @@ final class LocalFile implements StorageFile {
     }
 
     private static ByteBuffer wrapRange(byte[] bytes, int offset, int length) {
-        return ByteBuffer.wrap(bytes, offset, Math.min(length, MAX_TRANSFER_BYTES));
+        return ByteBuffer.wrap(bytes, offset, Math.min(length, MAX_IO_BYTES));
     }
 
     @Override

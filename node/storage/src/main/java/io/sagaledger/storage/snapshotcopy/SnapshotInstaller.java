@@ -1,4 +1,4 @@
-package io.sagaledger.storage.transfer;
+package io.sagaledger.storage.snapshotcopy;
 
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.consensus.NodeIds;

@@ -1,4 +1,4 @@
-package io.sagaledger.storage.transfer;
+package io.sagaledger.storage.snapshotcopy;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
@@ -6,7 +6,7 @@ import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.storage.file.Checksums;
 
 /** A frame between the storage of two nodes. Requests are idempotent, so frames may be lost, repeated or reordered. */
-sealed interface TransferMessage {
+sealed interface SnapshotCopyMessage {
     int FORMAT_VERSION = 1;
 
     /** The limit on the length of a request. */
@@ -21,15 +21,15 @@ sealed interface TransferMessage {
         UNAVAILABLE
     }
 
-    record Request(long requestId, Resource resource, long position, int length) implements TransferMessage {}
+    record Request(long requestId, Resource resource, long position, int length) implements SnapshotCopyMessage {}
 
-    record Data(long requestId, ByteReader content) implements TransferMessage {}
+    record Data(long requestId, ByteReader content) implements SnapshotCopyMessage {}
 
-    record Unavailable(long requestId) implements TransferMessage {}
+    record Unavailable(long requestId) implements SnapshotCopyMessage {}
 
     long requestId();
 
-    static TransferMessage decodeFrame(byte[] frame) {
+    static SnapshotCopyMessage decodeFrame(byte[] frame) {
         if (!Checksums.hasValidTrailer(0, frame, 0, frame.length)) {
             throw new MalformedDataException("checksum mismatch in a frame of length=" + frame.length);
         }

@@ -1,4 +1,4 @@
-package io.sagaledger.storage.transfer;
+package io.sagaledger.storage.snapshotcopy;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.MalformedDataException;
@@ -15,8 +15,8 @@ import java.util.concurrent.Executor;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
-/** A node's endpoint of the transfer protocol: it answers peers' requests and passes replies to the downloader. Thread-safe. */
-public final class TransferService {
+/** A node's endpoint of the snapshot copy protocol: it answers peers' requests and passes replies to the downloader. Thread-safe. */
+public final class SnapshotCopyService {
     /** Further requests are dropped, and their senders repeat them. */
     private static final int MAX_QUEUED_REQUESTS = 512;
 
@@ -30,7 +30,7 @@ public final class TransferService {
     private final Downloader downloader;
     private final Set<RequestKey> queuedRequests = ConcurrentHashMap.newKeySet();
 
-    public TransferService(
+    public SnapshotCopyService(
             StorageConfig config,
             StoragePorts ports,
             TaskScope scope,
@@ -50,9 +50,9 @@ public final class TransferService {
     }
 
     public void onFrame(int sourceNode, byte[] frame) {
-        TransferMessage message;
+        SnapshotCopyMessage message;
         try {
-            message = TransferMessage.decodeFrame(frame);
+            message = SnapshotCopyMessage.decodeFrame(frame);
         } catch (MalformedDataException error) {
             ports.listener()
                     .onWarning("ignoring a storage frame from node=%s: %s"
@@ -60,9 +60,9 @@ public final class TransferService {
             return;
         }
         switch (message) {
-            case TransferMessage.Request request -> queueRequest(sourceNode, request);
-            case TransferMessage.Data data -> downloader.onData(data);
-            case TransferMessage.Unavailable(long requestId) -> downloader.onUnavailable(sourceNode, requestId);
+            case SnapshotCopyMessage.Request request -> queueRequest(sourceNode, request);
+            case SnapshotCopyMessage.Data data -> downloader.onData(data);
+            case SnapshotCopyMessage.Unavailable(long requestId) -> downloader.onUnavailable(sourceNode, requestId);
         }
     }
 
@@ -70,7 +70,7 @@ public final class TransferService {
         downloader.runTimers();
     }
 
-    private void queueRequest(int requestingNode, TransferMessage.Request request) {
+    private void queueRequest(int requestingNode, SnapshotCopyMessage.Request request) {
         RequestKey key = new RequestKey(requestingNode, request.requestId());
         if (queuedRequests.size() < MAX_QUEUED_REQUESTS && queuedRequests.add(key)) {
             scope.submitTask(uploadQueue, () -> {
@@ -80,12 +80,12 @@ public final class TransferService {
         }
     }
 
-    private TransferMessage createReply(TransferMessage.Request request) {
+    private SnapshotCopyMessage createReply(SnapshotCopyMessage.Request request) {
         long nowNanos = ports.monotonicNanos().getAsLong();
         Optional<ShardSource> source = sources.apply(request.resource().shard());
         byte[] content = source.isPresent() ? source.get().readResource(request, nowNanos) : null;
         return content == null
-                ? new TransferMessage.Unavailable(request.requestId())
-                : new TransferMessage.Data(request.requestId(), new ByteReader(content));
+                ? new SnapshotCopyMessage.Unavailable(request.requestId())
+                : new SnapshotCopyMessage.Data(request.requestId(), new ByteReader(content));
     }
 }

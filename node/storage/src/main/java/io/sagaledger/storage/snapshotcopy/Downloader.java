@@ -1,4 +1,4 @@
-package io.sagaledger.storage.transfer;
+package io.sagaledger.storage.snapshotcopy;
 
 import io.sagaledger.consensus.FrameSender;
 import io.sagaledger.storage.StorageConfig;
@@ -16,7 +16,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Runs the downloads of a node. The receiver requests every chunk, so one window and one rate limit cover all of them, and a
- * source keeps no transfer state that a restart of either side could invalidate. Thread-safe.
+ * source keeps no download state that a restart of either side could invalidate. Thread-safe.
  */
 final class Downloader {
     private static final long RETRY_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
@@ -45,11 +45,11 @@ final class Downloader {
     /** An unanswered request to the current source of its download. */
     private static final class PendingRequest {
         final Progress progress;
-        final TransferMessage.Request message;
+        final SnapshotCopyMessage.Request message;
         long timerStartNanos;
         int sendCount;
 
-        PendingRequest(Progress progress, TransferMessage.Request message) {
+        PendingRequest(Progress progress, SnapshotCopyMessage.Request message) {
             this.progress = progress;
             this.message = message;
         }
@@ -77,7 +77,7 @@ final class Downloader {
         this.sender = ports.sender();
         this.monotonicNanos = ports.monotonicNanos();
         this.historyQueue = historyQueue;
-        this.chunkBytes = Math.ceilDiv(sizes.transferChunkBytes(), Pages.PAGE_BYTES) * Pages.PAGE_BYTES;
+        this.chunkBytes = Math.ceilDiv(sizes.copyChunkBytes(), Pages.PAGE_BYTES) * Pages.PAGE_BYTES;
         // A late reply to an earlier process run must not match a request of this one.
         this.nextRequestId = new SplittableRandom(config.bootNonce()).nextLong();
         this.budgetNanos = monotonicNanos.getAsLong();
@@ -94,7 +94,7 @@ final class Downloader {
         }
     }
 
-    synchronized void onData(TransferMessage.Data data) {
+    synchronized void onData(SnapshotCopyMessage.Data data) {
         PendingRequest request = requestsById.get(data.requestId());
         if (request == null || !hasExpectedLength(request.message, data)) {
             return;
@@ -137,7 +137,7 @@ final class Downloader {
         requestChunks();
     }
 
-    private static boolean hasExpectedLength(TransferMessage.Request request, TransferMessage.Data data) {
+    private static boolean hasExpectedLength(SnapshotCopyMessage.Request request, SnapshotCopyMessage.Data data) {
         return request.resource().kind() == Resource.Kind.OFFER
                 || data.content().getRemaining() == request.length();
     }
@@ -162,7 +162,7 @@ final class Downloader {
 
     private void requestChunks() {
         refillBudget();
-        while (!readyDownloads.isEmpty() && windowUsedBytes < sizes.transferWindowBytes() && budgetBytes >= 0) {
+        while (!readyDownloads.isEmpty() && windowUsedBytes < sizes.copyWindowBytes() && budgetBytes >= 0) {
             Progress progress = readyDownloads.removeFirst();
             if (progress.download.scope().isActive()) {
                 requestNextChunk(progress);
@@ -173,7 +173,7 @@ final class Downloader {
     private void requestNextChunk(Progress progress) {
         Download download = progress.download;
         int length = (int) Math.min(chunkBytes, download.endPosition() - progress.nextPosition);
-        var message = new TransferMessage.Request(nextRequestId++, download.resource(), progress.nextPosition, length);
+        var message = new SnapshotCopyMessage.Request(nextRequestId++, download.resource(), progress.nextPosition, length);
         PendingRequest request = new PendingRequest(progress, message);
         requestsById.put(message.requestId(), request);
         windowUsedBytes += length;
@@ -189,7 +189,7 @@ final class Downloader {
     private void refillBudget() {
         long nowNanos = monotonicNanos.getAsLong();
         double elapsedSeconds = (nowNanos - budgetNanos) / NANOS_PER_SECOND;
-        long bytesPerSecond = sizes.transferBytesPerSecond();
+        long bytesPerSecond = sizes.copyBytesPerSecond();
         budgetBytes = Math.min(budgetBytes + elapsedSeconds * bytesPerSecond, MAX_BURST_SECONDS * bytesPerSecond);
         budgetNanos = nowNanos;
     }

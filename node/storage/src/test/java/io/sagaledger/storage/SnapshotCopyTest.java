@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class SnapshotTransferTest {
+class SnapshotCopyTest {
     private TestCluster cluster;
     private TestReplica source;
     private TestReplica receiver;

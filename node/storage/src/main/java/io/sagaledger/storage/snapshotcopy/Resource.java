@@ -1,4 +1,4 @@
-package io.sagaledger.storage.transfer;
+package io.sagaledger.storage.snapshotcopy;
 
 /** Data of a shard that a peer can read. {@code checkpointId} is 0 except for {@link Kind#STATE}. */
 record Resource(int shard, Kind kind, long checkpointId) {

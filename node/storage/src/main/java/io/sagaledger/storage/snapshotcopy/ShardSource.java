@@ -1,4 +1,4 @@
-package io.sagaledger.storage.transfer;
+package io.sagaledger.storage.snapshotcopy;
 
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.storage.checkpoint.Checkpoint;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public record ShardSource(
         ShardContext context, CheckpointFiles checkpoints, SegmentFiles segments, HistoryRepair repair) {
     /** Returns the requested bytes, or null if this replica does not have them. */
-    byte @Nullable [] readResource(TransferMessage.Request request, long nowNanos) {
+    byte @Nullable [] readResource(SnapshotCopyMessage.Request request, long nowNanos) {
         return switch (request.resource().kind()) {
             case OFFER -> createOffer(nowNanos);
             case STATE -> readState(request, nowNanos);
@@ -32,7 +32,7 @@ public record ShardSource(
         return offer.toByteArray();
     }
 
-    private byte @Nullable [] readState(TransferMessage.Request request, long nowNanos) {
+    private byte @Nullable [] readState(SnapshotCopyMessage.Request request, long nowNanos) {
         Checkpoint checkpoint = checkpoints.renewPin(request.resource().checkpointId(), nowNanos);
         if (checkpoint == null) {
             return null;
