@@ -11,11 +11,11 @@ import io.sagaledger.storage.file.StorageFileSystem;
 import io.sagaledger.storage.file.Witness;
 import io.sagaledger.storage.history.HistoryState;
 import io.sagaledger.storage.history.Pages;
+import io.sagaledger.storage.snapshotcopy.SnapshotCopyService;
 import io.sagaledger.storage.task.ReadTracker;
 import io.sagaledger.storage.task.ShardContext;
 import io.sagaledger.storage.task.TaskQueues;
 import io.sagaledger.storage.task.TaskScope;
-import io.sagaledger.storage.snapshotcopy.SnapshotCopyService;
 import io.sagaledger.storage.wal.WriteAheadLog;
 import java.io.Closeable;
 import java.io.IOException;
@@ -146,7 +146,11 @@ public final class NodeStorage implements Closeable {
         try {
             CheckpointFiles checkpoints = new CheckpointFiles(context, lastCheckpointId::incrementAndGet);
             FileShardStore store = new FileShardStore(
-                    context, checkpoints, snapshotCopies.createPeers(context, members), config.retentionMillis(), counters);
+                    context,
+                    checkpoints,
+                    snapshotCopies.createPeers(context, members),
+                    config.retentionMillis(),
+                    counters);
             store.startBackgroundWork();
             stores.put(shard, store);
             return store;

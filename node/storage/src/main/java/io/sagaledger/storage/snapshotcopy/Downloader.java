@@ -173,7 +173,8 @@ final class Downloader {
     private void requestNextChunk(Progress progress) {
         Download download = progress.download;
         int length = (int) Math.min(chunkBytes, download.endPosition() - progress.nextPosition);
-        var message = new SnapshotCopyMessage.Request(nextRequestId++, download.resource(), progress.nextPosition, length);
+        var message =
+                new SnapshotCopyMessage.Request(nextRequestId++, download.resource(), progress.nextPosition, length);
         PendingRequest request = new PendingRequest(progress, message);
         requestsById.put(message.requestId(), request);
         windowUsedBytes += length;
