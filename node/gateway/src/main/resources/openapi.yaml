@@ -1,7 +1,7 @@
 openapi: 3.0.3
 info:
   title: sagaledger
-  version: 0.1.0
+  version: 0.2.0
   description: >-
     Accounts and multi-step transfers, replicated over five sites. Every node serves the whole API over HTTP/1.1
     and HTTP/2. A participant's token reaches its own accounts and their transfers; the operator's token reaches
