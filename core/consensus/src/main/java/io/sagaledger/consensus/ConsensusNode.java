@@ -20,7 +20,7 @@ public final class ConsensusNode implements ConsensusCommands {
 
     private final NodeContext node;
     private final WalReplay replay = new WalReplay();
-    private final Map<Integer, Replica> replicas = new TreeMap<>();
+    private final Map<Integer, RaftReplica> replicas = new TreeMap<>();
     private final LeadershipBalancer balancer;
 
     private long tickNanos;
@@ -47,18 +47,18 @@ public final class ConsensusNode implements ConsensusCommands {
     }
 
     /** Starts {@code groups}. Replayed groups that are not listed are removed. */
-    public void startGroups(DiskVerdict verdict, List<GroupSpec> groups) {
+    public void startGroups(DiskState diskState, List<GroupSpec> groups) {
         node.time.readClock();
         groups.forEach(spec -> Members.checkNodeIds(spec.members(), node.config.nodeId()));
         List<HardState> states = groups.stream()
-                .map(spec -> replay.resolveHardState(spec, verdict))
+                .map(spec -> replay.resolveHardState(spec, diskState))
                 .toList();
-        // One record, and the first: storage stops reporting the verdict as soon as any new record is synced.
+        // One record, and the first: storage stops reporting the disk state as soon as any new record is synced.
         node.wal.appendHardStates(states);
         for (int index = 0; index < groups.size(); index++) {
             GroupSpec spec = groups.get(index);
             var state = new RaftState(node, states.get(index), replay.takeLog(spec));
-            replicas.put(spec.group(), new Replica(state, spec.checkpoint()));
+            replicas.put(spec.group(), new RaftReplica(state, spec.checkpoint()));
         }
         for (int unlistedGroup : replay.getMembers().keySet()) {
             replay.removeGroup(unlistedGroup);
@@ -70,7 +70,7 @@ public final class ConsensusNode implements ConsensusCommands {
     /** Handles a peer's frame. Throws MalformedDataException, with no state changed, if it cannot be decoded. */
     public void onFrame(int sourceNode, byte[] frame) {
         Frame decoded = Frame.decode(frame);
-        PeerLink link = node.links.findLink(sourceNode);
+        ConsensusLink link = node.links.findLink(sourceNode);
         if (link == null) {
             return;
         }
@@ -79,14 +79,14 @@ public final class ConsensusNode implements ConsensusCommands {
             observePeer(sourceNode, link, decoded);
         }
         for (Envelope envelope : decoded.envelopes()) {
-            Replica replica = replicas.get(envelope.group());
+            RaftReplica replica = replicas.get(envelope.group());
             if (replica != null && replica.hasPeer(sourceNode)) {
                 replica.onEnvelope(NodeIds.getSite(sourceNode), envelope);
             }
         }
     }
 
-    private void observePeer(int sourceNode, PeerLink link, Frame frame) {
+    private void observePeer(int sourceNode, ConsensusLink link, Frame frame) {
         int site = NodeIds.getSite(sourceNode);
         if (link.recordFrame(frame, node.config.bootNonce())) {
             replicas.values().forEach(replica -> replica.observePeer(site));
@@ -111,7 +111,7 @@ public final class ConsensusNode implements ConsensusCommands {
         if (node.time.hasElapsed(readRoundNanos, READ_ROUND_INTERVAL_NANOS)) {
             startReadRound();
         }
-        replicas.values().forEach(Replica::flushOutput);
+        replicas.values().forEach(RaftReplica::flushOutput);
         if (walReleaseNeeded) {
             releaseWalPrefix();
         }
@@ -128,14 +128,14 @@ public final class ConsensusNode implements ConsensusCommands {
         tickNanos = node.time.getNanos();
         node.clusterClock.onTick();
         node.links.refillCatchUpBudgets();
-        replicas.values().forEach(Replica::onTick);
+        replicas.values().forEach(RaftReplica::onTick);
         balancer.onTick(replicas.values());
     }
 
     private void startReadRound() {
         readRequested = false;
         readRoundId++;
-        for (Replica replica : replicas.values()) {
+        for (RaftReplica replica : replicas.values()) {
             if (replica.getReadBarriers().tryStartRound(readRoundId)) {
                 readRoundNanos = node.time.getNanos();
             }
@@ -146,7 +146,7 @@ public final class ConsensusNode implements ConsensusCommands {
         walReleaseNeeded = false;
         List<HardState> states = new ArrayList<>();
         long firstNeededPosition = Long.MAX_VALUE;
-        for (Replica replica : replicas.values()) {
+        for (RaftReplica replica : replicas.values()) {
             RaftState state = replica.getState();
             states.add(state.getHardState());
             firstNeededPosition =
@@ -162,9 +162,9 @@ public final class ConsensusNode implements ConsensusCommands {
             throw new IllegalArgumentException("group=%d is already hosted".formatted(spec.group()));
         }
         node.time.readClock();
-        var state = new RaftState(node, HardState.createInitial(spec, DiskVerdict.LOST), new RaftLog());
+        var state = new RaftState(node, HardState.createInitial(spec, DiskState.LOST), new RaftLog());
         state.setTermAndVote(spec.checkpoint().term(), node.site);
-        replicas.put(spec.group(), new Replica(state, spec.checkpoint()));
+        replicas.put(spec.group(), new RaftReplica(state, spec.checkpoint()));
         node.links.onMembershipChanged(replicas.values());
     }
 
@@ -179,7 +179,7 @@ public final class ConsensusNode implements ConsensusCommands {
 
     /** Changes the member nodes at other sites. If the local replica has moved, call {@link #removeGroup} instead. */
     public void setMembers(int group, int[] members) {
-        Replica replica = replicas.get(group);
+        RaftReplica replica = replicas.get(group);
         if (replica != null) {
             Members.checkNodeIds(members, node.config.nodeId());
             replica.setMembers(members);
@@ -211,7 +211,7 @@ public final class ConsensusNode implements ConsensusCommands {
     /** Returns the groups whose recovery lacks a quorum, and so waits for absent sites or {@link #forceRecovery}. */
     public List<Integer> listBlockedRecoveries() {
         return replicas.values().stream()
-                .filter(Replica::isRecoveryBlocked)
+                .filter(RaftReplica::isRecoveryBlocked)
                 .map(replica -> replica.getState().group)
                 .toList();
     }
@@ -221,11 +221,11 @@ public final class ConsensusNode implements ConsensusCommands {
      * are at least two. Entries that only the absent sites hold are lost, so those sites must return with empty disks.
      */
     public void forceRecovery() {
-        replicas.values().forEach(Replica::forceRecovery);
+        replicas.values().forEach(RaftReplica::forceRecovery);
     }
 
     public List<GroupMetrics> getMetrics() {
-        return replicas.values().stream().map(Replica::getMetrics).toList();
+        return replicas.values().stream().map(RaftReplica::getMetrics).toList();
     }
 
     @Override
@@ -258,7 +258,7 @@ public final class ConsensusNode implements ConsensusCommands {
 
     @Override
     public void onSnapshotFailed(int group) {
-        runIfHosted(group, Replica::onSnapshotFailed);
+        runIfHosted(group, RaftReplica::onSnapshotFailed);
     }
 
     @Override
@@ -267,8 +267,8 @@ public final class ConsensusNode implements ConsensusCommands {
     }
 
     /** Commands are queued, so they can arrive after their group was removed. */
-    private void runIfHosted(int group, Consumer<Replica> command) {
-        Replica replica = replicas.get(group);
+    private void runIfHosted(int group, Consumer<RaftReplica> command) {
+        RaftReplica replica = replicas.get(group);
         if (replica != null) {
             command.accept(replica);
         }

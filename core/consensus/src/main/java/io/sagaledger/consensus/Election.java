@@ -16,7 +16,7 @@ final class Election {
     private final RaftState state;
     private final NodeContext node;
     private final NodeTime time;
-    private final LeaderSupport support;
+    private final FollowerLease followerLease;
     private final EntryDelivery delivery;
 
     private final long[] preVoteNanos = new long[SITE_COUNT];
@@ -28,11 +28,11 @@ final class Election {
     private int campaignCount;
     private long backoffNanos;
 
-    Election(RaftState state, LeaderSupport support, EntryDelivery delivery) {
+    Election(RaftState state, FollowerLease followerLease, EntryDelivery delivery) {
         this.state = state;
         this.node = state.node;
         this.time = node.time;
-        this.support = support;
+        this.followerLease = followerLease;
         this.delivery = delivery;
         restartTimer();
     }
@@ -61,7 +61,7 @@ final class Election {
             disconnectedNanos = time.getNanos();
         }
         boolean campaignDue = isCampaignDue();
-        if (campaignDue && hasPreVoteQuorum() && support.isVoteAllowed()) {
+        if (campaignDue && hasPreVoteQuorum() && followerLease.isVoteAllowed()) {
             startCampaign();
         } else if (time.hasElapsed(requestNanos, Timeouts.HEARTBEAT_NANOS)) {
             if (state.getRole() == Role.CANDIDATE) {
@@ -74,7 +74,7 @@ final class Election {
     }
 
     private long getLeaderlessSinceNanos() {
-        return Math.max(Math.max(timerStartNanos, time.getResumedNanos()), support.getContactNanos());
+        return Math.max(Math.max(timerStartNanos, time.getResumedNanos()), followerLease.getContactNanos());
     }
 
     private boolean canCampaign() {
@@ -122,14 +122,14 @@ final class Election {
     }
 
     void onTimeoutNow() {
-        support.releaseTerm(state.getTerm());
-        if (canCampaign() && support.isVoteAllowed()) {
+        followerLease.releaseTerm(state.getTerm());
+        if (canCampaign() && followerLease.isVoteAllowed()) {
             startCampaign();
         }
     }
 
     private void startCampaign() {
-        support.endSupport();
+        followerLease.endSupport();
         state.setTermAndVote(state.getTerm() + 1, node.site);
         state.setRole(Role.CANDIDATE);
         voteMask = 1 << node.site;
@@ -159,7 +159,7 @@ final class Election {
             replyToPreVote(site, request.last());
         } else if ((state.getVotedSite() == NodeIds.NONE || state.getVotedSite() == site)
                 && request.last().isAtLeast(state.log.getLastId())
-                && support.isVoteAllowed()) {
+                && followerLease.isVoteAllowed()) {
             state.setTermAndVote(state.getTerm(), site);
             state.runAfterSyncInTerm(() -> state.sendMessage(site, new Message.VoteGrant(false)));
         }

@@ -60,7 +60,7 @@ final class FollowerProgress {
 
     void sendAppends() {
         ReplicaSummary summary = state.members.getSummary(site);
-        PeerLink link = state.members.getLink(site);
+        ConsensusLink link = state.members.getLink(site);
         if (summary == null || summary.health() == ReplicaSummary.Health.RECOVERING || !link.isConnected()) {
             return;
         }
@@ -73,7 +73,7 @@ final class FollowerProgress {
         }
     }
 
-    private void sendEntries(PeerLink link) {
+    private void sendEntries(ConsensusLink link) {
         while (sentIndex < log.getLastIndex()) {
             long budgetBytes = state.node.config.windowBytes() - log.countBytes(windowStartIndex, sentIndex);
             // No commit waits for an entry that is already committed, so those are paced.

@@ -10,7 +10,7 @@ import java.util.Arrays;
  * What a replica persists besides its entries.
  *
  * @param votedSite the site voted for in {@code term}, or {@link NodeIds#NONE}
- * @param verdict {@code INTACT}, or the reason for a recovery that has not finished
+ * @param diskState {@code INTACT}, or the reason for a recovery that has not finished
  * @param checkpointIndex entries up to here may be missing from the WAL
  */
 record HardState(
@@ -19,10 +19,10 @@ record HardState(
         long term,
         int votedSite,
         Incarnations incarnations,
-        DiskVerdict verdict,
+        DiskState diskState,
         long checkpointIndex) {
-    static HardState createInitial(GroupSpec spec, DiskVerdict verdict) {
-        return new HardState(spec.group(), spec.members(), 0, NodeIds.NONE, Incarnations.INITIAL, verdict, 0);
+    static HardState createInitial(GroupSpec spec, DiskState diskState) {
+        return new HardState(spec.group(), spec.members(), 0, NodeIds.NONE, Incarnations.INITIAL, diskState, 0);
     }
 
     static HardState readFrom(ByteReader reader) {
@@ -35,7 +35,7 @@ record HardState(
                 Fields.readCounter(reader),
                 (int) reader.readSignedVarLong(),
                 Incarnations.readFrom(reader),
-                reader.readEnum(DiskVerdict.values()),
+                reader.readEnum(DiskState.values()),
                 Fields.readCounter(reader));
     }
 
@@ -47,7 +47,7 @@ record HardState(
         writer.writeVarLong(term);
         writer.writeSignedVarLong(votedSite);
         incarnations.writeTo(writer);
-        writer.writeEnum(verdict);
+        writer.writeEnum(diskState);
         writer.writeVarLong(checkpointIndex);
     }
 }

@@ -2,7 +2,7 @@ package io.sagaledger.consensus;
 
 import static io.sagaledger.consensus.NodeIds.SITE_COUNT;
 
-/** The leader's side of the lease, which {@link LeaderSupport} backs on the followers, and check-quorum. */
+/** The leader's side of the lease, which {@link FollowerLease} backs on the followers, and check-quorum. */
 final class LeaderLease {
     private final RaftState state;
     private final NodeTime time;

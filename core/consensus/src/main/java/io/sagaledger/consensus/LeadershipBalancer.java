@@ -47,7 +47,7 @@ final class LeadershipBalancer {
                         || node.time.hasElapsed(firstDeferralNanos, MAX_DEFERRAL_NANOS));
     }
 
-    void onTick(Collection<Replica> replicas) {
+    void onTick(Collection<RaftReplica> replicas) {
         long slot = Math.floorDiv(node.clusterClock.getTimeMillis(), SLOT_MILLIS);
         if (slot != previousSlot && !isDeferred()) {
             requestGroup(replicas, Math.floorMod(slot, SLOTS_PER_CYCLE));
@@ -60,9 +60,9 @@ final class LeadershipBalancer {
         return group / NodeIds.SITE_COUNT % SLOTS_PER_CYCLE;
     }
 
-    private void requestGroup(Collection<Replica> replicas, int slotIndex) {
-        List<Replica> candidates = new ArrayList<>();
-        for (Replica replica : replicas) {
+    private void requestGroup(Collection<RaftReplica> replicas, int slotIndex) {
+        List<RaftReplica> candidates = new ArrayList<>();
+        for (RaftReplica replica : replicas) {
             if (replica.isCatchingUp()) {
                 return;
             }
@@ -73,8 +73,8 @@ final class LeadershipBalancer {
         }
         if (!candidates.isEmpty()) {
             // The choice rotates, so that a leader that refuses does not block the other groups.
-            Replica replica = candidates.get(Math.floorMod(requestCount++, candidates.size()));
-            replica.getState().sendMessage(replica.getRemoteLeaderSite(), new Message.TransferRequest());
+            RaftReplica replica = candidates.get(Math.floorMod(requestCount++, candidates.size()));
+            replica.getState().sendMessage(replica.getRemoteLeaderSite(), new Message.LeadershipTransferRequest());
         }
     }
 

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class Members {
     private final NodeContext node;
     private final int[] nodeIds;
-    private final PeerLink[] links = new PeerLink[SITE_COUNT];
+    private final ConsensusLink[] links = new ConsensusLink[SITE_COUNT];
     private final @Nullable ReplicaSummary[] summaries = new ReplicaSummary[SITE_COUNT];
 
     Members(NodeContext node, int[] nodeIds) {
@@ -43,7 +43,7 @@ final class Members {
         links[site] = node.links.openLink(nodeId);
     }
 
-    PeerLink getLink(int site) {
+    ConsensusLink getLink(int site) {
         return links[site];
     }
 

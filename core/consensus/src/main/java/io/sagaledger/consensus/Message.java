@@ -23,7 +23,7 @@ sealed interface Message {
     record VoteGrant(boolean preVote) implements Message {}
 
     /** Asks the leader to transfer leadership to the sender. */
-    record TransferRequest() implements Message {}
+    record LeadershipTransferRequest() implements Message {}
 
     /** Tells the receiver that the leader has resigned in its favor. */
     record TimeoutNow() implements Message {}
@@ -34,8 +34,8 @@ sealed interface Message {
 
     record RecoveryRequest(long nonce) implements Message {}
 
-    /** Answers a recovery request. {@code verdict} is {@code INTACT} if the sender is not itself recovering. */
-    record RecoveryReply(long nonce, DiskVerdict verdict, EntryId last) implements Message {}
+    /** Answers a recovery request. {@code diskState} is {@code INTACT} if the sender is not itself recovering. */
+    record RecoveryReply(long nonce, DiskState diskState, EntryId last) implements Message {}
 
     /** Asks any replica for the entries after {@code previous}. */
     record FetchRequest(long nonce, EntryId previous) implements Message {}

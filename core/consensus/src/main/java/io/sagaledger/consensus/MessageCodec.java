@@ -36,14 +36,14 @@ final class MessageCodec {
             case ACK -> new Message.Ack(Fields.readCounter(reader), Fields.readCounter(reader));
             case VOTE_REQUEST -> new Message.VoteRequest(reader.readBoolean(), EntryId.readFrom(reader));
             case VOTE_GRANT -> new Message.VoteGrant(reader.readBoolean());
-            case TRANSFER_REQUEST -> new Message.TransferRequest();
+            case TRANSFER_REQUEST -> new Message.LeadershipTransferRequest();
             case TIMEOUT_NOW -> new Message.TimeoutNow();
             case READ_REQUEST -> new Message.ReadRequest(reader.readLong());
             case READ_REPLY -> new Message.ReadReply(reader.readLong(), EntryId.readFrom(reader));
             case RECOVERY_REQUEST -> new Message.RecoveryRequest(reader.readLong());
             case RECOVERY_REPLY ->
                 new Message.RecoveryReply(
-                        reader.readLong(), reader.readEnum(DiskVerdict.values()), EntryId.readFrom(reader));
+                        reader.readLong(), reader.readEnum(DiskState.values()), EntryId.readFrom(reader));
             case FETCH_REQUEST -> new Message.FetchRequest(reader.readLong(), EntryId.readFrom(reader));
             case FETCH_REPLY ->
                 new Message.FetchReply(
@@ -84,7 +84,7 @@ final class MessageCodec {
                 writer.writeByte(VOTE_GRANT);
                 writer.writeBoolean(preVote);
             }
-            case Message.TransferRequest() -> writer.writeByte(TRANSFER_REQUEST);
+            case Message.LeadershipTransferRequest() -> writer.writeByte(TRANSFER_REQUEST);
             case Message.TimeoutNow() -> writer.writeByte(TIMEOUT_NOW);
             case Message.ReadRequest(long roundId) -> {
                 writer.writeByte(READ_REQUEST);
@@ -99,10 +99,10 @@ final class MessageCodec {
                 writer.writeByte(RECOVERY_REQUEST);
                 writer.writeLong(nonce);
             }
-            case Message.RecoveryReply(long nonce, DiskVerdict verdict, EntryId last) -> {
+            case Message.RecoveryReply(long nonce, DiskState diskState, EntryId last) -> {
                 writer.writeByte(RECOVERY_REPLY);
                 writer.writeLong(nonce);
-                writer.writeEnum(verdict);
+                writer.writeEnum(diskState);
                 last.writeTo(writer);
             }
             case Message.FetchRequest(long nonce, EntryId previous) -> {

@@ -10,7 +10,7 @@ final class NodeContext {
     final ConsensusListener listener;
     final NodeTime time;
     final WalAppender wal;
-    final PeerLinks links;
+    final ConsensusLinks links;
     final ClusterClock clusterClock;
     final SplittableRandom random;
     private Set<Integer> drainedNodes = Set.of();
@@ -22,7 +22,7 @@ final class NodeContext {
         listener = ports.listener();
         time = new NodeTime(ports.clock());
         wal = new WalAppender(ports.wal(), time);
-        links = new PeerLinks(config, time, ports.sender());
+        links = new ConsensusLinks(config, time, ports.sender());
         clusterClock = new ClusterClock(site, time, listener);
         random = new SplittableRandom(config.bootNonce());
     }

@@ -14,13 +14,13 @@ final class RaftState {
     private long term;
     private int votedSite;
     private Incarnations incarnations;
-    private DiskVerdict verdict;
+    private DiskState diskState;
     private long checkpointIndex;
 
     private Role role = Role.FOLLOWER;
     private long commitIndex;
     private long voteWalPosition;
-    private long verdictWalPosition;
+    private long diskStateWalPosition;
     private boolean drained;
 
     RaftState(NodeContext node, HardState stored, RaftLog log) {
@@ -31,12 +31,12 @@ final class RaftState {
         term = stored.term();
         votedSite = stored.votedSite();
         incarnations = stored.incarnations();
-        verdict = stored.verdict();
+        diskState = stored.diskState();
         checkpointIndex = stored.checkpointIndex();
     }
 
     HardState getHardState() {
-        return new HardState(group, members.getNodeIds(), term, votedSite, incarnations, verdict, checkpointIndex);
+        return new HardState(group, members.getNodeIds(), term, votedSite, incarnations, diskState, checkpointIndex);
     }
 
     long persistHardState() {
@@ -93,17 +93,17 @@ final class RaftState {
         persistHardState();
     }
 
-    DiskVerdict getVerdict() {
-        return verdict;
+    DiskState getDiskState() {
+        return diskState;
     }
 
-    void setVerdict(DiskVerdict newVerdict) {
-        verdict = newVerdict;
-        verdictWalPosition = persistHardState();
+    void setDiskState(DiskState newDiskState) {
+        diskState = newDiskState;
+        diskStateWalPosition = persistHardState();
     }
 
-    boolean isVerdictDurable() {
-        return node.wal.isDurable(verdictWalPosition);
+    boolean isDiskStateDurable() {
+        return node.wal.isDurable(diskStateWalPosition);
     }
 
     void setDrained(boolean drained) {
@@ -116,7 +116,7 @@ final class RaftState {
     }
 
     boolean isRecovering() {
-        return verdict != DiskVerdict.INTACT;
+        return diskState != DiskState.INTACT;
     }
 
     long getCommitIndex() {

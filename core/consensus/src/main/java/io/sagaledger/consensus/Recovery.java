@@ -66,7 +66,7 @@ final class Recovery {
                 && node.time.hasElapsed(phaseStartNanos, BLOCKED_NANOS);
     }
 
-    void waiveQuorum() {
+    void forceRecovery() {
         forced = true;
     }
 
@@ -112,16 +112,16 @@ final class Recovery {
     }
 
     private boolean hasQuorum() {
-        long lostCount = countReplies(DiskVerdict.LOST) + (state.getVerdict() == DiskVerdict.LOST ? 1 : 0);
+        long lostCount = countReplies(DiskState.LOST) + (state.getDiskState() == DiskState.LOST ? 1 : 0);
         int siteCount = replies.size() + 1;
-        return countReplies(DiskVerdict.INTACT) >= QUORUM_SIZE
+        return countReplies(DiskState.INTACT) >= QUORUM_SIZE
                 || (siteCount == SITE_COUNT && lostCount <= MAX_LOST_SITES)
                 || (forced && siteCount >= Math.max(QUORUM_SIZE, state.members.countConnectedSites()));
     }
 
-    private long countReplies(DiskVerdict verdict) {
+    private long countReplies(DiskState diskState) {
         return replies.values().stream()
-                .filter(reply -> reply.verdict() == verdict)
+                .filter(reply -> reply.diskState() == diskState)
                 .count();
     }
 

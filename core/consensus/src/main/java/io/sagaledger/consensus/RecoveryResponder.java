@@ -10,7 +10,7 @@ final class RecoveryResponder {
         }
         // The requester's incarnation must survive a crash here before the requester relies on the reply.
         state.node.wal.runAfterSync(() -> state.sendMessage(
-                site, new Message.RecoveryReply(request.nonce(), state.getVerdict(), state.log.getLastId())));
+                site, new Message.RecoveryReply(request.nonce(), state.getDiskState(), state.log.getLastId())));
     }
 
     static void handleFetchRequest(RaftState state, int site, Message.FetchRequest request) {

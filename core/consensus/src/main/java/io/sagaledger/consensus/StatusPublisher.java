@@ -10,15 +10,15 @@ final class StatusPublisher {
     private static final long MIN_RENEWAL_NANOS = 40 * Timeouts.MILLISECOND_NANOS;
 
     private final RaftState state;
-    private final LeaderSupport support;
+    private final FollowerLease followerLease;
     private final EntryDelivery delivery;
     private final AppendReceiver receiver;
     private ReplicaSummary summary;
     private @Nullable GroupStatus publishedStatus;
 
-    StatusPublisher(RaftState state, LeaderSupport support, EntryDelivery delivery, AppendReceiver receiver) {
+    StatusPublisher(RaftState state, FollowerLease followerLease, EntryDelivery delivery, AppendReceiver receiver) {
         this.state = state;
-        this.support = support;
+        this.followerLease = followerLease;
         this.delivery = delivery;
         this.receiver = receiver;
         summary = createSummary();
@@ -34,8 +34,8 @@ final class StatusPublisher {
                 state.getTerm(),
                 state.getIncarnations(),
                 state.getRole(),
-                support.getLeaderSite() != NodeIds.NONE,
-                support.getReleasedTerm(),
+                followerLease.getLeaderSite() != NodeIds.NONE,
+                followerLease.getReleasedTerm(),
                 delivery.getHealth(),
                 state.members.countConnectedSites());
     }
@@ -46,12 +46,12 @@ final class StatusPublisher {
         if (leadership != null) {
             leaderNode = state.node.config.nodeId();
             leaseExpiryNanos = leadership.getLeaseExpiryClockNanos();
-        } else if (support.hasConnectedLeader()) {
-            leaderNode = state.members.getNodeId(support.getLeaderSite());
+        } else if (followerLease.hasConnectedLeader()) {
+            leaderNode = state.members.getNodeId(followerLease.getLeaderSite());
         }
-        boolean hasQuorum = summary.connectedSiteCount() >= QUORUM_SIZE || support.hasConnectedLeader();
+        boolean hasQuorum = summary.connectedSiteCount() >= QUORUM_SIZE || followerLease.hasConnectedLeader();
         // Until the end of a recovery is durable, a power loss makes this replica count as lost again.
-        boolean recovering = state.isRecovering() || !state.isVerdictDurable();
+        boolean recovering = state.isRecovering() || !state.isDiskStateDurable();
         return new GroupStatus(
                 state.getTerm(),
                 leaderNode,

@@ -50,19 +50,19 @@ final class WalReplay {
     }
 
     /** Returns the state with which the group of {@code spec} starts. */
-    HardState resolveHardState(GroupSpec spec, DiskVerdict diskVerdict) {
+    HardState resolveHardState(GroupSpec spec, DiskState startupDiskState) {
         // Only a new cluster has an empty WAL. A group that is missing from any other WAL was moved to this node.
         HardState stored = hardStates.getOrDefault(
-                spec.group(), HardState.createInitial(spec, empty ? DiskVerdict.INTACT : DiskVerdict.LOST));
+                spec.group(), HardState.createInitial(spec, empty ? DiskState.INTACT : DiskState.LOST));
         LogPosition checkpoint = spec.checkpoint();
-        DiskVerdict verdict = stored.verdict().compareTo(diskVerdict) > 0 ? stored.verdict() : diskVerdict;
+        DiskState diskState = stored.diskState().compareTo(startupDiskState) > 0 ? stored.diskState() : startupDiskState;
         if (hasGap(getLog(spec.group()), stored, checkpoint)) {
-            verdict = DiskVerdict.LOST;
+            diskState = DiskState.LOST;
         }
         long term = Math.max(stored.term(), checkpoint.term());
         int votedSite = term == stored.term() ? stored.votedSite() : NodeIds.NONE;
         return new HardState(
-                spec.group(), spec.members(), term, votedSite, stored.incarnations(), verdict, checkpoint.index());
+                spec.group(), spec.members(), term, votedSite, stored.incarnations(), diskState, checkpoint.index());
     }
 
     /** Returns whether entries that this replica once held are in neither {@code checkpoint} nor {@code log}. */

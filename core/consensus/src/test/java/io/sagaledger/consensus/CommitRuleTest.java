@@ -125,7 +125,7 @@ class CommitRuleTest {
         replica.consensus.onApplied(0, 1);
         replica.syncWal();
 
-        replica.restartProcess(DiskVerdict.INTACT);
+        replica.restartProcess(DiskState.INTACT);
 
         assertThat(replica.status.recovering()).isTrue();
         assertThat(replica.consensus.getMetrics().getFirst().lastIndex()).isZero();

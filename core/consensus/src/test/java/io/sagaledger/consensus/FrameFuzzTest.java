@@ -20,12 +20,12 @@ class FrameFuzzTest {
                 new Message.Ack(3, 2),
                 new Message.VoteRequest(true, id),
                 new Message.VoteGrant(false),
-                new Message.TransferRequest(),
+                new Message.LeadershipTransferRequest(),
                 new Message.TimeoutNow(),
                 new Message.ReadRequest(5),
                 new Message.ReadReply(5, id),
                 new Message.RecoveryRequest(-6),
-                new Message.RecoveryReply(-6, DiskVerdict.LOST, id),
+                new Message.RecoveryReply(-6, DiskState.LOST, id),
                 new Message.FetchRequest(7, id),
                 new Message.FetchReply(7, 2, id, slice),
                 new Message.LogExtension(slice));
@@ -35,7 +35,7 @@ class FrameFuzzTest {
         List<Envelope> envelopes = messages.stream()
                 .map(message -> new Envelope(0, 2, incarnations, message))
                 .toList();
-        return new Frame(new Frame.Stamp(1, 2, 3), new Frame.Stamp(4, 5, 6), 7, 8, List.of(summary), envelopes)
+        return new Frame(new FrameId(1, 2, 3), new FrameId(4, 5, 6), 7, 8, List.of(summary), envelopes)
                 .encode(new ByteWriter());
     }
 

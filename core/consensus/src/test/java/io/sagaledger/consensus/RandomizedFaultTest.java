@@ -109,8 +109,8 @@ class RandomizedFaultTest {
     private void rebootHost(TestNode node) {
         crashTemporarily(node);
         node.wallClockErrorMillis = random.nextLong(-5_000, 5_000);
-        if (node.disk.verdict == DiskVerdict.INTACT) {
-            node.disk.verdict = DiskVerdict.REBOOTED;
+        if (node.disk.diskState == DiskState.INTACT) {
+            node.disk.diskState = DiskState.REBOOTED;
         }
     }
 
@@ -126,8 +126,8 @@ class RandomizedFaultTest {
         lostSites.add(site);
         TestDisk oldCopy = diskCopies.getOrDefault(node.id, new TestDisk());
         switch (random.nextInt(node.id == site ? 5 : 4)) {
-            case 0 -> node.restartWithDisk(new TestDisk(), DiskVerdict.LOST);
-            case 1, 2 -> node.restartWithDisk(oldCopy, DiskVerdict.LOST);
+            case 0 -> node.restartWithDisk(new TestDisk(), DiskState.LOST);
+            case 1, 2 -> node.restartWithDisk(oldCopy, DiskState.LOST);
             case 3 -> {
                 crashTemporarily(node);
                 node.disk.checkpoints.remove(random.nextInt(GROUP_COUNT));

@@ -42,7 +42,7 @@ class ReadBarrierTest {
     void doesNotUseRepliesThatPredateRequest(boolean restart) {
         long earlierRoundId = startRound(1);
         if (restart) {
-            replica.restartProcess(DiskVerdict.INTACT);
+            replica.restartProcess(DiskState.INTACT);
         }
         long roundId = startRound(2);
 

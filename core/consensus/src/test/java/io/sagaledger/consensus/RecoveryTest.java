@@ -35,7 +35,7 @@ class RecoveryTest {
         cluster.healNetwork();
         cluster.isolateNodes(0, 1);
 
-        members.get(2).restartWithDisk(replacement, hasOldCopy ? DiskVerdict.REBOOTED : DiskVerdict.LOST);
+        members.get(2).restartWithDisk(replacement, hasOldCopy ? DiskState.REBOOTED : DiskState.LOST);
         cluster.runFor(20_000);
 
         assertThat(cluster.findOwner(0)).isEqualTo(NodeIds.NONE);
@@ -48,10 +48,10 @@ class RecoveryTest {
     @Test
     void staysInRecoveryAcrossRestartWithIntactDisk() {
         cluster.isolateNodes(2);
-        members.get(2).restartWithDisk(new TestDisk(), DiskVerdict.LOST);
+        members.get(2).restartWithDisk(new TestDisk(), DiskState.LOST);
         cluster.runFor(100);
 
-        members.get(2).restartWithDisk(members.get(2).disk, DiskVerdict.INTACT);
+        members.get(2).restartWithDisk(members.get(2).disk, DiskState.INTACT);
         cluster.runFor(100);
 
         assertThat(isRecovering(2)).isTrue();
@@ -74,8 +74,8 @@ class RecoveryTest {
         cluster.runFor(200);
         cluster.healNetwork();
 
-        members.subList(0, 2).forEach(node -> node.restartWithDisk(new TestDisk(), DiskVerdict.LOST));
-        members.subList(2, 5).forEach(node -> node.restartWithDisk(node.disk, DiskVerdict.REBOOTED));
+        members.subList(0, 2).forEach(node -> node.restartWithDisk(new TestDisk(), DiskState.LOST));
+        members.subList(2, 5).forEach(node -> node.restartWithDisk(node.disk, DiskState.REBOOTED));
 
         checkProgress();
     }
@@ -84,7 +84,7 @@ class RecoveryTest {
     void waitsForOperatorAfterThreeLostDisks() {
         cluster.commitEntries(0, 5);
         cluster.runUntil(cluster::isConverged);
-        members.subList(0, 3).forEach(node -> node.restartWithDisk(new TestDisk(), DiskVerdict.LOST));
+        members.subList(0, 3).forEach(node -> node.restartWithDisk(new TestDisk(), DiskState.LOST));
         cluster.runFor(20_000);
         assertThat(List.of(0, 1, 2)).allMatch(this::isRecovering);
 
@@ -95,7 +95,7 @@ class RecoveryTest {
 
     @Test
     void waitsForAbsentSiteAfterTotalPowerFailure() {
-        members.forEach(node -> node.restartWithDisk(node.disk, DiskVerdict.REBOOTED));
+        members.forEach(node -> node.restartWithDisk(node.disk, DiskState.REBOOTED));
         cluster.isolateNodes(4);
         cluster.runFor(20_000);
         assertThat(List.of(0, 1, 2, 3)).allMatch(this::isRecovering);
@@ -115,7 +115,7 @@ class RecoveryTest {
         assertThat(damaged.disk.records).hasSizeLessThan(20);
 
         damaged.disk.checkpoints.clear();
-        damaged.restartWithDisk(damaged.disk, DiskVerdict.INTACT);
+        damaged.restartWithDisk(damaged.disk, DiskState.INTACT);
 
         checkProgress();
         assertThat(damaged.snapshotCount).isEqualTo(1);
@@ -150,9 +150,9 @@ class RecoveryTest {
         follower.startProcess();
         cluster.runUntil(() -> follower.snapshotCount == 1);
 
-        follower.restartWithDisk(follower.disk, DiskVerdict.INTACT);
+        follower.restartWithDisk(follower.disk, DiskState.INTACT);
         checkProgress();
-        follower.restartWithDisk(follower.disk, DiskVerdict.INTACT);
+        follower.restartWithDisk(follower.disk, DiskState.INTACT);
         checkProgress();
 
         assertThat(follower.snapshotCount).isEqualTo(1);

@@ -24,29 +24,29 @@ final class ScriptedReplica implements ConsensusListener, ConsensusClock {
     /** The vector that the scripted peers attach to their messages. */
     Incarnations peerIncarnations = Incarnations.INITIAL;
 
-    private final Frame.Stamp[] stamps = new Frame.Stamp[SITE_COUNT];
+    private final FrameId[] frameIds = new FrameId[SITE_COUNT];
     private long nowNanos;
     private long sequence;
 
     ScriptedReplica() {
-        restartProcess(DiskVerdict.INTACT);
+        restartProcess(DiskState.INTACT);
         advanceTime(1_000);
     }
 
-    void restartProcess(DiskVerdict verdict) {
+    void restartProcess(DiskState diskState) {
         disk = disk.copyAfterCrash(0);
         consensus = new ConsensusNode(
                 ConsensusConfig.createDefault(LOCAL_SITE, ++sequence),
                 new ConsensusPorts(this, this::recordFrame, disk, this));
         disk.records.forEach(consensus::replayWalRecord);
-        consensus.startGroups(verdict, List.of(new GroupSpec(0, new int[] {0, 1, 2, 3, 4}, LogPosition.INITIAL)));
+        consensus.startGroups(diskState, List.of(new GroupSpec(0, new int[] {0, 1, 2, 3, 4}, LogPosition.INITIAL)));
         syncWal();
     }
 
     private void recordFrame(int destination, byte[] bytes) {
         Frame frame = Frame.decode(bytes);
         if (!outboundDelayed) {
-            stamps[destination] = frame.stamp();
+            frameIds[destination] = frame.id();
         }
         sent.addAll(frame.envelopes());
     }
@@ -77,8 +77,8 @@ final class ScriptedReplica implements ConsensusListener, ConsensusClock {
         var summary = new ReplicaSummary(
                 0, term, peerIncarnations, role, false, 0, ReplicaSummary.Health.ELIGIBLE, SITE_COUNT);
         var frame = new Frame(
-                new Frame.Stamp(site, sequence, sequence),
-                stamps[site],
+                new FrameId(site, sequence, sequence),
+                frameIds[site],
                 0,
                 getWallMillis(),
                 List.of(summary),

@@ -207,7 +207,7 @@ final class TestCluster {
     /** Starts the second node of {@code site} with all groups. The first node is not told and keeps running. */
     void replaceNode(int site) {
         TestNode replacement = getNode(NodeIds.of(site, 1));
-        replacement.restartWithDisk(new TestDisk(), DiskVerdict.LOST);
+        replacement.restartWithDisk(new TestDisk(), DiskState.LOST);
         for (int group = 0; group < groupCount; group++) {
             members[group][site] = replacement.id;
             replacement.consensus.addGroup(replacement.openGroup(group));

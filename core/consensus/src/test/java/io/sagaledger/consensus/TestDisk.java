@@ -8,7 +8,7 @@ import java.util.TreeMap;
 final class TestDisk implements WalWriter {
     final TreeMap<Long, byte[]> records = new TreeMap<>();
     final Map<Integer, LogPosition> checkpoints = new TreeMap<>();
-    DiskVerdict verdict = DiskVerdict.INTACT;
+    DiskState diskState = DiskState.INTACT;
     long appendedPosition;
     long requestedPosition;
     long syncedPosition;
@@ -34,7 +34,7 @@ final class TestDisk implements WalWriter {
 
     void completeSync(long position) {
         syncedPosition = position;
-        verdict = DiskVerdict.INTACT;
+        diskState = DiskState.INTACT;
     }
 
     /** Returns what a crash leaves: the synced records and up to {@code unsyncedCount} more. */
@@ -44,7 +44,7 @@ final class TestDisk implements WalWriter {
         copy.syncedPosition = copy.appendedPosition;
         copy.records.putAll(records.headMap(copy.appendedPosition, true));
         copy.checkpoints.putAll(checkpoints);
-        copy.verdict = verdict;
+        copy.diskState = diskState;
         return copy;
     }
 

@@ -52,7 +52,7 @@ final class TestNode implements ConsensusListener, ConsensusClock {
                 groups.add(openGroup(group));
             }
         }
-        consensus.startGroups(disk.verdict, groups);
+        consensus.startGroups(disk.diskState, groups);
     }
 
     GroupSpec openGroup(int group) {
@@ -72,10 +72,10 @@ final class TestNode implements ConsensusListener, ConsensusClock {
         pendingReads.clear();
     }
 
-    void restartWithDisk(TestDisk replacement, DiskVerdict verdict) {
+    void restartWithDisk(TestDisk replacement, DiskState diskState) {
         crashProcess();
         disk = replacement.copyAfterCrash(0);
-        disk.verdict = verdict;
+        disk.diskState = diskState;
         startProcess();
     }
 

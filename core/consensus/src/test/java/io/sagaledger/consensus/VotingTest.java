@@ -25,7 +25,7 @@ class VotingTest {
         replica.advanceTime(150);
         long nonce = replica.getSent(Message.RecoveryRequest.class).getLast().nonce();
         sites.forEach(site ->
-                replica.receiveMessage(site, term, new Message.RecoveryReply(nonce, DiskVerdict.INTACT, EMPTY_LOG)));
+                replica.receiveMessage(site, term, new Message.RecoveryReply(nonce, DiskState.INTACT, EMPTY_LOG)));
         replica.syncWal();
         replica.advanceTime(20);
     }
@@ -42,7 +42,7 @@ class VotingTest {
     void votesOncePerTermAcrossRestart() {
         assertThat(requestVote(1, 2)).isTrue();
 
-        replica.restartProcess(DiskVerdict.INTACT);
+        replica.restartProcess(DiskState.INTACT);
         replica.advanceTime(1_000);
 
         assertThat(requestVote(2, 2)).isFalse();
@@ -72,7 +72,7 @@ class VotingTest {
     void withholdsVoteUntilLeaseExpires(boolean restart) {
         replica.receiveLog(1, 1, 1);
         if (restart) {
-            replica.restartProcess(DiskVerdict.INTACT);
+            replica.restartProcess(DiskState.INTACT);
         }
 
         replica.advanceTime(690);
@@ -83,7 +83,7 @@ class VotingTest {
 
     @Test
     void abstainsInHighestTermLearnedDuringRecovery() {
-        replica.restartProcess(DiskVerdict.LOST);
+        replica.restartProcess(DiskState.LOST);
         answerRecoveryRequest(5, List.of(1, 2, 3));
         answerRecoveryRequest(5, List.of(1, 2));
         replica.advanceTime(1_000);
@@ -106,14 +106,14 @@ class VotingTest {
 
     @Test
     void ignoresRecoveryRepliesToEarlierNonce() {
-        replica.restartProcess(DiskVerdict.LOST);
+        replica.restartProcess(DiskState.LOST);
         answerRecoveryRequest(1, List.of(1, 2, 3));
         long earlierNonce =
                 replica.getSent(Message.RecoveryRequest.class).getFirst().nonce();
 
         List.of(1, 2, 3)
                 .forEach(site -> replica.receiveMessage(
-                        site, 1, new Message.RecoveryReply(earlierNonce, DiskVerdict.INTACT, EMPTY_LOG)));
+                        site, 1, new Message.RecoveryReply(earlierNonce, DiskState.INTACT, EMPTY_LOG)));
         completePendingSyncs();
         assertThat(replica.status.recovering()).isTrue();
 

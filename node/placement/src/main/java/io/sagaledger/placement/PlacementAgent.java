@@ -3,7 +3,7 @@ package io.sagaledger.placement;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.ConsensusNode;
-import io.sagaledger.consensus.DiskVerdict;
+import io.sagaledger.consensus.DiskState;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Settings;
 import io.sagaledger.storage.NodeStorage;
@@ -66,8 +66,8 @@ public final class PlacementAgent {
     }
 
     /** Opens the replicas and starts {@code consensus}, which has replayed its WAL and has no thread yet. */
-    public void startReplicas(ConsensusNode consensus, DiskVerdict verdict) throws IOException {
-        replicas.startReplicas(consensus, verdict);
+    public void startReplicas(ConsensusNode consensus, DiskState diskState) throws IOException {
+        replicas.startReplicas(consensus, diskState);
     }
 
     /** Commits {@code change}. The result fails with {@link PlacementException}. */

@@ -1,7 +1,7 @@
 package io.sagaledger.placement;
 
 import io.sagaledger.consensus.ConsensusNode;
-import io.sagaledger.consensus.DiskVerdict;
+import io.sagaledger.consensus.DiskState;
 import io.sagaledger.consensus.GroupSpec;
 import io.sagaledger.replica.ShardHost;
 import io.sagaledger.replica.ShardStore;
@@ -37,7 +37,7 @@ final class ReplicaSet {
     }
 
     /** Opens this node's replicas, queues the loading of their checkpoints, and starts {@code consensus} with their groups. */
-    void startReplicas(ConsensusNode consensus, DiskVerdict verdict) throws IOException {
+    void startReplicas(ConsensusNode consensus, DiskState diskState) throws IOException {
         ClusterMap map = currentMap.get();
         for (int shard : storage.listShards()) {
             if (!map.hasReplica(shard, node)) {
@@ -52,7 +52,7 @@ final class ReplicaSet {
             boolean resumed = map.version() == 0 || replayedShards.contains(shard);
             (resumed ? resumedGroups : addedGroups).add(openReplica(shard, _ -> {}));
         }
-        consensus.startGroups(verdict, resumedGroups);
+        consensus.startGroups(diskState, resumedGroups);
         addedGroups.forEach(consensus::addGroup);
         configureGroups(consensus, map);
     }

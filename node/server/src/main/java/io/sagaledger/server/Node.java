@@ -6,7 +6,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.sagaledger.consensus.ConsensusConfig;
 import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.consensus.ConsensusPorts;
-import io.sagaledger.consensus.DiskVerdict;
+import io.sagaledger.consensus.DiskState;
 import io.sagaledger.consensus.FrameSender;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.gateway.Gateway;
@@ -206,8 +206,8 @@ public final class Node implements AutoCloseable {
                         createSender(Lane.CONSENSUS),
                         storage.getWal(),
                         new QueuedConsensusListener(topology, threads.workers)));
-        DiskVerdict verdict = storage.replayWal(consensus::replayWalRecord);
-        LOG.info("Opened data_directory={} with disk_state={}", config.dataDirectory(), verdict);
+        DiskState diskState = storage.replayWal(consensus::replayWalRecord);
+        LOG.info("Opened data_directory={} with disk_state={}", config.dataDirectory(), diskState);
 
         FrameDispatcher frames = new FrameDispatcher(threads, storage, latencies, shedder);
         NodePlacement placement = new NodePlacement(threads, transport, membership, onFatalError);
@@ -218,7 +218,7 @@ public final class Node implements AutoCloseable {
                 placement);
         membership.applyMap(agent.getMap());
         startWorkers(frames);
-        agent.startReplicas(consensus, verdict);
+        agent.startReplicas(consensus, diskState);
         // Peers must not see this node as a candidate for leadership while its workers still load checkpoints.
         threads.workers.forEach(
                 worker -> worker.postQuery(ShardHost::getReplicaStatuses).join());

@@ -1,6 +1,6 @@
 package io.sagaledger.storage;
 
-import io.sagaledger.consensus.DiskVerdict;
+import io.sagaledger.consensus.DiskState;
 import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.consensus.WalWriter;
 import io.sagaledger.replica.ShardStore;
@@ -110,7 +110,7 @@ public final class NodeStorage implements Closeable {
     }
 
     /** Syncs and replays the WAL on the calling thread. Call it once. */
-    public DiskVerdict replayWal(RecordConsumer consumer) throws IOException {
+    public DiskState replayWal(RecordConsumer consumer) throws IOException {
         return wal.replayRecords((record, position) -> consumer.acceptRecord(position, record));
     }
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.codec.LittleEndian;
 import io.sagaledger.codec.MalformedDataException;
-import io.sagaledger.consensus.DiskVerdict;
+import io.sagaledger.consensus.DiskState;
 import io.sagaledger.storage.file.Checksums;
 import io.sagaledger.storage.file.Directory;
 import java.io.IOException;
@@ -34,14 +34,14 @@ class FuzzTest {
             int mutatedBatch = node.cluster.random.nextInt(WAL_BATCH_COUNT);
             mutateWalBatch(node, mutatedBatch * WAL_BATCH_BYTES);
             node.restartProcess();
-            for (int batch = 0; batch < mutatedBatch && node.verdict == DiskVerdict.INTACT; batch++) {
+            for (int batch = 0; batch < mutatedBatch && node.diskState == DiskState.INTACT; batch++) {
                 assertThat(node.replayedRecords.get(batch)).as("seed=%d", seed).isEqualTo(createRecord(batch));
             }
 
             commitRecord(node, WAL_BATCH_COUNT);
             assertThat(node.syncedPosition).as("seed=%d", seed).isBetween(1L, WAL_BATCH_COUNT + 1L);
             node.restartProcess();
-            assertThat(node.verdict).as("seed=%d", seed).isEqualTo(DiskVerdict.INTACT);
+            assertThat(node.diskState).as("seed=%d", seed).isEqualTo(DiskState.INTACT);
             assertThat(node.replayedRecords.getLast()).as("seed=%d", seed).isEqualTo(createRecord(WAL_BATCH_COUNT));
         }
     }

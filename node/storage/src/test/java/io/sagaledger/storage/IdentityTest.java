@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sagaledger.codec.LittleEndian;
-import io.sagaledger.consensus.DiskVerdict;
+import io.sagaledger.consensus.DiskState;
 import io.sagaledger.storage.file.Checksums;
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,13 +42,13 @@ class IdentityTest {
     void rewritesDamagedIdentity() throws IOException {
         node.disk.flipBit(IdentityFile.FILE_NAME, 1);
         node.restartProcess();
-        assertThat(node.verdict).isEqualTo(DiskVerdict.INTACT);
+        assertThat(node.diskState).isEqualTo(DiskState.INTACT);
     }
 
     @Test
     void doesNotAdoptForeignWalWithoutIdentity() throws IOException {
         node.disk.deleteIfExists(IdentityFile.FILE_NAME);
-        assertThat(openAs(TestCluster.CLUSTER_ID, 1).replayWal((_, _) -> {})).isEqualTo(DiskVerdict.LOST);
+        assertThat(openAs(TestCluster.CLUSTER_ID, 1).replayWal((_, _) -> {})).isEqualTo(DiskState.LOST);
     }
 
     private NodeStorage openAs(String clusterId, int nodeId) throws IOException {

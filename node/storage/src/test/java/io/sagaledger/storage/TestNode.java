@@ -2,7 +2,7 @@ package io.sagaledger.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sagaledger.consensus.DiskVerdict;
+import io.sagaledger.consensus.DiskState;
 import io.sagaledger.replica.ShardStore;
 import io.sagaledger.storage.file.Witness;
 import java.io.IOException;
@@ -25,7 +25,7 @@ final class TestNode implements Witness, StorageListener {
     StorageSizes sizes = StorageSizes.SMALL;
     NodeStorage storage;
     ShardStore store;
-    DiskVerdict verdict;
+    DiskState diskState;
     long syncedPosition;
     Throwable fatalError;
 
@@ -46,7 +46,7 @@ final class TestNode implements Witness, StorageListener {
         var config = new StorageConfig(
                 TestCluster.CLUSTER_ID, id, cluster.random.nextLong(), StorageConfig.MIN_RETENTION_MILLIS, sizes);
         storage = NodeStorage.open(config, createPorts());
-        verdict = storage.replayWal((_, record) -> replayedRecords.add(record));
+        diskState = storage.replayWal((_, record) -> replayedRecords.add(record));
         openShard();
     }
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.LittleEndian;
-import io.sagaledger.consensus.DiskVerdict;
+import io.sagaledger.consensus.DiskState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +22,7 @@ class WalTest {
 
     @Test
     void startsIntactAndEmptyAfterFormat() {
-        assertThat(node.verdict).isEqualTo(DiskVerdict.INTACT);
+        assertThat(node.diskState).isEqualTo(DiskState.INTACT);
         assertThat(node.replayedRecords).isEmpty();
     }
 
@@ -31,7 +31,7 @@ class WalTest {
         for (int start = 0; start < 600; start += 200) {
             commitRecords(start, start + 200);
             node.restartProcess();
-            assertThat(node.verdict).isEqualTo(DiskVerdict.INTACT);
+            assertThat(node.diskState).isEqualTo(DiskState.INTACT);
             assertThat(getReplayedNumbers()).isEqualTo(listNumbers(0, start + 200));
         }
     }
@@ -57,38 +57,38 @@ class WalTest {
     }
 
     @Test
-    void repeatsRebootedVerdictUntilFirstSync() throws IOException {
+    void repeatsRebootedDiskStateUntilFirstSync() throws IOException {
         commitRecords(0, 100);
         node.rebootHost();
         node.storage.getWal().releaseBefore(90);
         node.cluster.drainEvents();
         node.restartProcess();
-        assertThat(node.verdict).isEqualTo(DiskVerdict.REBOOTED);
+        assertThat(node.diskState).isEqualTo(DiskState.REBOOTED);
         commitRecords(100, 101);
         node.restartProcess();
-        assertThat(node.verdict).isEqualTo(DiskVerdict.INTACT);
+        assertThat(node.diskState).isEqualTo(DiskState.INTACT);
     }
 
     @Test
     void treatsEmptyDirectoryAsLost() throws IOException {
         node.disk = new MemoryDisk();
         node.rebootHost();
-        assertThat(node.verdict).isEqualTo(DiskVerdict.LOST);
+        assertThat(node.diskState).isEqualTo(DiskState.LOST);
         commitRecords(0, 1);
         node.restartProcess();
-        assertThat(node.verdict).isEqualTo(DiskVerdict.INTACT);
+        assertThat(node.diskState).isEqualTo(DiskState.INTACT);
     }
 
     @Test
-    void detectsOldCopyAndRepeatsVerdictAfterReboot() throws IOException {
+    void detectsOldCopyAndRepeatsDiskStateAfterReboot() throws IOException {
         commitRecords(0, 5);
         MemoryDisk oldCopy = node.disk.createCopy();
         commitRecords(5, 6);
         node.disk = oldCopy;
         node.restartProcess();
-        assertThat(node.verdict).isEqualTo(DiskVerdict.LOST);
+        assertThat(node.diskState).isEqualTo(DiskState.LOST);
         node.rebootHost();
-        assertThat(node.verdict).isEqualTo(DiskVerdict.LOST);
+        assertThat(node.diskState).isEqualTo(DiskState.LOST);
         assertThat(getReplayedNumbers()).isEqualTo(listNumbers(0, 5));
     }
 
@@ -101,7 +101,7 @@ class WalTest {
         commitRecords(0, 3);
         node.disk = oldCopy;
         node.restartProcess();
-        assertThat(node.verdict).isEqualTo(DiskVerdict.LOST);
+        assertThat(node.diskState).isEqualTo(DiskState.LOST);
     }
 
     @Test
@@ -136,7 +136,7 @@ class WalTest {
         node.cluster.drainEvents();
         assertThat(node.disk.getTotalBytes("wal/")).isLessThanOrEqualTo(3L * node.sizes.walSegmentBytes());
         node.restartProcess();
-        assertThat(node.verdict).isEqualTo(DiskVerdict.INTACT);
+        assertThat(node.diskState).isEqualTo(DiskState.INTACT);
         assertThat(getReplayedNumbers()).endsWith(1999);
     }
 
@@ -154,9 +154,9 @@ class WalTest {
             crashed = node.disk.hasFailed();
             crashDuringRecovery();
             node.recoverFromCrash();
-            assertThat(node.verdict)
+            assertThat(node.diskState)
                     .as("operationCount=%d, %s", operationCount, node.warnings)
-                    .isEqualTo(DiskVerdict.INTACT);
+                    .isEqualTo(DiskState.INTACT);
             assertThat(getReplayedNumbers()
                             .containsAll(listNumbers(Math.max(0, acknowledgedCount - 10), acknowledgedCount)))
                     .isTrue();
@@ -184,16 +184,16 @@ class WalTest {
             List<Integer> replayed = getReplayedNumbers();
             assertThat(replayed).isEqualTo(listNumbers(0, replayed.size()));
             if (!witnessLost) {
-                assertThat(replayed.size() == 100 || node.verdict == DiskVerdict.LOST)
+                assertThat(replayed.size() == 100 || node.diskState == DiskState.LOST)
                         .as("seed=%d", seed)
                         .isTrue();
             } else if (seed % 4 > 1 && replayed.size() < 99) {
                 // Without a witness, only damage to the end of the log can pass for a torn write.
-                assertThat(node.verdict).as("seed=%d", seed).isEqualTo(DiskVerdict.LOST);
+                assertThat(node.diskState).as("seed=%d", seed).isEqualTo(DiskState.LOST);
             }
             commitRecords(0, 1);
             node.restartProcess();
-            assertThat(node.verdict).isEqualTo(DiskVerdict.INTACT);
+            assertThat(node.diskState).isEqualTo(DiskState.INTACT);
         }
     }
 

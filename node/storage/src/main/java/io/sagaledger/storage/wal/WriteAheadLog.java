@@ -1,6 +1,6 @@
 package io.sagaledger.storage.wal;
 
-import io.sagaledger.consensus.DiskVerdict;
+import io.sagaledger.consensus.DiskState;
 import io.sagaledger.consensus.WalWriter;
 import io.sagaledger.storage.StorageConfig;
 import io.sagaledger.storage.StorageCounters;
@@ -89,13 +89,13 @@ public final class WriteAheadLog implements WalWriter, Closeable {
     }
 
     /** Makes the surviving records durable and passes each, with its position, to {@code consumer}. */
-    public DiskVerdict replayRecords(ObjLongConsumer<byte[]> consumer) throws IOException {
+    public DiskState replayRecords(ObjLongConsumer<byte[]> consumer) throws IOException {
         Witness.Mark mark = ports.witness().readMark();
         WalScan scan = WalScan.scanDirectory(directory);
-        DiskVerdict verdict = recordVerdict(scan, mark);
+        DiskState diskState = recordDiskState(scan, mark);
         scan.discardUnverified(mark);
         List<WalSegment> segments = scan.getSegments();
-        if (verdict == DiskVerdict.INTACT) {
+        if (diskState == DiskState.INTACT) {
             // Consensus may acknowledge a replayed batch that the previous run synced but did not witness.
             ports.witness().writeMark(segments.getLast().lastBatch().getMark());
         }
@@ -103,21 +103,21 @@ public final class WriteAheadLog implements WalWriter, Closeable {
         pool.preallocateFile(sizes.walInitialSegmentBytes());
         counters.walDiskBytes().set(directory.getOpenFileBytes());
         scan.replayRecords(consumer);
-        return verdict;
+        return diskState;
     }
 
-    private DiskVerdict recordVerdict(WalScan scan, Witness.@Nullable Mark mark) throws IOException {
+    private DiskState recordDiskState(WalScan scan, Witness.@Nullable Mark mark) throws IOException {
         String loss = directory.listFiles().contains(LOST_MARKER)
                 ? "an earlier start found the WAL incomplete"
                 : scan.findLoss(mark);
         if (loss == null) {
-            return mark == null ? DiskVerdict.REBOOTED : DiskVerdict.INTACT;
+            return mark == null ? DiskState.REBOOTED : DiskState.INTACT;
         }
         ports.listener().onWarning(loss + "; the node recovers from its peers");
         directory.closeFile(directory.createFile(LOST_MARKER));
         directory.syncEntries();
         lostMarkerPresent = true;
-        return DiskVerdict.LOST;
+        return DiskState.LOST;
     }
 
     @Override
@@ -165,7 +165,7 @@ public final class WriteAheadLog implements WalWriter, Closeable {
             }
             batchReleasePosition = request.releasePosition();
         }
-        // The first commit ends a REBOOTED or LOST verdict, so it must contain the records that start the recovery.
+        // The first commit ends a REBOOTED or LOST disk state, so it must contain the records that start the recovery.
         if (writer.hasRecords() || (hasCommitted && writer.canReleaseSegment(batchReleasePosition))) {
             commitBatch(batchReleasePosition);
         }

@@ -7,7 +7,7 @@ import io.sagaledger.consensus.ConsensusCommands;
 import io.sagaledger.consensus.ConsensusConfig;
 import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.consensus.ConsensusPorts;
-import io.sagaledger.consensus.DiskVerdict;
+import io.sagaledger.consensus.DiskState;
 import io.sagaledger.consensus.FrameSender;
 import io.sagaledger.model.Principal;
 import io.sagaledger.model.Request;
@@ -72,7 +72,7 @@ public final class NodeProcess {
         storage = openStorage(bootNonce);
         wal = new CheckedWalWriter(storage.getWal(), context.checker(), node);
         consensus = createConsensus(bootNonce);
-        DiskVerdict verdict = storage.replayWal((position, record) -> {
+        DiskState diskState = storage.replayWal((position, record) -> {
             wal.onReplayed(position, record);
             consensus.replayWalRecord(position, record);
         });
@@ -82,8 +82,8 @@ public final class NodeProcess {
             workers.add(createWorker(worker, bootNonce));
         }
 
-        node.onStarted(verdict);
-        placement.startReplicas(consensus, verdict);
+        node.onStarted(diskState);
+        placement.startReplicas(consensus, diskState);
         placementLoop.startLoop(this::tickPlacement);
         consensusLoop.startLoop(consensus::flushOutput);
         tickStorage();
@@ -376,13 +376,13 @@ public final class NodeProcess {
 
         @Override
         public void postApprovals(
-                ApprovalBatch batch, Consumer<Map<TransferId, ApprovalBatch.Verdict>> onVerdicts, Runnable onFailure) {
+                ApprovalBatch batch, Consumer<Map<TransferId, ApprovalBatch.Verdict>> onDiskStates, Runnable onFailure) {
             context.checker().checkApprovalCall(node, batch);
             context.approvalEndpoint()
                     .receivePost(
                             batch,
                             tasks,
-                            verdicts -> loop.execute(() -> onVerdicts.accept(verdicts)),
+                            diskStates -> loop.execute(() -> onDiskStates.accept(diskStates)),
                             () -> loop.execute(onFailure));
         }
 

@@ -3,7 +3,7 @@ package io.sagaledger.simulator.cluster;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 
 import io.sagaledger.codec.MalformedDataException;
-import io.sagaledger.consensus.DiskVerdict;
+import io.sagaledger.consensus.DiskState;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.simulator.disk.InjectedIoException;
 import io.sagaledger.simulator.disk.SimulatedDisk;
@@ -190,20 +190,20 @@ public final class SimulatedNode {
         return witness;
     }
 
-    void onStarted(DiskVerdict verdict) {
-        TraceEvent event = switch (verdict) {
+    void onStarted(DiskState diskState) {
+        TraceEvent event = switch (diskState) {
             case INTACT -> TraceEvent.STARTED_INTACT;
             case REBOOTED -> TraceEvent.STARTED_REBOOTED;
             case LOST -> TraceEvent.STARTED_LOST;
         };
         context.trace().recordEvent(event, this);
-        if (verdict != DiskVerdict.INTACT) {
+        if (diskState != DiskState.INTACT) {
             // A needless recovery would make progress depend on more than three sites.
             Invariant.DISK_VERDICT.checkCondition(
-                    isDamaged() || (verdict == DiskVerdict.REBOOTED && !recovered),
-                    "node=%s has verdict=%s for an undamaged disk",
+                    isDamaged() || (diskState == DiskState.REBOOTED && !recovered),
+                    "node=%s has diskState=%s for an undamaged disk",
                     this,
-                    verdict);
+                    diskState);
             recovered = false;
             onTransition();
         }

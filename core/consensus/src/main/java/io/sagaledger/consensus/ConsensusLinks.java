@@ -9,36 +9,36 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The links to all nodes that share a group with this one. Batches their messages into frames. */
-final class PeerLinks {
+final class ConsensusLinks {
     /** A frame ends with the message that takes its entry payloads past this size. */
     private static final long FRAME_PAYLOAD_BYTES = 2 << 20;
 
     private final ConsensusConfig config;
     private final NodeTime time;
     private final FrameSender sender;
-    private final Map<Integer, PeerLink> links = new TreeMap<>();
+    private final Map<Integer, ConsensusLink> links = new TreeMap<>();
     private final ByteWriter buffer = new ByteWriter();
     private long summaryVersion = 1;
     private long sentSummaryVersion;
 
-    PeerLinks(ConsensusConfig config, NodeTime time, FrameSender sender) {
+    ConsensusLinks(ConsensusConfig config, NodeTime time, FrameSender sender) {
         this.config = config;
         this.time = time;
         this.sender = sender;
     }
 
     /** Returns the link to {@code node}. The link to the local node is never connected and sends nothing. */
-    PeerLink openLink(int node) {
-        return node == config.nodeId() ? new PeerLink(time) : links.computeIfAbsent(node, _ -> new PeerLink(time));
+    ConsensusLink openLink(int node) {
+        return node == config.nodeId() ? new ConsensusLink(time) : links.computeIfAbsent(node, _ -> new ConsensusLink(time));
     }
 
     @Nullable
-    PeerLink findLink(int node) {
+    ConsensusLink findLink(int node) {
         return links.get(node);
     }
 
     /** Closes the links that no replica uses, and republishes the summaries because the shared groups changed. */
-    void onMembershipChanged(Collection<Replica> replicas) {
+    void onMembershipChanged(Collection<RaftReplica> replicas) {
         links.keySet().removeIf(node -> replicas.stream().noneMatch(replica -> replica.hasPeer(node)));
         onSummaryChanged();
     }
@@ -48,11 +48,11 @@ final class PeerLinks {
     }
 
     void refillCatchUpBudgets() {
-        links.values().forEach(PeerLink::refillCatchUpBudget);
+        links.values().forEach(ConsensusLink::refillCatchUpBudget);
     }
 
-    void sendFrames(Collection<Replica> replicas) {
-        for (Map.Entry<Integer, PeerLink> entry : links.entrySet()) {
+    void sendFrames(Collection<RaftReplica> replicas) {
+        for (Map.Entry<Integer, ConsensusLink> entry : links.entrySet()) {
             if (entry.getValue().isFrameDue() || sentSummaryVersion != summaryVersion) {
                 drainOutbox(entry.getKey(), entry.getValue(), replicas);
             }
@@ -60,7 +60,7 @@ final class PeerLinks {
         sentSummaryVersion = summaryVersion;
     }
 
-    private void drainOutbox(int node, PeerLink link, Collection<Replica> replicas) {
+    private void drainOutbox(int node, ConsensusLink link, Collection<RaftReplica> replicas) {
         List<ReplicaSummary> summaries =
                 link.hasConfirmedSummaries(summaryVersion) ? null : collectSummaries(node, replicas);
         List<Envelope> outbox = link.getOutbox();
@@ -74,9 +74,9 @@ final class PeerLinks {
         outbox.clear();
     }
 
-    private static List<ReplicaSummary> collectSummaries(int node, Collection<Replica> replicas) {
+    private static List<ReplicaSummary> collectSummaries(int node, Collection<RaftReplica> replicas) {
         List<ReplicaSummary> summaries = new ArrayList<>();
-        for (Replica replica : replicas) {
+        for (RaftReplica replica : replicas) {
             if (replica.hasPeer(node)) {
                 summaries.add(replica.getSummary());
             }

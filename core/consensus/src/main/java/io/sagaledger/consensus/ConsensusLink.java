@@ -7,7 +7,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The failure detector, cached summaries and outgoing messages for one peer node, shared by all groups. */
-final class PeerLink {
+final class ConsensusLink {
     /** 12 MB/s above the rate of new entries, so a follower gains on the log at any load. Four such links keep its workers busy. */
     private static final long CATCH_UP_BYTES_PER_TICK = 120_000;
 
@@ -15,31 +15,31 @@ final class PeerLink {
     private final List<Envelope> outbox = new ArrayList<>();
     private final Map<Integer, ReplicaSummary> summaries = new HashMap<>();
 
-    private Frame.Stamp newestStamp = Frame.Stamp.NONE;
+    private FrameId newestFrameId = FrameId.NONE;
     /** The echo in the newest frame, if it refers to this process. */
-    private Frame.Stamp echo = Frame.Stamp.NONE;
+    private FrameId echo = FrameId.NONE;
 
     private long cachedSummaryVersion;
     private long receiveNanos;
     private long sendNanos;
     private long catchUpBudgetBytes = CATCH_UP_BYTES_PER_TICK;
 
-    PeerLink(NodeTime time) {
+    ConsensusLink(NodeTime time) {
         this.time = time;
     }
 
     /** Frames of different processes have no order. A delayed one is corrected by the next from the live process. */
     boolean isNewest(Frame frame) {
-        return frame.stamp().bootNonce() != newestStamp.bootNonce()
-                || frame.stamp().sendNanos() > newestStamp.sendNanos();
+        return frame.id().bootNonce() != newestFrameId.bootNonce()
+                || frame.id().sendNanos() > newestFrameId.sendNanos();
     }
 
     /** Records the newest frame and returns whether the cached summaries changed. */
     boolean recordFrame(Frame frame, long localBootNonce) {
-        boolean changed = frame.stamp().bootNonce() != newestStamp.bootNonce()
-                || frame.stamp().summaryVersion() != cachedSummaryVersion;
-        newestStamp = frame.stamp();
-        echo = frame.echo().bootNonce() == localBootNonce ? frame.echo() : Frame.Stamp.NONE;
+        boolean changed = frame.id().bootNonce() != newestFrameId.bootNonce()
+                || frame.id().summaryVersion() != cachedSummaryVersion;
+        newestFrameId = frame.id();
+        echo = frame.echo().bootNonce() == localBootNonce ? frame.echo() : FrameId.NONE;
         receiveNanos = time.getNanos();
         if (changed) {
             replaceSummaries(frame.summaries());
@@ -52,7 +52,7 @@ final class PeerLink {
         cachedSummaryVersion = 0;
         if (received != null) {
             received.forEach(summary -> summaries.put(summary.group(), summary));
-            cachedSummaryVersion = newestStamp.summaryVersion();
+            cachedSummaryVersion = newestFrameId.summaryVersion();
         }
     }
 
@@ -63,7 +63,7 @@ final class PeerLink {
     }
 
     long getBootNonce() {
-        return newestStamp.bootNonce();
+        return newestFrameId.bootNonce();
     }
 
     long getReceiveNanos() {
@@ -109,8 +109,8 @@ final class PeerLink {
             List<Envelope> envelopes) {
         sendNanos = Math.max(sendNanos + 1, time.getNanos());
         return new Frame(
-                new Frame.Stamp(bootNonce, sendNanos, summaryVersion),
-                new Frame.Stamp(newestStamp.bootNonce(), newestStamp.sendNanos(), cachedSummaryVersion),
+                new FrameId(bootNonce, sendNanos, summaryVersion),
+                new FrameId(newestFrameId.bootNonce(), newestFrameId.sendNanos(), cachedSummaryVersion),
                 time.getNanos() - receiveNanos,
                 time.getWallMillis(),
                 localSummaries,

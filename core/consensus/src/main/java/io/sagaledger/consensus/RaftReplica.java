@@ -5,7 +5,7 @@ import static io.sagaledger.consensus.NodeIds.SITE_COUNT;
 import org.jspecify.annotations.Nullable;
 
 /** One group on one node. Filters input by incarnation and term, routes it, and performs the role transitions. */
-final class Replica {
+final class RaftReplica {
     private static final byte[] FIRST_ENTRY_PAYLOAD = new byte[0];
 
     private final NodeContext node;
@@ -13,7 +13,7 @@ final class Replica {
     private final EntryDelivery delivery;
     private final CommitTracker commits;
     private final AppendReceiver receiver;
-    private final LeaderSupport support;
+    private final FollowerLease followerLease;
     private final Election election;
     private final ReadBarriers reads;
     private final StatusPublisher publisher;
@@ -25,17 +25,17 @@ final class Replica {
 
     private boolean flushNeeded = true;
 
-    Replica(RaftState state, LogPosition checkpoint) {
+    RaftReplica(RaftState state, LogPosition checkpoint) {
         this.node = state.node;
         this.state = state;
         state.adoptCheckpoint(checkpoint);
         delivery = new EntryDelivery(state, checkpoint);
         commits = new CommitTracker(state);
         receiver = new AppendReceiver(state, commits, delivery);
-        support = new LeaderSupport(state);
-        election = new Election(state, support, delivery);
+        followerLease = new FollowerLease(state);
+        election = new Election(state, followerLease, delivery);
         reads = new ReadBarriers(state);
-        publisher = new StatusPublisher(state, support, delivery, receiver);
+        publisher = new StatusPublisher(state, followerLease, delivery, receiver);
         recovery = state.isRecovering() ? new Recovery(state, delivery) : null;
     }
 
@@ -80,7 +80,7 @@ final class Replica {
             case Message.VoteRequest request -> election.onVoteRequest(site, request);
             case Message.VoteGrant grant -> election.onVoteGrant(site, grant);
             case Message.LogExtension extension -> election.onLogExtension(extension.slice());
-            case Message.TransferRequest _ when leadership != null -> leadership.onTransferRequest(site);
+            case Message.LeadershipTransferRequest _ when leadership != null -> leadership.onTransferRequest(site);
             case Message.TimeoutNow _ when leadership == null -> election.onTimeoutNow();
             default -> {}
         }
@@ -102,16 +102,16 @@ final class Replica {
         }
         state.members.setSummary(site, summary);
         if (summary != null) {
-            support.releaseTerm(summary.releasedTerm());
+            followerLease.releaseTerm(summary.releasedTerm());
         }
         if (leadership != null) {
             leadership.observeFollower(site, summary);
         } else if (summary != null && summary.role() == Role.LEADER && summary.term() == state.getTerm()) {
             state.setRole(Role.FOLLOWER);
-            support.startSupport(site);
+            followerLease.startSupport(site);
             election.resetBackoff();
-        } else if (support.getLeaderSite() == site) {
-            support.endSupport();
+        } else if (followerLease.getLeaderSite() == site) {
+            followerLease.endSupport();
         }
     }
 
@@ -130,11 +130,11 @@ final class Replica {
     private void mergeIncarnations(Incarnations received) {
         Incarnations known = state.getIncarnations();
         if (received.get(node.site) > known.get(node.site) && recovery == null) {
-            // Another node has recovered this site's voter. The verdict is persisted before the vector, so that no
+            // Another node has recovered this site's voter. The disk state is persisted before the vector, so that no
             // crash can leave this replica voting under the other node's incarnation.
             becomeFollower();
             commits.discardAllAcks();
-            state.setVerdict(DiskVerdict.LOST);
+            state.setDiskState(DiskState.LOST);
             recovery = new Recovery(state, delivery);
         }
         for (int site = 0; site < SITE_COUNT; site++) {
@@ -151,8 +151,8 @@ final class Replica {
         commits.discardAck(site);
         election.discardVote(site);
         reads.discardReplies(site);
-        if (support.getLeaderSite() == site) {
-            support.endSupport();
+        if (followerLease.getLeaderSite() == site) {
+            followerLease.endSupport();
         }
         if (leadership != null) {
             leadership.resetFollower(site);
@@ -172,10 +172,10 @@ final class Replica {
     private void becomeFollower() {
         if (leadership != null) {
             leadership = null;
-            support.releaseTerm(state.getTerm());
+            followerLease.releaseTerm(state.getTerm());
         }
         state.setRole(Role.FOLLOWER);
-        support.endSupport();
+        followerLease.endSupport();
         election.restartTimer();
     }
 
@@ -191,8 +191,8 @@ final class Replica {
         recovery = null;
         // An earlier incarnation may have voted in any term up to this one. A vote for the local site abstains.
         state.setTermAndVote(state.getTerm(), node.site);
-        state.setVerdict(DiskVerdict.INTACT);
-        support.assumeUnknownSupport();
+        state.setDiskState(DiskState.INTACT);
+        followerLease.assumeUnknownSupport();
         election.restartTimer();
     }
 
@@ -275,7 +275,7 @@ final class Replica {
 
     void forceRecovery() {
         if (recovery != null) {
-            recovery.waiveQuorum();
+            recovery.forceRecovery();
         }
     }
 
@@ -296,11 +296,11 @@ final class Replica {
 
     /** Returns the site of a connected leader on another node, or {@link NodeIds#NONE}. */
     int getRemoteLeaderSite() {
-        return support.hasConnectedLeader() ? support.getLeaderSite() : NodeIds.NONE;
+        return followerLease.hasConnectedLeader() ? followerLease.getLeaderSite() : NodeIds.NONE;
     }
 
     boolean isCatchingUp() {
-        return support.hasConnectedLeader() && (recovery != null || !receiver.isCaughtUp() || delivery.isLagging());
+        return followerLease.hasConnectedLeader() && (recovery != null || !receiver.isCaughtUp() || delivery.isLagging());
     }
 
     RaftState getState() {

@@ -1,7 +1,7 @@
 package io.sagaledger.consensus;
 
 /** The follower's side of the lease: it withholds its vote while a leader may still count on its support. */
-final class LeaderSupport {
+final class FollowerLease {
     private final RaftState state;
     private final NodeTime time;
 
@@ -11,7 +11,7 @@ final class LeaderSupport {
     private long releasedTerm;
     private long unknownSupportNanos;
 
-    LeaderSupport(RaftState state) {
+    FollowerLease(RaftState state) {
         this.state = state;
         this.time = state.node.time;
         assumeUnknownSupport();
