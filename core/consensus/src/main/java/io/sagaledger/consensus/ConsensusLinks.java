@@ -29,7 +29,9 @@ final class ConsensusLinks {
 
     /** Returns the link to {@code node}. The link to the local node is never connected and sends nothing. */
     ConsensusLink openLink(int node) {
-        return node == config.nodeId() ? new ConsensusLink(time) : links.computeIfAbsent(node, _ -> new ConsensusLink(time));
+        return node == config.nodeId()
+                ? new ConsensusLink(time)
+                : links.computeIfAbsent(node, _ -> new ConsensusLink(time));
     }
 
     @Nullable

@@ -300,7 +300,8 @@ final class RaftReplica {
     }
 
     boolean isCatchingUp() {
-        return followerLease.hasConnectedLeader() && (recovery != null || !receiver.isCaughtUp() || delivery.isLagging());
+        return followerLease.hasConnectedLeader()
+                && (recovery != null || !receiver.isCaughtUp() || delivery.isLagging());
     }
 
     RaftState getState() {

@@ -55,7 +55,8 @@ final class WalReplay {
         HardState stored = hardStates.getOrDefault(
                 spec.group(), HardState.createInitial(spec, empty ? DiskState.INTACT : DiskState.LOST));
         LogPosition checkpoint = spec.checkpoint();
-        DiskState diskState = stored.diskState().compareTo(startupDiskState) > 0 ? stored.diskState() : startupDiskState;
+        DiskState diskState =
+                stored.diskState().compareTo(startupDiskState) > 0 ? stored.diskState() : startupDiskState;
         if (hasGap(getLog(spec.group()), stored, checkpoint)) {
             diskState = DiskState.LOST;
         }
