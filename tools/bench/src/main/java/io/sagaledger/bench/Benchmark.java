@@ -20,7 +20,7 @@ import io.sagaledger.bench.cluster.ShardDirectory;
 import io.sagaledger.bench.cluster.TargetCluster;
 import io.sagaledger.bench.load.Phase;
 import io.sagaledger.bench.load.WorkerPool;
-import io.sagaledger.bench.metrics.Findings;
+import io.sagaledger.bench.metrics.ViolationLog;
 import io.sagaledger.bench.report.DiskReport;
 import io.sagaledger.bench.report.LoadReport;
 import io.sagaledger.bench.report.PreloadReport;
@@ -45,7 +45,7 @@ final class Benchmark {
     private final TargetCluster cluster;
     private final PrintWriter progress;
     private final StageTimer stages;
-    private final Findings findings = new Findings();
+    private final ViolationLog violationLog = new ViolationLog();
     private final ExpectedBalances balances;
 
     Benchmark(BenchOptions options, Scenario scenario, TargetCluster cluster, PrintWriter progress) {
@@ -71,10 +71,10 @@ final class Benchmark {
                                 homeSiteIndex,
                                 readShardDirectory(admin),
                                 history,
-                                findings::addViolation));
-                EventFollower events = options.followEvents ? new EventFollower(access, health, findings) : null) {
+                                violationLog::addViolation));
+                EventFollower events = options.followEvents ? new EventFollower(access, health, violationLog) : null) {
             admin.checkReachable();
-            var environment = new Scenario.Environment(access, admin, workers, findings);
+            var environment = new Scenario.Environment(access, admin, workers, violationLog);
             Scenario.Driver driver = scenario.createDriver(environment, faults);
             createAccounts(workers, driver);
             stages.startStage("prepare", "Preparing the load");
@@ -179,7 +179,7 @@ final class Benchmark {
                 new LoadRun(cluster, environment, scenario.getPhases(), progress).runLoad(driver, faults, resources);
         EventFollower.Summary eventSummary = events == null ? null : events.stopFollowing(EVENT_CATCH_UP_TIMEOUT);
         FinalCheck.Summary checks = runFinalCheck(environment, driver, events);
-        collectNodeExits().forEach(findings::addViolation);
+        collectNodeExits().forEach(violationLog::addViolation);
         DiskReport disk = DiskReport.fromUsage(
                 diskBytesBefore,
                 resources.measureDiskUsage(),
@@ -188,9 +188,9 @@ final class Benchmark {
         return new Report(
                 settings,
                 load.selectHeadlineRate(),
-                findings.getMissCauses(),
-                findings.getViolationCount(),
-                findings.getViolations(),
+                violationLog.getMissCauses(),
+                violationLog.getViolationCount(),
+                violationLog.getViolations(),
                 checks,
                 load.faults(),
                 disk,
@@ -215,7 +215,7 @@ final class Benchmark {
             throws InterruptedException {
         var check = new FinalCheck(
                 environment.workers(),
-                new LedgerChecker(balances, scenario.getFees(), findings),
+                new LedgerChecker(balances, scenario.getFees(), violationLog),
                 options.checkFraction);
         try {
             stages.startStage("check_keys", "Checking the keys");
@@ -226,7 +226,7 @@ final class Benchmark {
             check.checkAudit(environment.admin().getDeepAudit(options.currency), cluster.isExclusive());
         } catch (IOException exception) {
             // The measurements are still worth reporting, but a run whose answers are unchecked must fail.
-            findings.addViolation("the final check did not finish: " + exception.getMessage());
+            violationLog.addViolation("the final check did not finish: " + exception.getMessage());
         }
         return check.getSummary();
     }

@@ -54,7 +54,7 @@ final class LoadRun {
         clock = new RunClock(
                 System.nanoTime() + START_DELAY_NANOS, phases.getFirst().measureSecond());
         List<Recorder> recorders = Stream.generate(
-                        () -> new Recorder(new MetricsTimeline(clock), environment.findings()))
+                        () -> new Recorder(new MetricsTimeline(clock), environment.violationLog()))
                 .limit(environment.workers().getWorkerCount())
                 .toList();
         run = new Scenario.Run(clock, recorders, new TakeoverTracker(clock));

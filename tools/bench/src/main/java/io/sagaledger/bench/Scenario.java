@@ -12,8 +12,8 @@ import io.sagaledger.bench.load.Activity;
 import io.sagaledger.bench.load.Phase;
 import io.sagaledger.bench.load.Recorder;
 import io.sagaledger.bench.load.WorkerPool;
-import io.sagaledger.bench.metrics.Findings;
 import io.sagaledger.bench.metrics.RunClock;
+import io.sagaledger.bench.metrics.ViolationLog;
 import io.sagaledger.bench.report.PreloadReport;
 import java.io.IOException;
 import java.util.List;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** A source of traffic: a generated workload or a recorded trace. */
 public interface Scenario {
     /** What a scenario needs to send traffic. */
-    record Environment(ClusterAccess cluster, AdminClient admin, WorkerPool workers, Findings findings) {}
+    record Environment(ClusterAccess cluster, AdminClient admin, WorkerPool workers, ViolationLog violationLog) {}
 
     /** The state that exists only once the load starts. There is one recorder per worker. */
     record Run(RunClock clock, List<Recorder> recorders, TakeoverTracker takeovers) {}

@@ -83,14 +83,14 @@ public final class Simulation {
         workload.startClients();
         boolean productive = scheduler.runUntil(
                 () -> workload.getCompletedCount() >= MIN_COMPLETED_TRANSFERS, SimulatedCluster.LIVENESS_TIMEOUT_NANOS);
-        Invariant.NON_VACUOUS_RUN.checkCondition(
+        Invariant.WORKLOAD_COVERAGE.checkCondition(
                 productive, "the workload completed only %s transfers", workload.getCompletedCount());
     }
 
     private void runFaultPhase(FaultInjector faults) {
         trace.recordEvent(TraceEvent.PHASE_STARTED, "faults");
         faults.startFaults();
-        scheduler.runFor(Randoms.drawLogUniform(random, MIN_FAULT_PHASE_NANOS, MAX_FAULT_PHASE_NANOS));
+        scheduler.runFor(Randoms.generateLogUniform(random, MIN_FAULT_PHASE_NANOS, MAX_FAULT_PHASE_NANOS));
         faults.stopFaults();
         cluster.getApprovalEndpoint().setFailureProbability(0);
     }
@@ -106,7 +106,7 @@ public final class Simulation {
             return;
         }
         List<SimulatedNode> majority =
-                cluster.getNodesOfSites(Randoms.drawElements(random, recoveredSites, NodeIds.QUORUM_SIZE));
+                cluster.getNodesOfSites(Randoms.chooseElements(random, recoveredSites, NodeIds.QUORUM_SIZE));
         trace.recordEvent(TraceEvent.PHASE_STARTED, "majority", majority);
         cluster.healNodes(majority);
         checkLiveness(majority);
@@ -126,7 +126,7 @@ public final class Simulation {
     private void checkLiveness(List<SimulatedNode> nodes) {
         scheduler.runFor(random.nextLong(MAX_LOADED_RECOVERY_NANOS));
         workload.setRunning(false);
-        probe.checkProgress(Randoms.drawElement(random, nodes));
-        historyChecker.awaitAllOutcomes(Randoms.drawElement(random, nodes));
+        probe.checkProgress(Randoms.chooseElement(random, nodes));
+        historyChecker.awaitAllOutcomes(Randoms.chooseElement(random, nodes));
     }
 }

@@ -9,10 +9,10 @@ import io.sagaledger.bench.cluster.AdminClient;
 import io.sagaledger.bench.cluster.ClusterAccess;
 import io.sagaledger.bench.cluster.Node;
 import io.sagaledger.bench.cluster.NodeHealth;
-import io.sagaledger.bench.metrics.Findings;
 import io.sagaledger.bench.metrics.LatencyKind;
 import io.sagaledger.bench.metrics.LatencySummary;
 import io.sagaledger.bench.metrics.Metrics;
+import io.sagaledger.bench.metrics.ViolationLog;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -42,7 +42,7 @@ public final class EventFollower implements AutoCloseable {
 
     private final ClusterAccess cluster;
     private final NodeHealth health;
-    private final Findings findings;
+    private final ViolationLog violationLog;
     private final LongHashSet idHashes = new LongHashSet();
     private final Metrics lagMetrics = new Metrics();
     private final AtomicLong eventCount = new AtomicLong();
@@ -52,10 +52,10 @@ public final class EventFollower implements AutoCloseable {
     private String cursor = "";
     private int connectionCount;
 
-    public EventFollower(ClusterAccess cluster, NodeHealth health, Findings findings) {
+    public EventFollower(ClusterAccess cluster, NodeHealth health, ViolationLog violationLog) {
         this.cluster = cluster;
         this.health = health;
-        this.findings = findings;
+        this.violationLog = violationLog;
     }
 
     public void startFollowing(String startCursor, Instant warmupEnd) {
@@ -80,7 +80,7 @@ public final class EventFollower implements AutoCloseable {
     /** Checks that a transfer that was terminal before {@link #stopFollowing} was in the stream. */
     public void checkDelivered(ExpectedSaga expected, Result lookup) {
         if (expected.outcome().observation().isTerminal() && !idHashes.contains(hashId(lookup.transferId))) {
-            findings.addViolation("the event stream omitted the terminal transfer " + lookup);
+            violationLog.addViolation("the event stream omitted the terminal transfer " + lookup);
         }
     }
 
@@ -145,7 +145,7 @@ public final class EventFollower implements AutoCloseable {
         var transfer = new Result();
         ResultParser.readBody(parser, transfer);
         if (!transfer.state.isTerminal()) {
-            findings.addViolation("the event stream contains the non-terminal transfer " + transfer);
+            violationLog.addViolation("the event stream contains the non-terminal transfer " + transfer);
         }
         // Events after the last cursor line repeat when the stream resumes.
         if (idHashes.add(hashId(transfer.transferId))

@@ -5,7 +5,7 @@ import io.sagaledger.bench.client.ApiRequest.SagaMode;
 import io.sagaledger.bench.client.Result;
 import io.sagaledger.bench.client.SagaState;
 import io.sagaledger.bench.cluster.AdminClient;
-import io.sagaledger.bench.metrics.Findings;
+import io.sagaledger.bench.metrics.ViolationLog;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -16,20 +16,20 @@ public final class LedgerChecker {
 
     private final ExpectedBalances balances;
     private final @Nullable FeeSchedule fees;
-    private final Findings findings;
+    private final ViolationLog violationLog;
 
     /** If {@code fees} is null the schedule is unknown, and each transfer's own {@code fee} is used. */
-    public LedgerChecker(ExpectedBalances balances, @Nullable FeeSchedule fees, Findings findings) {
+    public LedgerChecker(ExpectedBalances balances, @Nullable FeeSchedule fees, ViolationLog violationLog) {
         this.balances = balances;
         this.fees = fees;
-        this.findings = findings;
+        this.violationLog = violationLog;
     }
 
     /** Checks the lookup of one key, and applies the saga to the expected balances. */
     void checkSaga(ExpectedSaga expected, Result result) {
         String mismatch = findMismatch(expected, result);
         if (mismatch != null) {
-            findings.addViolation(
+            violationLog.addViolation(
                     "lookup of request=%s: expected %s, got %s".formatted(expected.request(), mismatch, result));
         }
         boolean completed = result.state == SagaState.COMPLETED;
@@ -63,7 +63,7 @@ public final class LedgerChecker {
                 || result.balance < 0
                 || result.balance + result.held != total
                 || !held.contains(result.held)) {
-            findings.addViolation("account=%d: expected balance+held=%d and held in %s, got %s"
+            violationLog.addViolation("account=%d: expected balance+held=%d and held in %s, got %s"
                     .formatted(accountId, total, held, result));
         }
     }
@@ -73,17 +73,18 @@ public final class LedgerChecker {
         long issued = balances.getInitialSum();
         ExpectedBalances.HeldRange held = balances.sumHeld();
         if (audit.issued() != audit.balances() + audit.openHolds()) {
-            findings.addViolation("audit: expected issued=balances+openHolds, got " + audit);
+            violationLog.addViolation("audit: expected issued=balances+openHolds, got " + audit);
         }
         // On a shared cluster an earlier run has already moved part of the issued total to the fee accounts.
         if (audit.issued() < issued || (exclusive && audit.issued() != issued)) {
-            findings.addViolation("audit: expected issued=%d, got %s".formatted(issued, audit));
+            violationLog.addViolation("audit: expected issued=%d, got %s".formatted(issued, audit));
         }
         if (audit.openHolds() < held.min() || (exclusive && audit.openHolds() > held.max())) {
-            findings.addViolation("audit: expected openHolds in %s, got %s".formatted(held, audit));
+            violationLog.addViolation("audit: expected openHolds in %s, got %s".formatted(held, audit));
         }
         if (exclusive && audit.inFlight() > balances.getOpenHoldCount()) {
-            findings.addViolation("audit: expected inFlight<=%d, got %s".formatted(balances.getOpenHoldCount(), audit));
+            violationLog.addViolation(
+                    "audit: expected inFlight<=%d, got %s".formatted(balances.getOpenHoldCount(), audit));
         }
     }
 

@@ -61,6 +61,7 @@ public abstract class MeasuredOperation extends Operation {
     }
 
     protected final void reportViolation(String expected, Result result) {
-        recorder.findings().addViolation("request=%s: expected %s, got %s".formatted(getRequest(), expected, result));
+        recorder.violationLog()
+                .addViolation("request=%s: expected %s, got %s".formatted(getRequest(), expected, result));
     }
 }

@@ -2,15 +2,15 @@ package io.sagaledger.bench.load;
 
 import io.sagaledger.bench.client.SagaState;
 import io.sagaledger.bench.metrics.Counter;
-import io.sagaledger.bench.metrics.Findings;
 import io.sagaledger.bench.metrics.LatencyKind;
 import io.sagaledger.bench.metrics.MetricsTimeline;
+import io.sagaledger.bench.metrics.ViolationLog;
 
 /** Where one worker's operations record what happened to them. */
-public record Recorder(MetricsTimeline timeline, Findings findings) {
+public record Recorder(MetricsTimeline timeline, ViolationLog violationLog) {
     public void recordMiss(LatencyKind kind, long scheduledNanos, String cause) {
         timeline.recordMiss(kind, scheduledNanos);
-        findings.addMissCause(cause);
+        violationLog.addMissCause(cause);
     }
 
     public void countTerminal(SagaState state, long nowNanos) {

@@ -53,7 +53,7 @@ final class EntryPager {
                 reportViolation("status=200", result);
             } else if (result.hasEntryGap || (cursor != null && result.newestEntrySequence != nextSequence)) {
                 session.recorder()
-                        .findings()
+                        .violationLog()
                         .addViolation(
                                 "entries of account=%d have a gap: the page starts at sequence=%d, has entryCount=%d and follows sequence=%d"
                                         .formatted(

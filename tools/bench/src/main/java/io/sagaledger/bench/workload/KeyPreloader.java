@@ -81,7 +81,7 @@ final class KeyPreloader {
                 job.submitRequest(plan.request(), result -> {
                     if (!original.permitsResult(result)) {
                         environment
-                                .findings()
+                                .violationLog()
                                 .addViolation("retry of request=%s after the preload: expected %s, got %s"
                                         .formatted(plan.request(), original, result));
                     }

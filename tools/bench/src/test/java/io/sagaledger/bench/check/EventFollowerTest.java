@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.bench.client.Result;
 import io.sagaledger.bench.client.SagaState;
-import io.sagaledger.bench.metrics.Findings;
+import io.sagaledger.bench.metrics.ViolationLog;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -15,8 +15,8 @@ class EventFollowerTest {
     @ParameterizedTest
     @CsvSource({"delivered, 0", "omitted, 1"})
     void reportsTerminalTransferThatStreamOmitted(String transferId, int expectedViolationCount) throws IOException {
-        var findings = new Findings();
-        var follower = new EventFollower(null, null, findings);
+        var violationLog = new ViolationLog();
+        var follower = new EventFollower(null, null, violationLog);
         String events = "{\"transfer\":{\"id\":\"delivered\",\"state\":\"completed\"}}\n{\"cursor\":\"c\"}\n";
         follower.readEvents(new ByteArrayInputStream(events.getBytes(StandardCharsets.UTF_8)));
         var lookup = new Result();
@@ -25,6 +25,6 @@ class EventFollowerTest {
 
         follower.checkDelivered(new ExpectedSaga(null, Outcome.fromResult(lookup), 1), lookup);
 
-        assertThat(findings.getViolationCount()).isEqualTo(expectedViolationCount);
+        assertThat(violationLog.getViolationCount()).isEqualTo(expectedViolationCount);
     }
 }

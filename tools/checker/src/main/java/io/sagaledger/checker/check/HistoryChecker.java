@@ -18,7 +18,7 @@ public final class HistoryChecker {
             new ApiContractCheck(),
             new EventStreamCheck(),
             new NodeHealthCheck(),
-            new VacuityCheck());
+            new WorkloadCoverageCheck());
 
     private HistoryChecker() {}
 

@@ -28,7 +28,7 @@ record FaultContext(
     }
 
     /** Leaves the current fault in effect for {@code duration}, during which three sites must make progress. */
-    void sustainFault(Duration duration, List<String> minoritySites) throws InterruptedException {
+    void waitForFaultDuration(Duration duration, List<String> minoritySites) throws InterruptedException {
         long startMicros = Micros.readClock();
         Thread.sleep(duration);
         history.appendEvent(
@@ -40,7 +40,7 @@ record FaultContext(
         history.appendEvent(new FaultInterval(fault + " " + sites, startMicros, Micros.readClock(), List.of(), false));
     }
 
-    Duration drawDuration(int minMillis, int maxMillis) {
+    Duration generateDuration(int minMillis, int maxMillis) {
         return Duration.ofMillis(random.nextInt(minMillis, maxMillis));
     }
 }

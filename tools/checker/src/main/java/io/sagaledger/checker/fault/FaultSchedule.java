@@ -48,7 +48,7 @@ public final class FaultSchedule {
                     .formatted(Duration.between(start, Instant.now()).toSeconds(), context.fault(), context.sites()));
             injectFault(context);
             supervisor.waitUntilRecovered(sites);
-            Thread.sleep(context.drawDuration(500, 3_000));
+            Thread.sleep(context.generateDuration(500, 3_000));
         }
     }
 

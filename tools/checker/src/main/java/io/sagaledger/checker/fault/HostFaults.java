@@ -34,21 +34,21 @@ final class HostFaults {
                 sites.getFirst(),
                 candidates.get(context.random().nextInt(candidates.size())).id());
         supervisor.destroyNodes(targets);
-        context.sustainFault(FaultContext.LONG_FAULT, List.of());
+        context.waitForFaultDuration(FaultContext.LONG_FAULT, List.of());
         supervisor.startNodes(targets);
     }
 
     void pauseSite() throws IOException, InterruptedException {
         cluster.getFaults().pauseNodes(context.getSite(0));
-        context.sustainFault(FaultContext.LONG_FAULT, context.getSite(0));
+        context.waitForFaultDuration(FaultContext.LONG_FAULT, context.getSite(0));
         cluster.getFaults().resumeNodes(context.getSite(0));
     }
 
     void killDuringTakeover() throws IOException, InterruptedException {
         supervisor.killNodes(context.getSite(0));
-        Thread.sleep(context.drawDuration(500, 1_500));
+        Thread.sleep(context.generateDuration(500, 1_500));
         supervisor.killNodes(context.getSite(1));
-        context.sustainFault(FaultContext.SHORT_FAULT, List.of());
+        context.waitForFaultDuration(FaultContext.SHORT_FAULT, List.of());
         supervisor.startNodes(sites.subList(0, 2));
     }
 
@@ -56,10 +56,10 @@ final class HostFaults {
     void killDuringCatchUp() throws IOException, InterruptedException {
         supervisor.destroyNodes(context.getSite(0));
         supervisor.startNodes(context.getSite(0));
-        Thread.sleep(context.drawDuration(1_000, 3_500));
+        Thread.sleep(context.generateDuration(1_000, 3_500));
         List<String> secondTarget = context.getSite(context.random().nextInt(2));
         supervisor.killNodes(secondTarget);
-        context.sustainFault(context.drawDuration(100, 2_000), List.of());
+        context.waitForFaultDuration(context.generateDuration(100, 2_000), List.of());
         supervisor.startNodes(secondTarget);
     }
 
@@ -71,7 +71,7 @@ final class HostFaults {
         supervisor.startNodes(context.getSite(2));
         context.recordOutage(startMicros);
         supervisor.waitUntilRecovered(sites.subList(2, sites.size()));
-        context.sustainFault(FaultContext.SHORT_FAULT, List.of());
+        context.waitForFaultDuration(FaultContext.SHORT_FAULT, List.of());
         supervisor.startNodes(sites.subList(0, 2));
     }
 
@@ -99,7 +99,7 @@ final class HostFaults {
         supervisor.startNodes(target);
         supervisor.waitUntilRecovered(target);
         cluster.getFaults().partitionNodes(sites.subList(3, 5));
-        context.sustainFault(FaultContext.SHORT_FAULT, sites.subList(3, 5));
+        context.waitForFaultDuration(FaultContext.SHORT_FAULT, sites.subList(3, 5));
 
         long startMicros = Micros.readClock();
         supervisor.killNodes(target);
@@ -119,7 +119,7 @@ final class HostFaults {
         Duration offset = CLOCK_OFFSETS.get(context.random().nextInt(CLOCK_OFFSETS.size()));
         for (Duration signedOffset : List.of(offset, offset.negated())) {
             cluster.setClockOffset(context.getSite(0), signedOffset);
-            context.sustainFault(FaultContext.SHORT_FAULT, List.of());
+            context.waitForFaultDuration(FaultContext.SHORT_FAULT, List.of());
         }
         cluster.setClockOffset(context.getSite(0), Duration.ZERO);
     }

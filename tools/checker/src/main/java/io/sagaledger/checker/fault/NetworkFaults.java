@@ -24,7 +24,7 @@ final class NetworkFaults {
     void isolateSites(int siteCount) throws IOException, InterruptedException {
         List<String> minority = sites.subList(0, siteCount);
         context.cluster().getFaults().partitionNodes(minority);
-        sustainAndHeal(FaultContext.LONG_FAULT, minority);
+        waitAndHealPartition(FaultContext.LONG_FAULT, minority);
     }
 
     void cutOneDirection() throws IOException, InterruptedException {
@@ -34,7 +34,7 @@ final class NetworkFaults {
                 .getFaults()
                 .setCutLinks(
                         context.random().nextBoolean() ? listLinks(minority, majority) : listLinks(majority, minority));
-        sustainAndHeal(PARTITION_DURATION, minority);
+        waitAndHealPartition(PARTITION_DURATION, minority);
     }
 
     /** Separates two pairs of sites; the fifth site reaches both, so there are two overlapping majorities. */
@@ -42,7 +42,7 @@ final class NetworkFaults {
         Set<Link> links = listLinks(sites.subList(0, 2), sites.subList(2, 4));
         links.addAll(listLinks(sites.subList(2, 4), sites.subList(0, 2)));
         context.cluster().getFaults().setCutLinks(links);
-        sustainAndHeal(PARTITION_DURATION, List.of());
+        waitAndHealPartition(PARTITION_DURATION, List.of());
     }
 
     /** Cuts and heals at intervals close to the lease duration. */
@@ -50,13 +50,14 @@ final class NetworkFaults {
         for (int flap = 0; flap < FLAP_COUNT; flap++) {
             List<String> minority = sites.subList(0, context.random().nextInt(1, 3));
             context.cluster().getFaults().partitionNodes(minority);
-            sustainAndHeal(context.drawDuration(200, 1_500), minority);
-            Thread.sleep(context.drawDuration(100, 800));
+            waitAndHealPartition(context.generateDuration(200, 1_500), minority);
+            Thread.sleep(context.generateDuration(100, 800));
         }
     }
 
-    private void sustainAndHeal(Duration duration, List<String> minority) throws IOException, InterruptedException {
-        context.sustainFault(duration, minority);
+    private void waitAndHealPartition(Duration duration, List<String> minority)
+            throws IOException, InterruptedException {
+        context.waitForFaultDuration(duration, minority);
         context.cluster().getFaults().setCutLinks(Set.of());
     }
 

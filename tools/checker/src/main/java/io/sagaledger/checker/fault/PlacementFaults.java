@@ -27,14 +27,14 @@ record PlacementFaults(FaultContext context) {
             // A replica moves only within its site.
             return;
         }
-        String source = drawNode(nodes);
-        Future<Boolean> evacuation = startRebalance(List.of("--exclude=" + source));
-        awaitSwitch(source, evacuation);
-        List<String> killTargets = List.of(drawNode(nodes));
+        String source = chooseNode(nodes);
+        Future<Boolean> drainCommand = startRebalance(List.of("--exclude=" + source));
+        awaitSwitch(source, drainCommand);
+        List<String> killTargets = List.of(chooseNode(nodes));
         context.supervisor().killNodes(killTargets);
-        context.sustainFault(FaultContext.SHORT_FAULT, List.of());
+        context.waitForFaultDuration(FaultContext.SHORT_FAULT, List.of());
         context.supervisor().startNodes(killTargets);
-        awaitCommand(evacuation);
+        awaitCommand(drainCommand);
         awaitCommand(startRebalance(List.of()));
     }
 
@@ -79,7 +79,7 @@ record PlacementFaults(FaultContext context) {
         }
     }
 
-    private String drawNode(List<ClusterFile.Node> nodes) {
+    private String chooseNode(List<ClusterFile.Node> nodes) {
         return nodes.get(context.random().nextInt(nodes.size())).id();
     }
 }

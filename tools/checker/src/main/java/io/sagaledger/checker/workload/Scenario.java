@@ -56,9 +56,10 @@ final class Scenario {
 
     private void runTransfer() throws InterruptedException {
         Request request = createSagaRequest(Operation.TRANSFER);
-        for (Transfer transfer : submitCreation(drawPercent(25) ? request.withQuery("wait", "accepted") : request)) {
+        for (Transfer transfer :
+                submitCreation(sampleChance(25) ? request.withQuery("wait", "accepted") : request)) {
             readEffects(transfer);
-            if (transfer.hasCompleted() && drawPercent(20)) {
+            if (transfer.hasCompleted() && sampleChance(20)) {
                 // Two refunds often exceed captured_amount together.
                 sendConcurrently(List.of(createRefund(transfer), createRefund(transfer)));
             }
@@ -70,7 +71,7 @@ final class Scenario {
         long startMicros = Micros.readClock();
         for (Transfer hold : submitCreation(request)) {
             if (hold.state().equals("held") && setup.listAccounts().contains(hold.payee())) {
-                if (drawPercent(40)) {
+                if (sampleChance(40)) {
                     long elapsedMillis = TimeUnit.MICROSECONDS.toMillis(Micros.readClock() - startMicros);
                     Thread.sleep(Math.max(
                             0,
@@ -90,11 +91,12 @@ final class Scenario {
     }
 
     private void sendKeyToAllSites() {
-        Request request = createSagaRequest(drawPercent(75) ? Operation.TRANSFER : Operation.HOLD);
+        Request request = createSagaRequest(sampleChance(75) ? Operation.TRANSFER : Operation.HOLD);
         try (TaskGroup tasks = new TaskGroup(history)) {
             for (String site : setup.sites()) {
-                Request variant =
-                        drawPercent(15) ? request.withField("amount", request.getNumber("amount") + 1) : request;
+                Request variant = sampleChance(15)
+                        ? request.withField("amount", request.getNumber("amount") + 1)
+                        : request;
                 ClusterFile.Node node = api.chooseNode(random, site);
                 tasks.startTask(() -> client.sendOnce(variant, node));
             }
@@ -103,8 +105,8 @@ final class Scenario {
 
     private void changeIssuance() throws InterruptedException {
         // Deposits are more frequent, to replace the money that fees remove.
-        submitCreation(createIssuance(drawPercent(55) ? Operation.DEPOSIT : Operation.WITHDRAWAL));
-        if (drawPercent(25)) {
+        submitCreation(createIssuance(sampleChance(55) ? Operation.DEPOSIT : Operation.WITHDRAWAL));
+        if (sampleChance(25)) {
             readAudit();
         }
     }
@@ -155,10 +157,10 @@ final class Scenario {
     }
 
     private void readAccount(long account) throws InterruptedException {
-        Request request = drawPercent(70)
+        Request request = sampleChance(70)
                 ? Request.create(Operation.GET_ACCOUNT, account)
                 : Request.create(Operation.LIST_ENTRIES, account).withQuery("limit", 1 + random.nextInt(MAX_PAGE_SIZE));
-        sendOnce(drawPercent(15) ? request.withQuery("consistency", "local") : request);
+        sendOnce(sampleChance(15) ? request.withQuery("consistency", "local") : request);
     }
 
     private void readCut() throws InterruptedException {
@@ -166,13 +168,13 @@ final class Scenario {
     }
 
     private void readAudit() throws InterruptedException {
-        sendOnce(Request.create(Operation.AUDIT).withQuery("deep", drawPercent(20)));
+        sendOnce(Request.create(Operation.AUDIT).withQuery("deep", sampleChance(20)));
     }
 
     /** Returns the transfer, if any. Some requests are never retried, which shows whether a refusal had an effect. */
     private List<Transfer> submitCreation(Request request) throws InterruptedException {
-        Call call = drawPercent(30) ? sendOnce(request) : sendWithRetries(request);
-        return (call.hasSucceeded() && drawPercent(15) ? sendWithRetries(request) : call)
+        Call call = sampleChance(30) ? sendOnce(request) : sendWithRetries(request);
+        return (call.hasSucceeded() && sampleChance(15) ? sendWithRetries(request) : call)
                 .result()
                 .transfers();
     }
@@ -180,13 +182,15 @@ final class Scenario {
     private Request createSagaRequest(Operation operation) {
         long payer = chooseElement(setup.listAccounts());
         List<Long> payees = new ArrayList<>(
-                drawPercent(5) ? setup.listAccounts() : setup.getGroup(payer).listAccounts());
+                sampleChance(5)
+                        ? setup.listAccounts()
+                        : setup.getGroup(payer).listAccounts());
         payees.remove(payer);
         long unknownAccount = setup.closedGroup().firstAccount() - 1;
         Request request = createKeyedRequest(operation, payer, MAX_AMOUNT)
                 .withField("payer", payer)
-                .withField("payee", drawPercent(3) ? unknownAccount : chooseElement(payees));
-        return operation == Operation.HOLD || drawPercent(15)
+                .withField("payee", sampleChance(3) ? unknownAccount : chooseElement(payees));
+        return operation == Operation.HOLD || sampleChance(15)
                 ? request.withField("timeout_ms", 1 + random.nextInt(MAX_HOLD_TIMEOUT_MILLIS))
                 : request;
     }
@@ -221,7 +225,7 @@ final class Scenario {
         return client.sendWithRetries(request, () -> api.chooseNode(random));
     }
 
-    private boolean drawPercent(int percent) {
+    private boolean sampleChance(int percent) {
         return random.nextInt(100) < percent;
     }
 

@@ -34,7 +34,7 @@ class HistoryCheckerTest {
     private ForgedHistory history = new ForgedHistory(ForgedHistory.COMPLETED);
 
     @Test
-    void reportsOnlyVacuityForOneValidTransfer() {
+    void reportsOnlyMissingCoverageForOneValidTransfer() {
         assertThat(history.formatViolations().lines()).isNotEmpty().allMatch(line -> line.startsWith("Workload"));
     }
 

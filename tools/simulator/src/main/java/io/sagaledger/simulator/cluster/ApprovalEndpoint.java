@@ -70,13 +70,13 @@ public final class ApprovalEndpoint {
             Runnable onFailure) {
         if (random.nextDouble() >= failureProbability) {
             Map<TransferId, ApprovalBatch.Verdict> verdicts = decideBatch(batch);
-            caller.scheduleTask(caller.drawDelayNanos(TYPICAL_RESPONSE_NANOS), () -> onVerdicts.accept(verdicts));
+            caller.scheduleTask(caller.generateDelayNanos(TYPICAL_RESPONSE_NANOS), () -> onVerdicts.accept(verdicts));
             return;
         }
         if (random.nextBoolean()) {
             decideBatch(batch);
         }
-        caller.scheduleTask(caller.drawDelayNanos(TYPICAL_FAILURE_NANOS), onFailure);
+        caller.scheduleTask(caller.generateDelayNanos(TYPICAL_FAILURE_NANOS), onFailure);
     }
 
     private Map<TransferId, ApprovalBatch.Verdict> decideBatch(ApprovalBatch batch) {

@@ -33,10 +33,10 @@ public record ClusterConfig(int nodesPerSite, int shardCount, int workerCount, D
             return new Delays(
                     random.nextBoolean()
                             ? WAN.maxSiteNanos
-                            : Randoms.drawLogUniform(random, MILLISECOND, WAN.maxSiteNanos),
-                    Randoms.drawLogUniform(random, 50 * MICROSECOND, 3 * MILLISECOND),
-                    Randoms.drawLogUniform(random, 200 * MICROSECOND, 10 * MILLISECOND),
-                    Randoms.drawLogUniform(random, MILLISECOND, 30 * MILLISECOND));
+                            : Randoms.generateLogUniform(random, MILLISECOND, WAN.maxSiteNanos),
+                    Randoms.generateLogUniform(random, 50 * MICROSECOND, 3 * MILLISECOND),
+                    Randoms.generateLogUniform(random, 200 * MICROSECOND, 10 * MILLISECOND),
+                    Randoms.generateLogUniform(random, MILLISECOND, 30 * MILLISECOND));
         }
     }
 
@@ -53,12 +53,12 @@ public record ClusterConfig(int nodesPerSite, int shardCount, int workerCount, D
 
         static Capacities createRandom(SplittableRandom random) {
             return new Capacities(
-                    Randoms.drawLogUniform(random, 256, 32_768),
-                    Randoms.drawLogUniform(random, 64, 65_536),
-                    Randoms.drawLogUniform(random, 256, 1 << 20),
-                    Randoms.drawLogUniform(random, 4096, 1 << 20),
-                    Randoms.drawLogUniform(random, 3, 1000),
-                    Randoms.drawLogUniform(random, 1, 16));
+                    Randoms.generateLogUniform(random, 256, 32_768),
+                    Randoms.generateLogUniform(random, 64, 65_536),
+                    Randoms.generateLogUniform(random, 256, 1 << 20),
+                    Randoms.generateLogUniform(random, 4096, 1 << 20),
+                    Randoms.generateLogUniform(random, 3, 1000),
+                    Randoms.generateLogUniform(random, 1, 16));
         }
     }
 

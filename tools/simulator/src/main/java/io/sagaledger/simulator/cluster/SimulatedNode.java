@@ -95,7 +95,7 @@ public final class SimulatedNode {
         if (tasks == null) {
             TaskGroup newTasks = new TaskGroup(context.scheduler(), random.split(), toString());
             tasks = newTasks;
-            newTasks.scheduleTask(newTasks.drawDelayNanos(TYPICAL_STARTUP_NANOS), () -> startProcess(newTasks));
+            newTasks.scheduleTask(newTasks.generateDelayNanos(TYPICAL_STARTUP_NANOS), () -> startProcess(newTasks));
         }
     }
 

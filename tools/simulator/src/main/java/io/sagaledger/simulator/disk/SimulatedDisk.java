@@ -63,7 +63,7 @@ public final class SimulatedDisk {
         if (filesByPath.isEmpty()) {
             return Optional.empty();
         }
-        Map.Entry<String, FileInode> file = Randoms.drawElement(random, List.copyOf(filesByPath.entrySet()));
+        Map.Entry<String, FileInode> file = Randoms.chooseElement(random, List.copyOf(filesByPath.entrySet()));
         file.getValue().flipRandomBit(random);
         return Optional.of(file.getKey());
     }

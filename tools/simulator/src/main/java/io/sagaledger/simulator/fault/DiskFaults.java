@@ -67,7 +67,7 @@ final class DiskFaults {
         return () -> {
             if (selectTarget(node).equals(node)) {
                 stopNode(node);
-                node.restoreDisk(Randoms.drawElement(random, images));
+                node.restoreDisk(Randoms.chooseElement(random, images));
                 node.startProcess();
             }
         };
@@ -89,13 +89,13 @@ final class DiskFaults {
     /** Returns {@code node}, or another node if one more damaged replica would exceed the limit. */
     private SimulatedNode selectTarget(SimulatedNode node) {
         if (!damageableSites.contains(node.getSite())) {
-            return Randoms.drawElement(random, cluster.getNodesOfSites(damageableSites));
+            return Randoms.chooseElement(random, cluster.getNodesOfSites(damageableSites));
         }
         List<SimulatedNode> damagedPeers = cluster.getNodes().stream()
                 .filter(peer -> !peer.equals(node)
                         && peer.isDamaged()
                         && NodeIds.getIndexInSite(peer.getId()) == NodeIds.getIndexInSite(node.getId()))
                 .toList();
-        return damagedPeers.size() < MAX_DAMAGED_REPLICAS ? node : Randoms.drawElement(random, damagedPeers);
+        return damagedPeers.size() < MAX_DAMAGED_REPLICAS ? node : Randoms.chooseElement(random, damagedPeers);
     }
 }

@@ -46,11 +46,12 @@ public final class FaultInjector {
                         random.split(),
                         placementChanges == null ? SimulatedCluster.SITES : placementChanges.getDamageableSites())
                 .listFaults());
-        enabledFaults = Randoms.drawElements(random, faults, (int) Randoms.drawLogUniform(random, 3, faults.size()));
+        enabledFaults =
+                Randoms.chooseElements(random, faults, (int) Randoms.generateLogUniform(random, 3, faults.size()));
         // A move needs four healthy replicas for a second or two, which frequent faults never allow.
         intervalNanos = placementChanges != null
                 ? MAX_INTERVAL_NANOS
-                : Randoms.drawLogUniform(random, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+                : Randoms.generateLogUniform(random, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
     }
 
     public void startFaults() {
@@ -78,7 +79,9 @@ public final class FaultInjector {
     private void injectPeriodicFault() {
         int shard = random.nextInt(cluster.getTopology().sharding().getGroupCount());
         injectFault(
-                random.nextBoolean() ? cluster.getLastLeader(shard) : Randoms.drawElement(random, cluster.getNodes()));
+                random.nextBoolean()
+                        ? cluster.getLastLeader(shard)
+                        : Randoms.chooseElement(random, cluster.getNodes()));
         secondFaultArmed = random.nextBoolean();
         timers.scheduleTask(random.nextLong(2 * intervalNanos), this::injectPeriodicFault);
     }
@@ -88,17 +91,18 @@ public final class FaultInjector {
         if (secondFaultArmed) {
             secondFaultArmed = random.nextInt(3) == 0;
             timers.scheduleTask(
-                    Randoms.drawLogUniform(random, MILLISECOND, MAX_SECOND_FAULT_DELAY_NANOS), () -> injectFault(node));
+                    Randoms.generateLogUniform(random, MILLISECOND, MAX_SECOND_FAULT_DELAY_NANOS),
+                    () -> injectFault(node));
         }
     }
 
     private void injectFault(SimulatedNode node) {
-        Fault fault = Randoms.drawElement(random, enabledFaults);
+        Fault fault = Randoms.chooseElement(random, enabledFaults);
         cluster.getTrace().recordEvent(TraceEvent.FAULT_INJECTED, fault.name(), node);
         Runnable revert = fault.injector().apply(node);
         long durationNanos = random.nextBoolean()
                 ? random.nextLong(MAX_DURATION_NANOS)
-                : Randoms.drawLogUniform(random, MIN_DURATION_NANOS, MAX_DURATION_NANOS);
+                : Randoms.generateLogUniform(random, MIN_DURATION_NANOS, MAX_DURATION_NANOS);
         timers.scheduleTask(durationNanos, () -> {
             cluster.getTrace().recordEvent(TraceEvent.FAULT_REVERTED, fault.name(), node);
             revert.run();

@@ -39,16 +39,16 @@ final class HostFaults {
     List<Fault> listFaults() {
         return List.of(
                 new Fault("crash-node", node -> stopNodes(node, List.of(node), SimulatedNode::crashProcess)),
-                new Fault("crash-sites", node -> stopNodes(node, drawSites(node), SimulatedNode::crashProcess)),
+                new Fault("crash-sites", node -> stopNodes(node, chooseSites(node), SimulatedNode::crashProcess)),
                 new Fault("crash-at-startup", this::crashAtStartup),
                 new Fault("reboot-node", node -> stopNodes(node, List.of(node), SimulatedNode::losePower)),
-                new Fault("reboot-sites", node -> stopNodes(node, drawSites(node), SimulatedNode::losePower)),
+                new Fault("reboot-sites", node -> stopNodes(node, chooseSites(node), SimulatedNode::losePower)),
                 new Fault("total-power-loss", node -> stopNodes(node, cluster.getNodes(), SimulatedNode::losePower)),
                 new Fault("pause-node", node -> pauseNodes(List.of(node))),
                 new Fault("pause-site", node -> pauseNodes(cluster.getNodesOfSites(List.of(node.getSite())))),
                 new Fault(
                         "stall-thread",
-                        node -> stallThread(node, process -> Randoms.drawElement(random, process.getThreads()))),
+                        node -> stallThread(node, process -> Randoms.chooseElement(random, process.getThreads()))),
                 new Fault("stall-fsync", node -> stallThread(node, NodeProcess::getWalThread)),
                 new Fault("clock-jump", _ -> jumpClocks()));
     }
@@ -66,7 +66,7 @@ final class HostFaults {
         return () -> {
             stopOnce.run();
             nodes.forEach(node -> timers.scheduleTask(
-                    Randoms.drawLogUniform(random, MILLISECOND, MAX_RESTART_SPREAD_NANOS), node::startProcess));
+                    Randoms.generateLogUniform(random, MILLISECOND, MAX_RESTART_SPREAD_NANOS), node::startProcess));
         };
     }
 
@@ -91,7 +91,8 @@ final class HostFaults {
     }
 
     private Runnable jumpClocks() {
-        long jumpMillis = Randoms.drawLogUniform(random, 100, MAX_CLOCK_JUMP_MILLIS) * (random.nextBoolean() ? 1 : -1);
+        long jumpMillis =
+                Randoms.generateLogUniform(random, 100, MAX_CLOCK_JUMP_MILLIS) * (random.nextBoolean() ? 1 : -1);
         List<SimulatedNode> nodes = cluster.getNodesOfSites(List.of(wrongClockSite));
         cluster.getTrace().recordEvent(TraceEvent.CLOCK_JUMPED, nodes, jumpMillis, "ms");
         nodes.forEach(node -> node.getClock().setJumpMillis(jumpMillis));
@@ -99,9 +100,9 @@ final class HostFaults {
         return () -> nodes.forEach(node -> node.getClock().setJumpMillis(finalJumpMillis));
     }
 
-    private List<SimulatedNode> drawSites(SimulatedNode node) {
+    private List<SimulatedNode> chooseSites(SimulatedNode node) {
         List<Integer> sites = new ArrayList<>(
-                Randoms.drawElements(random, SimulatedCluster.SITES, random.nextInt(NodeIds.SITE_COUNT + 1)));
+                Randoms.chooseElements(random, SimulatedCluster.SITES, random.nextInt(NodeIds.SITE_COUNT + 1)));
         sites.add(node.getSite());
         return cluster.getNodesOfSites(sites);
     }

@@ -36,7 +36,7 @@ final class NetworkFaults {
         return List.of(
                 new Fault("isolate-node", node -> interruptLinks(cluster.listBoundaryLinks(List.of(node)))),
                 new Fault("isolate-site", node -> interruptLinks(cluster.listBoundaryLinks(getSiteNodes(node)))),
-                new Fault("partition-2-3", node -> interruptLinks(cluster.listBoundaryLinks(drawTwoSites(node)))),
+                new Fault("partition-2-3", node -> interruptLinks(cluster.listBoundaryLinks(chooseTwoSites(node)))),
                 new Fault("partition-one-way", this::cutOneWay),
                 new Fault("partition-bridge", this::cutAroundBridge),
                 new Fault("partition-random-links", _ -> cutRandomLinks()),
@@ -57,7 +57,7 @@ final class NetworkFaults {
     }
 
     private Runnable cutOneWay(SimulatedNode node) {
-        List<SimulatedNode> side = random.nextBoolean() ? getSiteNodes(node) : drawTwoSites(node);
+        List<SimulatedNode> side = random.nextBoolean() ? getSiteNodes(node) : chooseTwoSites(node);
         List<Integer> ids = SimulatedCluster.getIds(side);
         boolean outbound = random.nextBoolean();
         return interruptLinks(cluster.listBoundaryLinks(side).stream()
@@ -67,7 +67,7 @@ final class NetworkFaults {
 
     /** Separates two pairs of sites, both of which still reach the fifth. */
     private Runnable cutAroundBridge(SimulatedNode bridge) {
-        List<Integer> sites = drawOtherSites(bridge);
+        List<Integer> sites = chooseOtherSites(bridge);
         return interruptLinks(Link.listBothWays(
                 SimulatedCluster.getIds(cluster.getNodesOfSites(sites.subList(0, 2))),
                 SimulatedCluster.getIds(cluster.getNodesOfSites(sites.subList(2, 4)))));
@@ -84,8 +84,8 @@ final class NetworkFaults {
     private Runnable startFlapping(SimulatedNode node) {
         AtomicBoolean active = new AtomicBoolean(true);
         flapLinks(
-                cluster.listBoundaryLinks(random.nextBoolean() ? getSiteNodes(node) : drawTwoSites(node)),
-                Randoms.drawLogUniform(random, 50 * MILLISECOND, SECOND),
+                cluster.listBoundaryLinks(random.nextBoolean() ? getSiteNodes(node) : chooseTwoSites(node)),
+                Randoms.generateLogUniform(random, 50 * MILLISECOND, SECOND),
                 active);
         return () -> active.set(false);
     }
@@ -107,13 +107,13 @@ final class NetworkFaults {
         return cluster.getNodesOfSites(List.of(node.getSite()));
     }
 
-    private List<SimulatedNode> drawTwoSites(SimulatedNode node) {
+    private List<SimulatedNode> chooseTwoSites(SimulatedNode node) {
         return cluster.getNodesOfSites(
-                List.of(node.getSite(), drawOtherSites(node).getFirst()));
+                List.of(node.getSite(), chooseOtherSites(node).getFirst()));
     }
 
-    private List<Integer> drawOtherSites(SimulatedNode node) {
-        return Randoms.drawElements(random, SimulatedCluster.SITES, NodeIds.SITE_COUNT).stream()
+    private List<Integer> chooseOtherSites(SimulatedNode node) {
+        return Randoms.chooseElements(random, SimulatedCluster.SITES, NodeIds.SITE_COUNT).stream()
                 .filter(site -> site != node.getSite())
                 .toList();
     }

@@ -38,10 +38,10 @@ final class PlacementChanges {
         this.random = random;
         this.timers = timers;
         boolean movesInAllSites = random.nextBoolean();
-        damageableSites = Randoms.drawElements(random, SimulatedCluster.SITES, movesInAllSites ? 1 : 2);
+        damageableSites = Randoms.chooseElements(random, SimulatedCluster.SITES, movesInAllSites ? 1 : 2);
         movingSites = movesInAllSites ? SimulatedCluster.SITES : damageableSites;
         int groupCount = cluster.getTopology().sharding().getGroupCount();
-        shards = Randoms.drawElements(
+        shards = Randoms.chooseElements(
                 random, IntStream.range(0, groupCount).boxed().toList(), random.nextInt(groupCount) + 1);
     }
 
@@ -55,19 +55,19 @@ final class PlacementChanges {
 
     /** Requests a change at a random node, and schedules the next. Refusals are expected. */
     void requestChanges() {
-        NodeProcess process = Randoms.drawElement(random, cluster.getNodes()).findProcess();
+        NodeProcess process = Randoms.chooseElement(random, cluster.getNodes()).findProcess();
         // A request during a move cancels or redirects it, so most wait.
         if (process != null
                 && (process.getClusterMap().moves().size() * 2 < shards.size()
                         || random.nextInt(REQUESTS_PER_INTERRUPTION) == 0)) {
-            process.changePlacement(drawChange(process.getClusterMap()));
+            process.changePlacement(generateChange(process.getClusterMap()));
         }
         timers.scheduleTask(random.nextLong(MAX_INTERVAL_NANOS), this::requestChanges);
     }
 
-    private Function<PlacementAgent, CompletableFuture<ClusterMap>> drawChange(ClusterMap map) {
-        int shard = Randoms.drawElement(random, shards);
-        int node = Randoms.drawElement(
+    private Function<PlacementAgent, CompletableFuture<ClusterMap>> generateChange(ClusterMap map) {
+        int shard = Randoms.chooseElement(random, shards);
+        int node = Randoms.chooseElement(
                 random,
                 cluster.getNodesOfSites(movingSites).stream()
                         .map(SimulatedNode::getId)

@@ -118,9 +118,9 @@ public final class SimulatedNetwork {
     private void scheduleDelivery(LinkState link, Runnable delivery) {
         long nowNanos = scheduler.getNowNanos();
         long arrivalNanos =
-                nowNanos + link.delayNanos + Randoms.drawDelayNanos(random, link.delayNanos / JITTER_DIVISOR);
+                nowNanos + link.delayNanos + Randoms.generateDelayNanos(random, link.delayNanos / JITTER_DIVISOR);
         if (random.nextDouble() < reorderProbability) {
-            arrivalNanos += Randoms.drawLogUniform(random, MIN_EXTRA_DELAY_NANOS, MAX_EXTRA_DELAY_NANOS);
+            arrivalNanos += Randoms.generateLogUniform(random, MIN_EXTRA_DELAY_NANOS, MAX_EXTRA_DELAY_NANOS);
             lastReorderedArrivalNanos = Math.max(lastReorderedArrivalNanos, arrivalNanos);
         } else {
             arrivalNanos = Math.max(arrivalNanos, link.lastArrivalNanos);

@@ -36,7 +36,7 @@ public final class EventLoop implements Executor {
 
     private void scheduleWakeUp(long deadlineNanos) {
         long nowNanos = monotonicNanos.getAsLong();
-        long timeNanos = Math.max(deadlineNanos, nowNanos) + thread.drawDelayNanos(typicalDelayNanos);
+        long timeNanos = Math.max(deadlineNanos, nowNanos) + thread.generateDelayNanos(typicalDelayNanos);
         if (timeNanos < wakeUpNanos) {
             wakeUpNanos = timeNanos;
             long generation = ++wakeUpGeneration;

@@ -26,7 +26,7 @@ public enum Invariant {
     VALID_RESPONSE,
     DISK_VERDICT,
     LIVENESS,
-    NON_VACUOUS_RUN;
+    WORKLOAD_COVERAGE;
 
     /** Throws unless {@code condition} holds. {@code template} has one {@code %s} for each of {@code values}. */
     public void checkCondition(boolean condition, String template, @Nullable Object... values) {

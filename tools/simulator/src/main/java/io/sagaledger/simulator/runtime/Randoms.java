@@ -13,22 +13,22 @@ public final class Randoms {
     private Randoms() {}
 
     /** Returns a delay of up to twice {@code typicalNanos}, and rarely a much longer one. */
-    public static long drawDelayNanos(SplittableRandom random, long typicalNanos) {
+    public static long generateDelayNanos(SplittableRandom random, long typicalNanos) {
         long delayNanos = 1 + (long) (random.nextDouble() * 2 * typicalNanos);
         return random.nextInt(DELAY_SPIKE_ODDS) == 0 ? delayNanos * DELAY_SPIKE_FACTOR : delayNanos;
     }
 
     /** Returns a value of which every order of magnitude between the positive bounds is equally likely. */
-    public static long drawLogUniform(SplittableRandom random, long min, long max) {
+    public static long generateLogUniform(SplittableRandom random, long min, long max) {
         return Math.round(Math.exp(random.nextDouble(Math.log((double) min), Math.log((double) max))));
     }
 
-    public static <T> T drawElement(SplittableRandom random, List<T> elements) {
+    public static <T> T chooseElement(SplittableRandom random, List<T> elements) {
         return elements.get(random.nextInt(elements.size()));
     }
 
     /** Returns {@code count} distinct elements in random order. */
-    public static <T> List<T> drawElements(SplittableRandom random, List<T> elements, int count) {
+    public static <T> List<T> chooseElements(SplittableRandom random, List<T> elements, int count) {
         List<T> shuffled = new ArrayList<>(elements);
         Collections.shuffle(shuffled, random);
         return shuffled.subList(0, count);

@@ -38,11 +38,11 @@ public final class TaskGroup {
 
     /** Returns a thread pool that runs tasks in any order. */
     public Executor createExecutor(long typicalDelayNanos) {
-        return task -> scheduleTask(drawDelayNanos(typicalDelayNanos), task);
+        return task -> scheduleTask(generateDelayNanos(typicalDelayNanos), task);
     }
 
-    public long drawDelayNanos(long typicalNanos) {
-        return Randoms.drawDelayNanos(random, typicalNanos);
+    public long generateDelayNanos(long typicalNanos) {
+        return Randoms.generateDelayNanos(random, typicalNanos);
     }
 
     public void scheduleTask(long delayNanos, Runnable task) {
@@ -63,7 +63,7 @@ public final class TaskGroup {
 
     public void resumeTasks() {
         suspended = false;
-        deferredTasks.forEach(task -> scheduler.scheduleTask(drawDelayNanos(RESUME_DELAY_NANOS), task));
+        deferredTasks.forEach(task -> scheduler.scheduleTask(generateDelayNanos(RESUME_DELAY_NANOS), task));
         deferredTasks.clear();
     }
 

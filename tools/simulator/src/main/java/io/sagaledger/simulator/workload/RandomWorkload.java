@@ -35,7 +35,7 @@ public final class RandomWorkload {
     private final SimulatedCluster cluster;
     private final RecordingClient client;
     private final SplittableRandom random;
-    private final Population population;
+    private final WorkloadFixture fixture;
     private final RequestGenerator generator;
     private final long intervalNanos;
     private final Map<TransferId, Boolean> lastVerdicts = new HashMap<>();
@@ -47,15 +47,15 @@ public final class RandomWorkload {
         this.cluster = cluster;
         this.client = client;
         this.random = random;
-        population = new Population(random.split());
+        fixture = new WorkloadFixture(random.split());
         generator = new RequestGenerator(
-                random.split(), population, cluster.getTopology().sharding().shardCount());
-        intervalNanos = Randoms.drawLogUniform(random, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+                random.split(), fixture, cluster.getTopology().sharding().shardCount());
+        intervalNanos = Randoms.generateLogUniform(random, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
     }
 
     /** Creates the participants and accounts, and starts the clients. */
     public void startClients() {
-        population.createInCluster(client, drawNode());
+        fixture.createInCluster(client, chooseNode());
         cluster.getApprovalEndpoint().setPolicy(this::decideApproval);
         running = true;
         submitNextRequest();
@@ -80,14 +80,14 @@ public final class RandomWorkload {
         if (request instanceof Request.KeyedWrite && random.nextInt(8) == 0) {
             cluster.getNodes().subList(0, NodeIds.SITE_COUNT).forEach(node -> submitRequest(node, request));
         } else {
-            submitRequest(drawNode(), request);
+            submitRequest(chooseNode(), request);
         }
     }
 
     private void scheduleRequest(long delayNanos, Request request) {
         cluster.getScheduler().scheduleTask(Math.max(0, delayNanos), () -> {
             if (running) {
-                submitRequest(drawNode(), request);
+                submitRequest(chooseNode(), request);
             }
         });
     }
@@ -95,7 +95,7 @@ public final class RandomWorkload {
     private void submitRequest(SimulatedNode node, Request request) {
         Principal principal = switch (request) {
             case Request.Deposit _, Request.Withdraw _, Request.UpdateAccount _ -> Principal.OPERATOR;
-            case Request.ForAccount forAccount -> population.drawPrincipal(forAccount.account());
+            case Request.ForAccount forAccount -> fixture.choosePrincipal(forAccount.account());
             default -> Principal.OPERATOR;
         };
         client.submitRequest(node, principal, request, this::onResponse);
@@ -113,7 +113,7 @@ public final class RandomWorkload {
             onTransferWritten(transfer);
         } else if (request instanceof Request.CreateToken token
                 && operation.getResponse() instanceof Response.CurrentSettings(Settings settings)) {
-            population.addToken(token, settings);
+            fixture.addToken(token, settings);
         } else if (request instanceof Request.UpdateAccount update && update.status() == AccountStatus.FROZEN) {
             scheduleRequest(
                     random.nextLong(2 * SECOND), new Request.UpdateAccount(update.account(), AccountStatus.OPEN, null));
@@ -166,7 +166,7 @@ public final class RandomWorkload {
         return ApprovalBatch.Verdict.PENDING;
     }
 
-    private SimulatedNode drawNode() {
-        return Randoms.drawElement(random, cluster.getNodes());
+    private SimulatedNode chooseNode() {
+        return Randoms.chooseElement(random, cluster.getNodes());
     }
 }

@@ -14,70 +14,75 @@ import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Draws requests. Each seed has its own mix, in which some kinds of request are absent. */
+/** Generates requests. Each seed has its own mix, in which some kinds of request are absent. */
 final class RequestGenerator {
     private static final long MIN_TIMEOUT_MILLIS = 200;
     private static final long MAX_TIMEOUT_MILLIS = 5000;
 
     private final SplittableRandom random;
-    private final Population population;
+    private final WorkloadFixture fixture;
     private final int shardCount;
     private final List<Supplier<Request>> weightedFactories = new ArrayList<>();
     private final List<Request.KeyedWrite> keyedWrites = new ArrayList<>();
     private int keyCount;
 
-    RequestGenerator(SplittableRandom random, Population population, int shardCount) {
+    RequestGenerator(SplittableRandom random, WorkloadFixture fixture, int shardCount) {
         this.random = random;
-        this.population = population;
+        this.fixture = fixture;
         this.shardCount = shardCount;
         addFactory(24, () -> createTransfer(false));
-        addFactory(3, () -> new Request.Deposit(population.drawAccount(), createKey(), drawAmount()));
+        addFactory(3, () -> new Request.Deposit(fixture.chooseAccount(), createKey(), generateAmount()));
         addOptionalWrites();
         addOptionalReads();
     }
 
     private void addOptionalWrites() {
         addOptionalFactory(16, () -> createTransfer(true));
-        addOptionalFactory(2, () -> new Request.Withdraw(population.drawAccount(), createKey(), drawAmount()));
+        addOptionalFactory(2, () -> new Request.Withdraw(fixture.chooseAccount(), createKey(), generateAmount()));
         addOptionalFactory(6, () -> deriveFromEarlierWrite(write -> write));
         addOptionalFactory(
                 2,
-                () -> deriveFromEarlierWrite(write -> new Request.Deposit(write.account(), write.key(), drawAmount())));
+                () -> deriveFromEarlierWrite(
+                        write -> new Request.Deposit(write.account(), write.key(), generateAmount())));
         addOptionalFactory(
                 2,
                 () -> new Request.UpdateAccount(
-                        population.drawAccount(),
+                        fixture.chooseAccount(),
                         random.nextInt(3) == 0 ? AccountStatus.FROZEN : AccountStatus.OPEN,
                         null));
         addOptionalFactory(
                 1,
                 () -> new Request.PutFee(
-                        Population.CURRENCY, new Settings.FeeSchedule(random.nextInt(3), random.nextInt(1000))));
-        addOptionalFactory(1, () -> new Request.CreateToken(Population.PLAIN_PARTICIPANT, createKey()));
+                        WorkloadFixture.CURRENCY, new Settings.FeeSchedule(random.nextInt(3), random.nextInt(1000))));
+        addOptionalFactory(1, () -> new Request.CreateToken(WorkloadFixture.PLAIN_PARTICIPANT, createKey()));
         addOptionalFactory(
                 1,
                 () -> new Request.RevokeToken(
-                        Population.PLAIN_PARTICIPANT,
-                        population.drawToken(Population.PLAIN_PARTICIPANT).tokenId()));
+                        WorkloadFixture.PLAIN_PARTICIPANT,
+                        fixture.chooseToken(WorkloadFixture.PLAIN_PARTICIPANT).tokenId()));
     }
 
     private void addOptionalReads() {
-        addOptionalFactory(8, () -> new Request.GetAccount(population.drawAccount(), drawConfirmed()));
+        addOptionalFactory(8, () -> new Request.GetAccount(fixture.chooseAccount(), chooseConfirmedRead()));
         addOptionalFactory(
-                3, () -> new Request.ListEntries(population.drawAccount(), random.nextInt(1, 30), 0, drawConfirmed()));
+                3,
+                () -> new Request.ListEntries(
+                        fixture.chooseAccount(), random.nextInt(1, 30), 0, chooseConfirmedRead()));
         addOptionalFactory(
                 4,
                 () -> deriveFromEarlierWrite(
-                        write -> new Request.FindTransfer(write.account(), write.key(), drawConfirmed())));
+                        write -> new Request.FindTransfer(write.account(), write.key(), chooseConfirmedRead())));
         addOptionalFactory(
-                1, () -> new Request.ListEvents(random.nextInt(shardCount), 0, random.nextInt(1, 30), drawConfirmed()));
-        addOptionalFactory(3, () -> new Request.GetAccounts(population.drawAccounts()));
+                1,
+                () -> new Request.ListEvents(
+                        random.nextInt(shardCount), 0, random.nextInt(1, 30), chooseConfirmedRead()));
+        addOptionalFactory(3, () -> new Request.GetAccounts(fixture.chooseAccounts()));
         addOptionalFactory(2, () -> new Request.GetAudit(random.nextBoolean()));
         addOptionalFactory(1, () -> random.nextBoolean() ? new Request.GetSettings(true) : new Request.GetStatus());
     }
 
     Request createRequest() {
-        Request request = Randoms.drawElement(random, weightedFactories).get();
+        Request request = Randoms.chooseElement(random, weightedFactories).get();
         if (request instanceof Request.KeyedWrite write) {
             keyedWrites.add(write);
         }
@@ -104,13 +109,13 @@ final class RequestGenerator {
     }
 
     private Request createTransfer(boolean hold) {
-        long payer = population.drawAccount();
-        long timeoutMillis = Randoms.drawLogUniform(random, MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
+        long payer = fixture.chooseAccount();
+        long timeoutMillis = Randoms.generateLogUniform(random, MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
         return new Request.CreateTransfer(
                 payer,
                 createKey(),
-                population.drawPayee(payer),
-                drawAmount(),
+                fixture.choosePayee(payer),
+                generateAmount(),
                 timeoutMillis,
                 random.nextBoolean() ? null : "invoice " + keyCount,
                 hold,
@@ -118,7 +123,9 @@ final class RequestGenerator {
     }
 
     private Request deriveFromEarlierWrite(Function<Request.KeyedWrite, Request> factory) {
-        return keyedWrites.isEmpty() ? createTransfer(false) : factory.apply(Randoms.drawElement(random, keyedWrites));
+        return keyedWrites.isEmpty()
+                ? createTransfer(false)
+                : factory.apply(Randoms.chooseElement(random, keyedWrites));
     }
 
     private void addFactory(int weight, Supplier<Request> factory) {
@@ -133,11 +140,11 @@ final class RequestGenerator {
         return "key-" + ++keyCount;
     }
 
-    private long drawAmount() {
-        return 1 + random.nextLong(Population.MAX_AMOUNT);
+    private long generateAmount() {
+        return 1 + random.nextLong(WorkloadFixture.MAX_AMOUNT);
     }
 
-    private boolean drawConfirmed() {
+    private boolean chooseConfirmedRead() {
         return random.nextInt(4) != 0;
     }
 }

@@ -1,0 +1,54 @@
+package io.sagaledger.server.adapter;
+
+import io.sagaledger.consensus.ConsensusListener;
+import io.sagaledger.consensus.GroupStatus;
+import io.sagaledger.consensus.LogEntry;
+import io.sagaledger.replica.ShardHost;
+import io.sagaledger.replica.Topology;
+import io.sagaledger.server.thread.Mailbox;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+
+/** Carries the output of consensus to the worker of each shard. A shard's worker does not depend on its placement. */
+public final class QueuedConsensusListener implements ConsensusListener {
+    private final Topology topology;
+    private final List<? extends Mailbox<ShardHost>> workers;
+    private final AtomicReferenceArray<GroupStatus> latestStatuses;
+
+    public QueuedConsensusListener(Topology topology, List<? extends Mailbox<ShardHost>> workers) {
+        this.topology = topology;
+        this.workers = workers;
+        latestStatuses = new AtomicReferenceArray<>(topology.sharding().getGroupCount());
+    }
+
+    @Override
+    public void onCommitted(int group, LogEntry entry) {
+        getWorker(group).postTask(host -> host.onCommitted(group, entry));
+    }
+
+    @Override
+    public void onStatusChanged(int group, GroupStatus status) {
+        latestStatuses.set(group, status);
+        // A renewal that expired in the queue would keep a backlogged owner from finishing any saga.
+        getWorker(group).postTask(host -> host.onStatusChanged(group, status.withLeaseOf(latestStatuses.get(group))));
+    }
+
+    @Override
+    public void onReadBarrier(int group, long token) {
+        getWorker(group).postTask(host -> host.onReadBarrier(group, token));
+    }
+
+    @Override
+    public void onSnapshotNeeded(int group, int sourceNode) {
+        getWorker(group).postTask(host -> host.onSnapshotNeeded(group, sourceNode));
+    }
+
+    @Override
+    public void onClusterTime(long offsetMillis) {
+        workers.forEach(worker -> worker.postTask(host -> host.onClusterTime(offsetMillis)));
+    }
+
+    private Mailbox<ShardHost> getWorker(int group) {
+        return workers.get(topology.getWorker(group));
+    }
+}

@@ -1,0 +1,60 @@
+package io.sagaledger.server.adapter;
+
+import io.sagaledger.consensus.ConsensusCommands;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.replica.ApprovalBatch;
+import io.sagaledger.replica.HostEnvironment;
+import io.sagaledger.replica.ShardHost;
+import io.sagaledger.server.approval.ApprovalPoster;
+import io.sagaledger.server.thread.Mailbox;
+import io.sagaledger.transport.FrameReceiver;
+import io.sagaledger.transport.Lane;
+import io.sagaledger.transport.PeerTransport;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Connects one shard worker to the node's clock, threads and sockets. */
+public record WorkerEnvironment(Mailbox<ShardHost> mailbox, Outputs outputs) implements HostEnvironment {
+    /** The destinations that all workers of {@code node} share. */
+    public record Outputs(
+            int node,
+            ConsensusCommands consensus,
+            PeerTransport transport,
+            FrameReceiver localReceiver,
+            ApprovalPoster approvals,
+            Consumer<Settings> onSettings) {}
+
+    @Override
+    public long getNanoTime() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public ConsensusCommands getConsensus() {
+        return outputs.consensus();
+    }
+
+    @Override
+    public void sendFrame(int node, int worker, byte[] frame) {
+        if (node == outputs.node()) {
+            outputs.localReceiver().onFrame(node, Lane.SHARD, worker, frame);
+        } else {
+            outputs.transport().sendFrame(node, Lane.SHARD, worker, frame);
+        }
+    }
+
+    @Override
+    public void postApprovals(
+            ApprovalBatch batch, Consumer<Map<TransferId, ApprovalBatch.Verdict>> onVerdicts, Runnable onFailure) {
+        var _ = outputs.approvals()
+                .postBatch(batch)
+                .whenComplete((verdicts, failure) ->
+                        mailbox.postTask(failure == null ? _ -> onVerdicts.accept(verdicts) : _ -> onFailure.run()));
+    }
+
+    @Override
+    public void onSettings(Settings settings) {
+        outputs.onSettings().accept(settings);
+    }
+}

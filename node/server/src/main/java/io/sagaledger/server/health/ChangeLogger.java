@@ -1,0 +1,87 @@
+package io.sagaledger.server.health;
+
+import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.gateway.ClusterView;
+import io.sagaledger.model.SagaStatistics;
+import io.sagaledger.model.ShardStatus;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Logs the changes between successive health samples that explain an outage, a takeover or a recovery. */
+public final class ChangeLogger {
+    private static final Logger LOG = LoggerFactory.getLogger(ChangeLogger.class);
+
+    private final HealthMonitor health;
+    private final Map<Integer, ShardStatus> previousByShard = new HashMap<>();
+    private List<Integer> blockedShards = List.of();
+    private boolean hadQuorum;
+    private boolean wasReady;
+
+    public ChangeLogger(HealthMonitor health) {
+        this.health = health;
+    }
+
+    public void logChanges() {
+        ClusterView view = health.getClusterView();
+        if (view.hasQuorum() != hadQuorum) {
+            hadQuorum = view.hasQuorum();
+            LOG.info(hadQuorum ? "A majority of sites is reachable" : "No majority of sites is reachable");
+        }
+        for (ShardStatus status : health.getReplicaStatuses()) {
+            ShardStatus previous = previousByShard.put(status.shard(), status);
+            if (previous != null) {
+                logReplicaChanges(previous, status);
+            }
+        }
+        logBlockedShards(health.getBlockedShards());
+        if (health.isReady() != wasReady) {
+            wasReady = !wasReady;
+            LOG.info(wasReady ? "The node is ready" : "The node is not ready");
+        }
+    }
+
+    private void logBlockedShards(List<Integer> shards) {
+        if (!blockedShards.containsAll(shards)) {
+            LOG.warn(
+                    "The recovery of shards={} is blocked: it needs three recovered peers, or all four peers and at most two lost disks. "
+                            + "Restore the absent sites, or see 'cluster force-recovery' in the runbook",
+                    shards);
+        }
+        blockedShards = shards;
+    }
+
+    private static void logReplicaChanges(ShardStatus previous, ShardStatus current) {
+        int shard = current.shard();
+        SagaStatistics sagas = current.sagas();
+        if (current.recovering() != previous.recovering()) {
+            LOG.info("shard={} {}", shard, current.recovering() ? "is recovering from its peers" : "has recovered");
+        }
+        if (current.ownerSite() == NodeIds.NONE) {
+            if (previous.ownerSite() != NodeIds.NONE) {
+                LOG.info(
+                        "shard={} lost owner={} epoch={}",
+                        shard,
+                        NodeIds.formatSite(previous.ownerSite()),
+                        previous.epoch());
+            }
+        } else if (current.epoch() != previous.epoch() || previous.ownerSite() == NodeIds.NONE) {
+            LOG.info(
+                    "shard={} has owner={} epoch={} in_flight={} inherited={}",
+                    shard,
+                    NodeIds.formatSite(current.ownerSite()),
+                    current.epoch(),
+                    sagas.inFlight(),
+                    sagas.inherited());
+        }
+        if (previous.sagas().inherited() > 0 && sagas.inherited() == 0) {
+            LOG.info(
+                    "shard={} finished its inherited sagas, epoch={} fenced_decisions={}",
+                    shard,
+                    current.epoch(),
+                    sagas.fencedDecisions());
+        }
+    }
+}

@@ -1,0 +1,243 @@
+package io.sagaledger.server.metrics;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.Unit;
+import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.model.ShardStatus;
+import io.sagaledger.server.adapter.FrameDispatcher;
+import io.sagaledger.server.approval.ApprovalPoster;
+import io.sagaledger.server.health.BackgroundAudit;
+import io.sagaledger.server.health.HealthMonitor;
+import io.sagaledger.storage.StorageMetrics;
+import io.sagaledger.transport.PeerTransport;
+import java.io.ByteArrayOutputStream;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/** Renders the node's Prometheus metrics from counters and samples. They are documented in docs/monitoring.md. */
+public final class NodeMetrics {
+    private static final String PREFIX = "sagaledger_";
+
+    private final PrometheusRegistry registry = new PrometheusRegistry();
+
+    public NodeMetrics() {
+        JvmMemoryMetrics.builder().register(registry);
+        JvmGarbageCollectorMetrics.builder().register(registry);
+        ProcessMetrics.builder().register(registry);
+    }
+
+    public void registerHealth(HealthMonitor health) {
+        addGauge("ready", "1 if the node can serve every shard", () -> health.isReady() ? 1 : 0);
+        addGauge(
+                "has_quorum",
+                "1 if the node reaches a majority of sites",
+                () -> health.getClusterView().hasQuorum() ? 1 : 0);
+        addGauge(
+                "unreachable_nodes",
+                "Nodes to which this node has no connection",
+                () -> health.getClusterView().nodes().stream()
+                        .filter(node -> !node.reachable())
+                        .count());
+        ReplicaMetrics replicas = new ReplicaMetrics(health);
+        replicas.addGauge(
+                "shard_owned",
+                "1 if this replica owns the shard",
+                status -> status.lease() && status.ownerSite() == NodeIds.getSite(status.node()) ? 1 : 0);
+        replicas.addGauge("shard_epoch", "Current ownership epoch", ShardStatus::epoch);
+        replicas.addGauge("shard_lag_entries", "Committed entries not yet applied", ShardStatus::lag);
+        replicas.addGauge(
+                "shard_serving", "1 if the replica is current and answers clients", status -> status.serving() ? 1 : 0);
+        replicas.addGauge(
+                "shard_recovering", "1 while the replica recovers from peers", status -> status.recovering() ? 1 : 0);
+        registerSagas(replicas);
+    }
+
+    private static void registerSagas(ReplicaMetrics replicas) {
+        replicas.addGauge("accounts", "Accounts", status -> status.sagas().accounts());
+        replicas.addGauge(
+                "sagas_in_flight",
+                "Sagas that are not terminal",
+                status -> status.sagas().inFlight());
+        replicas.addGauge(
+                "sagas_approving",
+                "Sagas that await a verdict",
+                status -> status.sagas().approving());
+        replicas.addGauge(
+                "sagas_held",
+                "Holds that await a decision",
+                status -> status.sagas().held());
+        replicas.addGauge(
+                "sagas_inherited",
+                "Active sagas begun under an earlier epoch",
+                status -> status.sagas().inherited());
+        replicas.addGauge(
+                "oldest_active_saga_seconds",
+                "Age of the oldest approving or crediting saga",
+                status -> getSecondsSince(status.sagas().oldestActiveMillis()));
+        replicas.addGauge(
+                "hold_overdue_seconds",
+                "Time since the earliest deadline of an open hold",
+                status -> getSecondsSince(status.sagas().nextDeadlineMillis()));
+        replicas.addCounter(
+                "sagas_completed", "Completed sagas", status -> status.sagas().completed());
+        replicas.addCounter(
+                "sagas_compensated",
+                "Compensated sagas",
+                status -> status.sagas().compensated());
+        replicas.addCounter(
+                "fenced_decisions",
+                "Decisions rejected for a stale epoch",
+                status -> status.sagas().fencedDecisions());
+    }
+
+    public void registerStorage(Supplier<StorageMetrics> storage) {
+        addCounter("wal_syncs", "WAL syncs", () -> storage.get().walSyncCount());
+        addCounter(
+                "wal_sync_seconds",
+                "Time spent in WAL syncs",
+                () -> Unit.nanosToSeconds(storage.get().walSyncNanos()));
+        addCounter(
+                "wal_written_bytes",
+                "Bytes written to the WAL",
+                () -> storage.get().walWrittenBytes());
+        addCounter("checkpoints", "Checkpoints written", () -> storage.get().checkpointCount());
+        addCounter(
+                "installed_snapshots",
+                "Snapshots copied from peers",
+                () -> storage.get().installedSnapshotCount());
+        addCounter(
+                "repaired_ranges",
+                "Damaged history ranges repaired from peers",
+                () -> storage.get().repairedRangeCount());
+        addGauge("wal_disk_bytes", "Size of the WAL", () -> storage.get().walDiskBytes());
+        addGauge(
+                "history_bytes",
+                "Size of the retained history",
+                () -> storage.get().historyBytes());
+        addGauge(
+                "retained_keys",
+                "Idempotency keys in the index",
+                () -> storage.get().retainedKeyCount());
+        addGauge(
+                "index_memory_bytes",
+                "Memory of the key index",
+                () -> storage.get().indexMemoryBytes());
+    }
+
+    public void registerVolume(File dataDirectory) {
+        addGauge("volume_bytes", "Size of the data directory's file system", dataDirectory::getTotalSpace);
+        addGauge("volume_free_bytes", "Space that the node can still use there", dataDirectory::getUsableSpace);
+    }
+
+    public void registerPeerTraffic(PeerTransport transport, FrameDispatcher frames) {
+        addCounter(
+                "peer_sent_frames",
+                "Frames queued for peers",
+                () -> transport.getMetrics().sentFrameCount());
+        addCounter(
+                "peer_sent_bytes",
+                "Bytes queued for peers",
+                () -> transport.getMetrics().sentBytes());
+        addCounter(
+                "peer_dropped_frames",
+                "Frames dropped at a full send or receive queue",
+                () -> transport.getMetrics().droppedFrameCount() + frames.getDroppedFrameCount());
+    }
+
+    public void registerApprovals(ApprovalPoster approvals) {
+        addCounter("approval_posts", "Posts to approval endpoints", approvals::getPostCount);
+        addCounter("approval_post_failures", "Approval posts without a valid response", approvals::getFailedPostCount);
+    }
+
+    public void registerAudit(BackgroundAudit audit) {
+        addCounter("audits", "Background audits finished by this node", audit::getAuditCount);
+        addCounter(
+                "audit_mismatches",
+                "Audited totals where balances plus holds differ from issued",
+                audit::getMismatchCount);
+    }
+
+    public String formatText() {
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        try {
+            PrometheusTextFormatWriter.create().write(text, registry.scrape());
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        return text.toString(StandardCharsets.UTF_8);
+    }
+
+    /** Returns 0 for a time in the future and for 0, which stands for no time. */
+    private static double getSecondsSince(long timeMillis) {
+        return timeMillis == 0 ? 0 : Unit.millisToSeconds(Math.max(0, System.currentTimeMillis() - timeMillis));
+    }
+
+    private void addGauge(String name, String help, Supplier<Number> value) {
+        addLabelledGauge(name, help, () -> Map.of(Labels.EMPTY, value.get()));
+    }
+
+    private void addCounter(String name, String help, Supplier<Number> value) {
+        addLabelledCounter(name, help, () -> Map.of(Labels.EMPTY, value.get()));
+    }
+
+    private void addLabelledGauge(String name, String help, Supplier<Map<Labels, Number>> values) {
+        registry.register(() -> {
+            GaugeSnapshot.Builder gauge =
+                    GaugeSnapshot.builder().name(PREFIX + name).help(help);
+            values.get()
+                    .forEach((labels, value) -> gauge.dataPoint(GaugeSnapshot.GaugeDataPointSnapshot.builder()
+                            .labels(labels)
+                            .value(value.doubleValue())
+                            .build()));
+            return gauge.build();
+        });
+    }
+
+    private void addLabelledCounter(String name, String help, Supplier<Map<Labels, Number>> values) {
+        registry.register(() -> {
+            CounterSnapshot.Builder counter =
+                    CounterSnapshot.builder().name(PREFIX + name).help(help);
+            values.get()
+                    .forEach((labels, value) -> counter.dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder()
+                            .labels(labels)
+                            .value(value.doubleValue())
+                            .build()));
+            return counter.build();
+        });
+    }
+
+    /** Adds metrics that have one series per local replica. */
+    private final class ReplicaMetrics {
+        private final HealthMonitor health;
+
+        ReplicaMetrics(HealthMonitor health) {
+            this.health = health;
+        }
+
+        void addGauge(String name, String help, Function<ShardStatus, Number> value) {
+            addLabelledGauge(name, help, () -> collectValues(value));
+        }
+
+        void addCounter(String name, String help, Function<ShardStatus, Number> value) {
+            addLabelledCounter(name, help, () -> collectValues(value));
+        }
+
+        private Map<Labels, Number> collectValues(Function<ShardStatus, Number> value) {
+            return health.getReplicaStatuses().stream()
+                    .collect(Collectors.toMap(status -> Labels.of("shard", Integer.toString(status.shard())), value));
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package io.sagaledger.server.placement;
+
+import io.sagaledger.consensus.ConsensusNode;
+import io.sagaledger.placement.ClusterMap;
+import io.sagaledger.placement.PlacementAgent;
+import io.sagaledger.placement.PlacementEnvironment;
+import io.sagaledger.replica.ShardHost;
+import io.sagaledger.server.thread.NodeThreads;
+import io.sagaledger.transport.Lane;
+import io.sagaledger.transport.PeerTransport;
+import java.io.IOException;
+import java.util.function.Consumer;
+
+/** Connects the placement agent to the node's threads and sockets. */
+public final class NodePlacement implements PlacementEnvironment {
+    /** Gossip uses the shard lane, the only one that always connects all pairs of nodes, with a number that no worker has. */
+    public static final int GOSSIP_WORKER = Integer.MAX_VALUE;
+
+    private final NodeThreads threads;
+    private final PeerTransport transport;
+    private final Membership membership;
+    private final Consumer<Throwable> onFatalError;
+    private long nextTickNanos = System.nanoTime();
+
+    public NodePlacement(
+            NodeThreads threads, PeerTransport transport, Membership membership, Consumer<Throwable> onFatalError) {
+        this.threads = threads;
+        this.transport = transport;
+        this.membership = membership;
+        this.onFatalError = onFatalError;
+    }
+
+    public void startThread(PlacementAgent agent) {
+        threads.placement.startThread(agent, (_, _) -> {
+            if (System.nanoTime() >= nextTickNanos) {
+                nextTickNanos = System.nanoTime() + PlacementAgent.TICK_INTERVAL.toNanos();
+                agent.onTick();
+            }
+            return nextTickNanos;
+        });
+    }
+
+    @Override
+    public void postToAgent(Runnable task) {
+        threads.placement.postTask(_ -> task.run());
+    }
+
+    @Override
+    public void postToConsensus(Consumer<ConsensusNode> task) {
+        threads.consensus.postTask(task);
+    }
+
+    @Override
+    public void postToWorker(int worker, Consumer<ShardHost> task) {
+        threads.workers.get(worker).postTask(task);
+    }
+
+    @Override
+    public void sendFrame(int node, byte[] frame) {
+        transport.sendFrame(node, Lane.SHARD, GOSSIP_WORKER, frame);
+    }
+
+    @Override
+    public void onMapChanged(ClusterMap map) {
+        membership.applyMap(map);
+    }
+
+    @Override
+    public void onStorageFailed(IOException error) {
+        onFatalError.accept(error);
+    }
+}

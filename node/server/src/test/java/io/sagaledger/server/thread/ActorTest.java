@@ -1,0 +1,42 @@
+package io.sagaledger.server.thread;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class ActorTest {
+    @ParameterizedTest
+    @ValueSource(longs = {0, 50_000})
+    void losesNoWakeupWithoutDeadline(long batchIntervalNanos) throws InterruptedException {
+        Actor<int[]> actor = new Actor<>(Thread::new, (_, _) -> batchIntervalNanos);
+        actor.startThread(new int[1], (_, _) -> Long.MAX_VALUE);
+
+        IntStream.range(0, 5_000)
+                .parallel()
+                .forEach(_ -> actor.postQuery(counter -> counter[0]++).join());
+
+        assertThat(actor.postQuery(counter -> counter[0]).join()).isEqualTo(5_000);
+        actor.stopThread();
+    }
+
+    @Test
+    void refusesExternalInputAtLimitButKeepsInternalTasksInOrder() throws InterruptedException {
+        Actor<List<String>> actor = new Actor<>(Thread::new, (_, _) -> 0);
+
+        assertThat(actor.offerTask(log -> log.add("first"), 10, 10)).isTrue();
+        assertThat(actor.offerTask(log -> log.add("refused"), 10, 10)).isFalse();
+        actor.postTask(log -> log.add("internal"));
+        actor.startThread(new ArrayList<>(), (_, _) -> Long.MAX_VALUE);
+
+        assertThat(actor.postQuery(List::copyOf).join()).containsExactly("first", "internal");
+        actor.stopThread();
+        assertThat(actor.offerTask(log -> log.add("after drain"), 10, 10)).isTrue();
+    }
+}

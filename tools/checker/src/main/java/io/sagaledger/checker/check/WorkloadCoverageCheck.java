@@ -1,0 +1,53 @@
+package io.sagaledger.checker.check;
+
+import io.sagaledger.checker.history.FaultInterval;
+import io.sagaledger.checker.history.Micros;
+import io.sagaledger.checker.history.Operation;
+import io.sagaledger.checker.history.Transfer;
+import java.util.List;
+
+/** Fails a run that did too little to test the promises: a cluster that refuses everything violates none of them. */
+final class WorkloadCoverageCheck implements Check {
+    private static final int MIN_COMPLETED_PERCENT = 10;
+    private static final long PROGRESS_WINDOW_MICROS = 8 * Micros.PER_SECOND;
+
+    @Override
+    public String getName() {
+        return "Workload coverage";
+    }
+
+    @Override
+    public void checkHistory(History history, Violations violations) {
+        List<Transfer> sagas = history.finalTransfers.values().stream()
+                .filter(Transfer::hasTwoAccounts)
+                .toList();
+        List<Transfer> completed = sagas.stream().filter(Transfer::hasCompleted).toList();
+        violations.requireThat(
+                completed.size() * 100 > sagas.size() * MIN_COMPLETED_PERCENT,
+                "too few of the sagas completed",
+                completed.size(),
+                sagas.size());
+        for (Operation operation : Operation.values()) {
+            violations.requireThat(
+                    history.listSuccesses(operation).stream().anyMatch(call -> !call.finalRead()),
+                    "an operation never succeeded",
+                    operation);
+        }
+        for (String reason : List.of("insufficient_funds", "declined", "rejected", "expired")) {
+            violations.requireThat(
+                    sagas.stream().anyMatch(saga -> reason.equals(saga.reason())),
+                    "no saga ended with a reason",
+                    reason);
+        }
+        for (FaultInterval fault : history.faults) {
+            if (fault.majorityUp() && fault.endMicros() - fault.startMicros() >= PROGRESS_WINDOW_MICROS) {
+                violations.requireThat(
+                        completed.stream()
+                                .anyMatch(saga -> saga.steps().getFirst().parseTimeMicros() > fault.startMicros()
+                                        && saga.steps().getLast().parseTimeMicros() < fault.endMicros()),
+                        "no saga completed although a majority was up",
+                        fault);
+            }
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package io.sagaledger.simulator.workload;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sagaledger.model.Limits;
+import io.sagaledger.model.Principal;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
+import io.sagaledger.simulator.cluster.ApprovalEndpoint;
+import io.sagaledger.simulator.cluster.SimulatedNode;
+import io.sagaledger.simulator.history.RecordingClient;
+import io.sagaledger.simulator.runtime.Randoms;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+
+/** The participants, tokens and accounts of a random workload. Balances are low, so that debits compete. */
+final class WorkloadFixture {
+    static final String CURRENCY = "EUR";
+    static final String PLAIN_PARTICIPANT = "plain";
+    static final long MAX_AMOUNT = 60;
+
+    private static final String APPROVING_PARTICIPANT = "approving";
+    private static final long MAX_OPENING_BALANCE = 300;
+    private static final long FOREIGN_CURRENCY_ACCOUNT = 1000;
+    private static final long UNKNOWN_ACCOUNT = 1001;
+    private static final Limits LIMITS = new Limits(50, 400);
+
+    private final SplittableRandom random;
+    private final List<Request.CreateAccount> creations = new ArrayList<>();
+    private final List<Long> accounts;
+    private final Map<String, List<Principal>> tokensByParticipant = new HashMap<>();
+
+    WorkloadFixture(SplittableRandom random) {
+        this.random = random;
+        accounts = LongStream.rangeClosed(1, random.nextInt(3, 17)).boxed().toList();
+        for (long account : accounts) {
+            String participant = random.nextInt(3) == 0 ? APPROVING_PARTICIPANT : PLAIN_PARTICIPANT;
+            creations.add(new Request.CreateAccount(
+                    account,
+                    CURRENCY,
+                    participant,
+                    random.nextLong(MAX_AMOUNT, MAX_OPENING_BALANCE),
+                    random.nextInt(8) == 0 ? LIMITS : Limits.NONE));
+        }
+        creations.add(new Request.CreateAccount(FOREIGN_CURRENCY_ACCOUNT, "USD", null, 0, Limits.NONE));
+    }
+
+    void createInCluster(RecordingClient client, SimulatedNode node) {
+        List<Request.PutParticipant> participants = List.of(
+                new Request.PutParticipant(PLAIN_PARTICIPANT, null, "secret"),
+                new Request.PutParticipant(APPROVING_PARTICIPANT, ApprovalEndpoint.URL, "secret"));
+        client.executeAll(node, participants, Response.CurrentSettings.class);
+        List<Request.CreateToken> tokens = participants.stream()
+                .map(participant -> new Request.CreateToken(participant.name(), participant.name()))
+                .toList();
+        List<Response.CurrentSettings> results = client.executeAll(node, tokens, Response.CurrentSettings.class);
+        for (int index = 0; index < tokens.size(); index++) {
+            addToken(tokens.get(index), results.get(index).settings());
+        }
+        client.executeAll(node, creations, Response.Account.class);
+    }
+
+    void addToken(Request.CreateToken request, Settings settings) {
+        tokensByParticipant
+                .computeIfAbsent(request.participant(), _ -> new ArrayList<>())
+                .add(requireNonNull(settings.tokens().get(request.tokenHash())));
+    }
+
+    long chooseAccount() {
+        return Randoms.chooseElement(random, accounts);
+    }
+
+    /** Returns another account, or rarely one whose shard refuses the credit. */
+    long choosePayee(long payer) {
+        if (random.nextInt(20) == 0) {
+            return random.nextBoolean() ? FOREIGN_CURRENCY_ACCOUNT : UNKNOWN_ACCOUNT;
+        }
+        return 1 + (payer + random.nextInt(accounts.size() - 1)) % accounts.size();
+    }
+
+    /** Returns all accounts or a random subset. */
+    long[] chooseAccounts() {
+        int count = random.nextBoolean() ? creations.size() : random.nextInt(1, creations.size());
+        return Randoms.chooseElements(random, creations, count).stream()
+                .mapToLong(Request.CreateAccount::account)
+                .toArray();
+    }
+
+    /** Returns a token of {@code participant}, which may be revoked. */
+    Principal chooseToken(String participant) {
+        return Randoms.chooseElement(random, requireNonNull(tokensByParticipant.get(participant)));
+    }
+
+    /** Returns the operator or a token of the account's participant. */
+    Principal choosePrincipal(long account) {
+        return random.nextBoolean()
+                ? Principal.OPERATOR
+                : chooseToken(requireNonNull(creations.get((int) account - 1).participant()));
+    }
+}
