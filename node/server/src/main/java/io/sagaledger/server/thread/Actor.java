@@ -30,7 +30,7 @@ public final class Actor<T> implements Mailbox<T> {
 
     /** Chooses the least time between the start of the cycle that just ended and the start of the next. */
     @FunctionalInterface
-    interface Pacer {
+    public interface Pacer {
         long computeIntervalNanos(long startNanos, long endNanos);
     }
 

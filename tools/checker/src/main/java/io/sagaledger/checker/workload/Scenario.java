@@ -56,8 +56,7 @@ final class Scenario {
 
     private void runTransfer() throws InterruptedException {
         Request request = createSagaRequest(Operation.TRANSFER);
-        for (Transfer transfer :
-                submitCreation(sampleChance(25) ? request.withQuery("wait", "accepted") : request)) {
+        for (Transfer transfer : submitCreation(sampleChance(25) ? request.withQuery("wait", "accepted") : request)) {
             readEffects(transfer);
             if (transfer.hasCompleted() && sampleChance(20)) {
                 // Two refunds often exceed captured_amount together.
@@ -94,9 +93,8 @@ final class Scenario {
         Request request = createSagaRequest(sampleChance(75) ? Operation.TRANSFER : Operation.HOLD);
         try (TaskGroup tasks = new TaskGroup(history)) {
             for (String site : setup.sites()) {
-                Request variant = sampleChance(15)
-                        ? request.withField("amount", request.getNumber("amount") + 1)
-                        : request;
+                Request variant =
+                        sampleChance(15) ? request.withField("amount", request.getNumber("amount") + 1) : request;
                 ClusterFile.Node node = api.chooseNode(random, site);
                 tasks.startTask(() -> client.sendOnce(variant, node));
             }
@@ -182,9 +180,7 @@ final class Scenario {
     private Request createSagaRequest(Operation operation) {
         long payer = chooseElement(setup.listAccounts());
         List<Long> payees = new ArrayList<>(
-                sampleChance(5)
-                        ? setup.listAccounts()
-                        : setup.getGroup(payer).listAccounts());
+                sampleChance(5) ? setup.listAccounts() : setup.getGroup(payer).listAccounts());
         payees.remove(payer);
         long unknownAccount = setup.closedGroup().firstAccount() - 1;
         Request request = createKeyedRequest(operation, payer, MAX_AMOUNT)
