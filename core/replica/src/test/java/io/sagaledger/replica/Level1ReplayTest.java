@@ -1,0 +1,211 @@
+package io.sagaledger.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.consensus.LogEntry;
+import io.sagaledger.consensus.LogPosition;
+import io.sagaledger.engine.Answer;
+import io.sagaledger.engine.ApprovalTask;
+import io.sagaledger.engine.SagaConfig;
+import io.sagaledger.engine.SagaMachines;
+import io.sagaledger.model.HistoryWriter;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Sharding;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Applies the logs that release 0.1.0 committed. Replicas upgrade at different log positions, so a level 1 entry must give the history
+ * records and channel messages that it gave then. docs/storage-format.md describes the fixture.
+ */
+class Level1ReplayTest {
+    private static final Path ARCHIVE = Path.of("../../payments/engine/src/test/resources/level1-replay.zip");
+    private static final HexFormat HEX = HexFormat.of();
+    private static final String EMPTY_FIELD = "-";
+
+    /** A log entry with the {@code record} and {@code message} lines that it produced. */
+    private record RecordedEntry(LogEntry entry, List<String> records, List<String> messages) {}
+
+    private record RecordedSnapshot(LogPosition position, long nextOffset, List<byte[]> chunks) {}
+
+    private record Transcript(SagaConfig config, List<RecordedEntry> entries, List<RecordedSnapshot> snapshots) {}
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void reproducesHistoryAndMessagesFromEmptyState(int shard) throws IOException {
+        Transcript transcript = readTranscript(shard);
+
+        new ReplayedShard(transcript.config()).checkEntries(transcript.entries());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void reproducesHistoryMessagesAndStateHashFromEverySnapshot(int shard) throws IOException {
+        Transcript transcript = readTranscript(shard);
+        ReplayedShard reference = new ReplayedShard(transcript.config());
+        reference.checkEntries(transcript.entries());
+
+        assertThat(transcript.snapshots()).hasSizeGreaterThan(5);
+        for (RecordedSnapshot snapshot : transcript.snapshots()) {
+            ReplayedShard restored = new ReplayedShard(transcript.config(), snapshot);
+            restored.checkEntries(transcript.entries());
+            assertThat(restored.state.computeHash())
+                    .as("final state hash from the snapshot at index=%d", snapshot.position().index())
+                    .isEqualTo(reference.state.computeHash());
+        }
+    }
+
+    private static Transcript readTranscript(int shard) throws IOException {
+        List<String> lines;
+        try (FileSystem archive = FileSystems.newFileSystem(ARCHIVE)) {
+            lines = Files.readAllLines(archive.getPath("shard-" + shard + ".txt"));
+        }
+        List<String> header = List.of(lines.getFirst().split(" "));
+        SagaConfig config = new SagaConfig(shard, new Sharding(Integer.parseInt(header.get(2))), Long.parseLong(header.get(3)));
+        List<RecordedEntry> entries = new ArrayList<>();
+        List<RecordedSnapshot> snapshots = new ArrayList<>();
+        for (String line : lines.subList(1, lines.size())) {
+            List<String> fields = List.of(line.split(" "));
+            switch (fields.getFirst()) {
+                case "entry" -> entries.add(new RecordedEntry(parseEntry(fields), new ArrayList<>(), new ArrayList<>()));
+                case "record" -> entries.getLast().records().add(line);
+                case "message" -> entries.getLast().messages().add(line);
+                case "snapshot" -> snapshots.add(parseSnapshot(fields, entries.getLast().entry()));
+                default -> throw new IOException("unknown line type=" + fields.getFirst());
+            }
+        }
+        return new Transcript(config, entries, snapshots);
+    }
+
+    private static LogEntry parseEntry(List<String> fields) {
+        return new LogEntry(
+                Long.parseLong(fields.get(2)),
+                Long.parseLong(fields.get(1)),
+                Long.parseLong(fields.get(3)),
+                Integer.parseInt(fields.get(4)),
+                parseBytes(fields.get(5)));
+    }
+
+    private static RecordedSnapshot parseSnapshot(List<String> fields, LogEntry lastEntry) {
+        return new RecordedSnapshot(
+                new LogPosition(lastEntry.index(), lastEntry.term(), lastEntry.timeMillis()),
+                Long.parseLong(fields.get(1)),
+                fields.stream().skip(2).map(Level1ReplayTest::parseBytes).toList());
+    }
+
+    private static byte[] parseBytes(String field) {
+        return field.equals(EMPTY_FIELD) ? new byte[0] : HEX.parseHex(field);
+    }
+
+    /** A shard's state, whose outputs become lines in the format of the transcript. */
+    private static final class ReplayedShard implements ApplyObserver, HistoryWriter {
+        private final ShardState state;
+        private final List<String> records = new ArrayList<>();
+        private final List<String> messages = new ArrayList<>();
+        private long nextOffset = 1;
+
+        ReplayedShard(SagaConfig config) {
+            state = new ShardState(
+                    LogPosition.INITIAL,
+                    new ChannelState(config.sharding().getGroupCount()),
+                    SagaMachines.create(config, this, this));
+        }
+
+        ReplayedShard(SagaConfig config, RecordedSnapshot snapshot) {
+            ArrayDeque<ByteReader> chunks = new ArrayDeque<>(snapshot.chunks().stream().map(ByteReader::new).toList());
+            state = new ShardState(
+                    snapshot.position(),
+                    ChannelState.restore(chunks::remove),
+                    SagaMachines.restore(config, this, this, chunks::remove));
+            nextOffset = snapshot.nextOffset();
+            assertThat(chunks).as("unread chunks").isEmpty();
+        }
+
+        /** Applies the entries after the current position, and compares the outputs of each. */
+        void checkEntries(List<RecordedEntry> entries) {
+            int startIndex = (int) state.getPosition().index();
+            for (RecordedEntry expected : entries.subList(startIndex, entries.size())) {
+                records.clear();
+                messages.clear();
+                state.applyEntry(expected.entry(), 0, this);
+                String description = "entry index=" + expected.entry().index() + " from startIndex=" + startIndex;
+                assertThat(records).as(description).isEqualTo(expected.records());
+                assertThat(messages).as(description).isEqualTo(expected.messages());
+            }
+        }
+
+        @Override
+        public long appendRecord(ByteWriter record) {
+            return storeRecord(EMPTY_FIELD, 0, record);
+        }
+
+        @Override
+        public long appendIndexed(long keyHash, ByteWriter record) {
+            return storeRecord(HEX.toHexDigits(keyHash), Long.BYTES, record);
+        }
+
+        private long storeRecord(String keyHash, int keyHashBytes, ByteWriter record) {
+            long offset = nextOffset;
+            ByteWriter header = new ByteWriter();
+            header.writeVarLong(2L * record.size() + Integer.signum(keyHashBytes));
+            nextOffset += header.size() + keyHashBytes + record.size();
+            records.add("record " + offset + " " + keyHash + " " + HEX.formatHex(record.toByteArray()));
+            return offset;
+        }
+
+        @Override
+        public long getNextOffset() {
+            return nextOffset;
+        }
+
+        @Override
+        public void sendMessage(int destination, ByteWriter payload) {
+            ChannelState channels = state.getChannels();
+            ChannelState.Header header = ChannelState.Header.readFrom(
+                    new ByteReader(channels.appendMessage(destination, payload).toByteArray()));
+            messages.add("message %d %d %d %d %s".formatted(
+                    destination,
+                    channels.getOutboxes().getLastSequence(destination),
+                    header.acknowledgedSequence(),
+                    header.cutNumber(),
+                    HEX.formatHex(payload.toByteArray())));
+        }
+
+        @Override
+        public boolean isWatched(long sequence) {
+            return false;
+        }
+
+        @Override
+        public boolean isOwner() {
+            return false;
+        }
+
+        @Override
+        public void onTransferChanged(Response.Transfer transfer) {}
+
+        @Override
+        public void onApprovalTask(ApprovalTask task) {}
+
+        @Override
+        public void onWriteApplied(long requestId, Request.Write write, Answer answer) {}
+
+        @Override
+        public void onRetryApplied(long requestId) {}
+
+        @Override
+        public void onCuts(long firstCutNumber, long lastCutNumber) {}
+    }
+}
