@@ -62,7 +62,9 @@ class Level1ReplayTest {
             ReplayedShard restored = new ReplayedShard(transcript.config(), snapshot);
             restored.checkEntries(transcript.entries());
             assertThat(restored.state.computeHash())
-                    .as("final state hash from the snapshot at index=%d", snapshot.position().index())
+                    .as(
+                            "final state hash from the snapshot at index=%d",
+                            snapshot.position().index())
                     .isEqualTo(reference.state.computeHash());
         }
     }
@@ -73,16 +75,19 @@ class Level1ReplayTest {
             lines = Files.readAllLines(archive.getPath("shard-" + shard + ".txt"));
         }
         List<String> header = List.of(lines.getFirst().split(" "));
-        SagaConfig config = new SagaConfig(shard, new Sharding(Integer.parseInt(header.get(2))), Long.parseLong(header.get(3)));
+        SagaConfig config =
+                new SagaConfig(shard, new Sharding(Integer.parseInt(header.get(2))), Long.parseLong(header.get(3)));
         List<RecordedEntry> entries = new ArrayList<>();
         List<RecordedSnapshot> snapshots = new ArrayList<>();
         for (String line : lines.subList(1, lines.size())) {
             List<String> fields = List.of(line.split(" "));
             switch (fields.getFirst()) {
-                case "entry" -> entries.add(new RecordedEntry(parseEntry(fields), new ArrayList<>(), new ArrayList<>()));
+                case "entry" ->
+                    entries.add(new RecordedEntry(parseEntry(fields), new ArrayList<>(), new ArrayList<>()));
                 case "record" -> entries.getLast().records().add(line);
                 case "message" -> entries.getLast().messages().add(line);
-                case "snapshot" -> snapshots.add(parseSnapshot(fields, entries.getLast().entry()));
+                case "snapshot" ->
+                    snapshots.add(parseSnapshot(fields, entries.getLast().entry()));
                 default -> throw new IOException("unknown line type=" + fields.getFirst());
             }
         }
@@ -124,7 +129,8 @@ class Level1ReplayTest {
         }
 
         ReplayedShard(SagaConfig config, RecordedSnapshot snapshot) {
-            ArrayDeque<ByteReader> chunks = new ArrayDeque<>(snapshot.chunks().stream().map(ByteReader::new).toList());
+            ArrayDeque<ByteReader> chunks = new ArrayDeque<>(
+                    snapshot.chunks().stream().map(ByteReader::new).toList());
             state = new ShardState(
                     snapshot.position(),
                     ChannelState.restore(chunks::remove),
@@ -175,12 +181,13 @@ class Level1ReplayTest {
             ChannelState channels = state.getChannels();
             ChannelState.Header header = ChannelState.Header.readFrom(
                     new ByteReader(channels.appendMessage(destination, payload).toByteArray()));
-            messages.add("message %d %d %d %d %s".formatted(
-                    destination,
-                    channels.getOutboxes().getLastSequence(destination),
-                    header.acknowledgedSequence(),
-                    header.cutNumber(),
-                    HEX.formatHex(payload.toByteArray())));
+            messages.add("message %d %d %d %d %s"
+                    .formatted(
+                            destination,
+                            channels.getOutboxes().getLastSequence(destination),
+                            header.acknowledgedSequence(),
+                            header.cutNumber(),
+                            HEX.formatHex(payload.toByteArray())));
         }
 
         @Override
