@@ -69,4 +69,40 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>src/main/resources-filtered</directory>
+        <filtering>true</filtering>
+      </resource>
+    </resources>
+    <plugins>
+      <!-- Supplies the commit of BuildVersion. git-commit-id-maven-plugin reports the wrong one in a Git worktree. -->
+      <plugin>
+        <artifactId>maven-antrun-plugin</artifactId>
+        <version>3.1.0</version>
+        <executions>
+          <execution>
+            <phase>initialize</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <exportAntProperties>true</exportAntProperties>
+              <target>
+                <!-- Naming the Git directory keeps sources that are unpacked inside another repository from getting its commit. -->
+                <exec executable="sh" dir="${basedir}/../.." outputproperty="build.commit" logError="true">
+                  <arg value="-c"/>
+                  <arg value="git --git-dir=.git describe --always --abbrev=10 --dirty=.dirty --exclude='*' 2>/dev/null || true"/>
+                </exec>
+              </target>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

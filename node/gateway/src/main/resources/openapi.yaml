@@ -1090,10 +1090,11 @@ components:
     Status:
       type: object
       additionalProperties: false
-      required: [node, site, has_quorum, sites, nodes, shards]
+      required: [node, site, version, has_quorum, sites, nodes, shards]
       properties:
         node: {type: string}
         site: {type: string}
+        version: {type: string, description: The build version of the answering node., example: 0.2.0+1a2b3c4d5e}
         has_quorum: {type: boolean}
         sites: {type: array, items: {$ref: '#/components/schemas/SiteStatus'}}
         nodes: {type: array, items: {$ref: '#/components/schemas/NodeStatus'}}

@@ -1,11 +1,17 @@
 package io.sagaledger.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import io.sagaledger.devcluster.ClusterOptions;
 import io.sagaledger.devcluster.LocalCluster;
+import io.sagaledger.devcluster.NetworkProfile;
+import io.sagaledger.gateway.BuildVersion;
 import java.io.IOException;
+import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -48,6 +54,38 @@ class DistributionIT {
     }
 
     @Test
+    void launcherRunsNodeWithoutTheTools() throws Exception {
+        try (LocalCluster cluster = LocalCluster.createTemporary(new ClusterOptions(1, 5, NetworkProfile.NONE))) {
+            Path logFile = directory.resolve("node.log");
+            ProcessBuilder builder = new ProcessBuilder(
+                            directory + "/sagaledger", "node", "--config=" + cluster.getConfigFile(), "--id=s1n1")
+                    .redirectErrorStream(true)
+                    .redirectOutput(logFile.toFile());
+            builder.environment().put("SAGALEDGER_JAVA_OPTIONS", "-Xms64m -Xmx512m");
+            Process node = builder.start();
+            try {
+                URL healthUrl =
+                        cluster.getNodes().getFirst().url().resolve("/healthz").toURL();
+                await().atMost(Duration.ofMinutes(2))
+                        .ignoreExceptionsInstanceOf(IOException.class)
+                        .untilAsserted(() -> healthUrl.openStream().close());
+                NodeClassPaths.assertHasOnlyNodeModules(node.toHandle());
+                assertThat(logFile).content().contains("Starting sagaledger " + BuildVersion.getVersion());
+            } finally {
+                node.destroyForcibly().waitFor();
+            }
+        }
+    }
+
+    @Test
+    void bothEntryPointsReportTheBuildVersionAndUsageErrors() throws Exception {
+        String expectedOutput = "sagaledger " + BuildVersion.getVersion() + "\n";
+        assertThat(runCommand("--version")).isEqualTo(expectedOutput);
+        assertThat(runCommand("node --version")).isEqualTo(expectedOutput);
+        assertThat(runShell(2, "./sagaledger node --id s1n1")).contains("Missing required option: '--config=FILE'");
+    }
+
+    @Test
     void runsTheDemo() throws Exception {
         assertThat(runCommand("demo"))
                 .contains("Killed site s2", "PASS  money is conserved")
@@ -64,6 +102,7 @@ class DistributionIT {
         assertThat(cluster.findProcesses(SITES))
                 .as("nodes after the kill of the caller's process group")
                 .hasSize(5);
+        NodeClassPaths.assertHasOnlyNodeModules(cluster.findProcesses(SITES).getFirst());
         assertThat(runCommand("account create 1 --currency EUR --opening-balance 70 --json"))
                 .startsWith("{")
                 .endsWith("}\n");

@@ -4,7 +4,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster as the answering node's site sees it. */
-public record ClusterStatus(String node, boolean hasQuorum, List<Site> sites, List<Node> nodes, List<Shard> shards) {
+public record ClusterStatus(
+        String node, String version, boolean hasQuorum, List<Site> sites, List<Node> nodes, List<Shard> shards) {
     public record Site(String id, boolean reachable, int ownedShards) {}
 
     public record Node(String id, String site, boolean reachable) {}

@@ -1,5 +1,6 @@
 package io.sagaledger.server;
 
+import io.sagaledger.gateway.BuildVersion;
 import io.sagaledger.server.config.NodeConfig;
 import java.io.IOException;
 import org.slf4j.Logger;
@@ -17,6 +18,7 @@ public final class NodeProcess {
     /** Starts the node and blocks until the process ends. */
     public static void runNode(NodeConfig config) throws IOException, InterruptedException {
         Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltProcess(error));
+        LOG.info("Starting sagaledger {}", BuildVersion.getVersion());
         Node node = Node.start(config, NodeProcess::haltProcess);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(node), "shutdown"));
         Thread.currentThread().join();

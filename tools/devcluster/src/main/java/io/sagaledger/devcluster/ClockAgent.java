@@ -1,6 +1,7 @@
 package io.sagaledger.devcluster;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
@@ -19,7 +20,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.ProtectionDomain;
+import java.util.Objects;
 import java.util.jar.Attributes;
+import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
 import org.jspecify.annotations.Nullable;
@@ -47,12 +50,18 @@ public final class ClockAgent implements ClassFileTransformer {
         return System.currentTimeMillis() + (long) OFFSET_MILLIS.getVolatile(offsetBuffer, 0);
     }
 
-    /** Writes a JAR with only a manifest; the JVM loads this class from the class path. */
+    /** Writes a JAR with this class, which is not on a node's class path. */
     static void writeJar(Path jarFile) throws IOException {
         Manifest manifest = new Manifest();
         manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
         manifest.getMainAttributes().putValue("Premain-Class", ClockAgent.class.getName());
-        new JarOutputStream(Files.newOutputStream(jarFile), manifest).close();
+        String classFile = ClockAgent.class.getName().replace('.', '/') + ".class";
+        try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(jarFile), manifest);
+                InputStream classBytes =
+                        Objects.requireNonNull(ClockAgent.class.getResourceAsStream("/" + classFile))) {
+            jar.putNextEntry(new JarEntry(classFile));
+            classBytes.transferTo(jar);
+        }
     }
 
     static void writeOffset(Path offsetFile, long offsetMillis) throws IOException {

@@ -49,6 +49,12 @@ final class JavaProcesses {
     /** Starts a JVM with this process's class path, appending its output to the log file of {@code name}. */
     Process startProcess(String name, List<String> javaOptions, String mainClass, List<String> arguments)
             throws IOException {
+        return startProcess(name, System.getProperty("java.class.path"), javaOptions, mainClass, arguments);
+    }
+
+    Process startProcess(
+            String name, String classPath, List<String> javaOptions, String mainClass, List<String> arguments)
+            throws IOException {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 createMarker(name),
@@ -66,7 +72,7 @@ final class JavaProcesses {
                 .redirectErrorStream(true)
                 .redirectOutput(
                         ProcessBuilder.Redirect.appendTo(getLogFile(name).toFile()));
-        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        builder.environment().put("CLASSPATH", classPath);
         return builder.start();
     }
 

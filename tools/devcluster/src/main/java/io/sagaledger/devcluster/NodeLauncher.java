@@ -43,7 +43,7 @@ final class NodeLauncher {
         }
         List<String> arguments = List.of("node", "--config", configFile.toString(), "--id", nodeId);
         return processes
-                .startProcess(nodeId, javaOptions, JavaProcesses.CLI_MAIN_CLASS, arguments)
+                .startProcess(nodeId, NodeClassPath.findClassPath(), javaOptions, NodeClassPath.MAIN_CLASS, arguments)
                 .pid();
     }
 

@@ -2,6 +2,7 @@ package io.sagaledger.gateway.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.gateway.BuildVersion;
 import io.sagaledger.gateway.ClusterView;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.SagaStatistics;
@@ -18,6 +19,7 @@ public final class StatusJson {
         json.writeStartObject();
         json.writeStringField("node", NodeIds.format(node));
         json.writeStringField("site", NodeIds.formatSite(NodeIds.getSite(node)));
+        json.writeStringField("version", BuildVersion.getVersion());
         json.writeBooleanField("has_quorum", view.hasQuorum());
         json.writeArrayFieldStart("sites");
         for (int site = 0; site < NodeIds.SITE_COUNT; site++) {

@@ -1,4 +1,4 @@
-package io.sagaledger.cli.node;
+package io.sagaledger.server.command;
 
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.server.NodeProcess;
