@@ -24,11 +24,20 @@ public interface ShardStore extends HistoryWriter {
     /** Restores the checkpoint at which the store was opened, or returns null if there is none. */
     <T> @Nullable T loadCheckpoint(Restorer<T> restorer);
 
-    /** Returns false if no retained record has {@code keyHash}. Uses memory only. */
+    /** Returns false if no record from the key cutoff on has {@code keyHash}. Uses memory only. */
     boolean mightContain(long keyHash);
 
     /** Tells the log time of the records that follow, which drives retention. */
     void advanceTime(long timeMillis);
+
+    /**
+     * Sets the log time of the records that follow. Call it before each log entry. Either cutoff may move backwards, and
+     * {@code Long.MIN_VALUE} means that nothing expires.
+     *
+     * @param keyCutoffMillis lookups of idempotency keys may ignore older records
+     * @param historyCutoffMillis a file may be deleted if all its records are older
+     */
+    void advanceTime(long timeMillis, long keyCutoffMillis, long historyCutoffMillis);
 
     /** Returns whether background writes are so far behind that the shard must admit no new work. */
     boolean isBacklogged();

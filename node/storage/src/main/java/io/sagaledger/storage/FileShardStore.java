@@ -1,5 +1,8 @@
 package io.sagaledger.storage;
 
+import io.sagaledger.storage.history.Pages;
+import io.sagaledger.storage.history.HistoryExpiry;
+import io.sagaledger.storage.index.SummaryBudget;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.Snapshot;
 import io.sagaledger.consensus.LogPosition;
@@ -41,11 +44,13 @@ final class FileShardStore implements ShardStore, Closeable {
     private final CheckpointFiles checkpoints;
     private final SegmentFiles segments;
     private final HistoryLog history;
+    private final HistoryExpiry expiry;
     private final KeyIndex index;
     private final HistoryRepair repair;
     private final SnapshotInstaller installer;
     private final ShardExporter exporter;
     private final Scrubber scrubber;
+    private long firstKeyOffset;
 
     /** Opens the files and discards everything after the checkpoint, which the replica applies again from the log. */
     FileShardStore(
@@ -53,6 +58,7 @@ final class FileShardStore implements ShardStore, Closeable {
             CheckpointFiles checkpoints,
             ShardPeers peers,
             long retentionMillis,
+            SummaryBudget summaryBudget,
             StorageCounters counters)
             throws IOException {
         this.context = context;
@@ -65,7 +71,8 @@ final class FileShardStore implements ShardStore, Closeable {
         history = new HistoryLog(context, segments, metadata.history());
         history.advanceTime(metadata.position().timeMillis());
         repair = new HistoryRepair(context, history, peers, counters.repairedRangeCount(), this::resumeIndexing);
-        index = new KeyIndex(context, runFiles, history, repair::reportDamage);
+        expiry = new HistoryExpiry(history, this::resumeIndexing);
+        index = new KeyIndex(context, runFiles, history, summaryBudget, repair::reportDamage);
         installer = new SnapshotInstaller(context, peers, checkpoints, runFiles);
         exporter = new ShardExporter(getSource());
         scrubber = new Scrubber(getSource());
@@ -99,11 +106,15 @@ final class FileShardStore implements ShardStore, Closeable {
         return index.peekView();
     }
 
-    /** Runs the periodic work of the store. Thread-safe. */
+    /** Runs the periodic work of the store. Call it once per second, from any thread. */
     void runTimers(long nowNanos) {
         checkpoints.expirePins(nowNanos);
         repair.retryFailedRepair();
         scrubber.queueStep();
+        context.postToWorker(() -> {
+            expiry.advanceSecond();
+            index.advanceSecond();
+        });
     }
 
     @Override
@@ -125,19 +136,25 @@ final class FileShardStore implements ShardStore, Closeable {
 
     @Override
     public List<HistoryReader.IndexedRecord> findRecentRecords(long keyHash) {
-        IndexView indexView = index.prepareView();
-        return new ViewReader(history.createMemoryView(), indexView, history.findFirstUnexpiredOffset(retentionMillis))
-                .readMatches(keyHash, indexView.findRecentOffsets(keyHash));
+        return createReader(history.createMemoryView()).findRecentRecords(keyHash);
     }
 
     @Override
     public boolean mightContain(long keyHash) {
-        return index.prepareView().mightContain(keyHash);
+        return index.mightContain(keyHash);
     }
 
     @Override
     public void advanceTime(long timeMillis) {
+        advanceTime(timeMillis, timeMillis - retentionMillis, timeMillis - retentionMillis);
+    }
+
+    @Override
+    public void advanceTime(long timeMillis, long keyCutoffMillis, long historyCutoffMillis) {
         history.advanceTime(timeMillis);
+        expiry.setCutoff(historyCutoffMillis);
+        firstKeyOffset = history.createView().findFirstOffsetAt(keyCutoffMillis);
+        index.setFirstKeyOffset(firstKeyOffset);
     }
 
     @Override
@@ -147,26 +164,23 @@ final class FileShardStore implements ShardStore, Closeable {
 
     @Override
     public <T> void readHistory(Function<HistoryReader, T> task, Consumer<T> onResult, Runnable onFailure) {
-        HistoryView historyView = history.createView();
-        IndexView indexView = index.prepareView();
-        long firstUnexpiredOffset = history.findFirstUnexpiredOffset(retentionMillis);
-        ReadTracker.Generation generation = context.readTracker().beginRead();
-        context.submitTask(context.queues().reads(), () -> {
-            Runnable callback =
-                    runRead(task, new ViewReader(historyView, indexView, firstUnexpiredOffset), onResult, onFailure);
-            context.postToWorker(() -> {
-                context.readTracker().endRead(generation);
-                callback.run();
-            });
-        });
+        ViewReader reader = createReader(history.createView());
+        context.submitRead(() -> runRead(task, reader, onResult, onFailure));
+    }
+
+    private ViewReader createReader(HistoryView view) {
+        return new ViewReader(view, index.prepareView(), firstKeyOffset, Pages.getStartOffset(expiry.findFirstUnexpiredPage()));
     }
 
     /** Returns the callback for the worker. A read changes nothing, so none of its failures stops the node. */
     private <T> Runnable runRead(
-            Function<HistoryReader, T> task, HistoryReader reader, Consumer<T> onResult, Runnable onFailure) {
+            Function<HistoryReader, T> task, ViewReader reader, Consumer<T> onResult, Runnable onFailure) {
         try {
             T result = task.apply(reader);
-            return () -> onResult.accept(result);
+            return () -> {
+                reader.getLowestScannedOffset().ifPresent(expiry::recordScan);
+                onResult.accept(result);
+            };
         } catch (RuntimeException error) {
             return () -> {
                 handleReadError(error);
@@ -191,12 +205,13 @@ final class FileShardStore implements ShardStore, Closeable {
 
     @Override
     public void writeCheckpoint(LogPosition position, Snapshot snapshot, Runnable onDurable) {
-        HistoryState state = history.captureState(exporter.hasOpenExport() ? Long.MAX_VALUE : retentionMillis);
+        HistoryState state = history.captureState(expiry.beginCheckpoint(exporter.hasOpenExport()));
         IoTask writeTask = () -> {
             checkpoints.writeCheckpoint(position, state, snapshot);
             counters.checkpointCount().incrementAndGet();
             context.postToWorker(() -> {
-                history.dropPagesBefore(state.firstPage());
+                // A read in progress may start a scan in the expired pages, and has recorded it when it ends.
+                context.readTracker().runAfterCurrentReads(() -> expiry.onCheckpointDurable(state.firstPage()));
                 resumeIndexing();
                 onDurable.run();
             });
@@ -218,7 +233,7 @@ final class FileShardStore implements ShardStore, Closeable {
             LogPosition position, Snapshot snapshot, Consumer<ShardExport> onCreated, Runnable onFailure) {
         history.submitCompletePages();
         // Expired pages are left out, because a checkpoint in progress may be about to drop them.
-        exporter.createExport(position, history.captureState(retentionMillis), snapshot, onCreated, onFailure);
+        exporter.createExport(position, history.captureState(expiry.findFirstUnexpiredPage()), snapshot, onCreated, onFailure);
     }
 
     @Override
@@ -231,20 +246,23 @@ final class FileShardStore implements ShardStore, Closeable {
         history.submitCompletePages();
         installer.installSnapshot(
                 sourceNode,
-                new SnapshotInstaller.Parameters<>(appliedIndex, history.createView(), restorer, onDurable, onFailure));
+                new SnapshotInstaller.Parameters<>(appliedIndex, expiry.createCheckpointView(), restorer, onDurable, onFailure));
     }
 
     private void adoptSnapshot(SnapshotInstaller.Result<?> result) {
         long previousEndOffset = history.getNextOffset();
         history.adoptState(result.metadata().history());
-        history.advanceTime(result.metadata().position().timeMillis());
+        // The cutoffs of the installed state are unknown until the next entry.
+        advanceTime(result.metadata().position().timeMillis(), Long.MIN_VALUE, Long.MIN_VALUE);
         index.adoptRuns(previousEndOffset, result.runs());
+        expiry.onCheckpointDurable(result.metadata().history().firstPage());
         counters.installedSnapshotCount().incrementAndGet();
     }
 
     @Override
     public void close() throws IOException {
         context.scope().stopTasks();
+        index.releaseMemory();
         context.directory().close();
     }
 }

@@ -1,5 +1,6 @@
 package io.sagaledger.storage;
 
+import io.sagaledger.storage.index.SummaryBudget;
 import io.sagaledger.consensus.DiskState;
 import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.consensus.WalWriter;
@@ -51,6 +52,7 @@ public final class NodeStorage implements Closeable {
     private final TaskQueues queues;
     private final WriteAheadLog wal;
     private final SnapshotCopyService snapshotCopies;
+    private final SummaryBudget summaryBudget;
     private final StorageCounters counters = new StorageCounters();
     private final Map<Integer, FileShardStore> stores = new ConcurrentSkipListMap<>();
     private final AtomicLong lastCheckpointId;
@@ -62,6 +64,7 @@ public final class NodeStorage implements Closeable {
         this.lock = lock;
         scope = TaskScope.createRoot(ports.listener()::onFatalError);
         queues = TaskQueues.create(ports.writeExecutor(), ports.readExecutor());
+        summaryBudget = new SummaryBudget(config.sizes().indexCacheBytes());
         wal = new WriteAheadLog(config, ports, scope, counters);
         snapshotCopies = new SnapshotCopyService(
                 config,
@@ -149,7 +152,7 @@ public final class NodeStorage implements Closeable {
                     context,
                     checkpoints,
                     snapshotCopies.createPeers(context, members),
-                    config.retentionMillis(),
+                    config.retentionMillis(), summaryBudget,
                     counters);
             store.startBackgroundWork();
             stores.put(shard, store);
@@ -213,12 +216,10 @@ public final class NodeStorage implements Closeable {
     public StorageMetrics getMetrics() {
         long historyBytes = 0;
         long keyCount = 0;
-        long indexMemoryBytes = 0;
         for (FileShardStore store : stores.values()) {
             HistoryState history = store.getCheckpointMetadata().history();
             historyBytes += (history.getEndPage() - history.firstPage()) * Pages.PAGE_BYTES;
             keyCount += store.peekIndex().estimateKeyCount();
-            indexMemoryBytes += store.peekIndex().getMemoryBytes();
         }
         return new StorageMetrics(
                 counters.walSyncCount().get(),
@@ -230,7 +231,7 @@ public final class NodeStorage implements Closeable {
                 counters.walDiskBytes().get(),
                 historyBytes,
                 keyCount,
-                indexMemoryBytes);
+                summaryBudget.getUsedBytes());
     }
 
     /** Closes all files and releases the lock. Nothing needs flushing: closing is equivalent to a crash. */

@@ -10,7 +10,9 @@ package io.sagaledger.storage;
  * @param historyBufferBytes the unit in which history is written
  * @param syncIntervalBytes how much a background writer writes between two syncs of a file
  * @param recentKeyCount how many keys the in-memory table of a shard takes before it is written; at most 65,536
- * @param largeRunKeyCount the size from which an index run gets a compact filter and absorbs newer runs early
+ * @param largeRunKeyCount the size from which an index run gets a compact filter and is written on the bulk queue
+ * @param sealedRunKeyCount the size from which an index run is no longer merged
+ * @param indexCacheBytes the limit on the heap that a node uses for the filters and block indexes of runs
  * @param copyChunkBytes the unit in which a snapshot is copied
  * @param copyWindowBytes the limit on the bytes that a node has requested and not yet written
  * @param copyBytesPerSecond the limit on the rate at which a node requests snapshot data
@@ -26,6 +28,8 @@ public record StorageSizes(
         int syncIntervalBytes,
         int recentKeyCount,
         int largeRunKeyCount,
+        int sealedRunKeyCount,
+        long indexCacheBytes,
         int copyChunkBytes,
         int copyWindowBytes,
         long copyBytesPerSecond,
@@ -43,6 +47,8 @@ public record StorageSizes(
             2 * MIB,
             1 << 16,
             1 << 22,
+ 1 << 25,
+ Runtime.getRuntime().maxMemory() / 4,
             256 * KIB,
             24 * MIB,
             150L * MIB,
@@ -51,5 +57,5 @@ public record StorageSizes(
 
     /** Sizes at which a few hundred records exercise segment reuse, index merges and chunked copies. */
     public static final StorageSizes SMALL = new StorageSizes(
-            64, 4 * KIB, 16 * KIB, 4 * KIB, 2 * KIB, 2 * KIB, 8, 512, KIB, 64 * KIB, 4L * MIB, 8 * KIB, 5);
+            64, 4 * KIB, 16 * KIB, 4 * KIB, 2 * KIB, 2 * KIB, 8, 128, 512, 8 * KIB, KIB, 64 * KIB, 4L * MIB, 8 * KIB, 5);
 }

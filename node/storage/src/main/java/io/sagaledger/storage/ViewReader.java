@@ -1,5 +1,9 @@
 package io.sagaledger.storage;
 
+import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import io.sagaledger.storage.history.Pages;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.model.HistoryReader;
 import io.sagaledger.storage.history.HistoryView;
@@ -15,14 +19,17 @@ final class ViewReader implements HistoryReader {
     private final IndexView index;
     private final RecordCursor cursor;
 
-    /**
-     * Replicas delete expired records at different times. Key lookups skip the records below this offset, which depends on
-     * log time, so that the owner never reports a key as used whose record the answering replica has deleted.
-     */
     private final long firstKeyOffset;
+    private final long firstUnexpiredOffset;
+    private long lowestScannedOffset = Long.MAX_VALUE;
 
-    ViewReader(HistoryView history, IndexView index, long firstUnexpiredOffset) {
-        this.firstKeyOffset = Math.max(history.getFirstOffset(), firstUnexpiredOffset);
+    /**
+     * @param firstKeyOffset the offset below which all keys have expired
+     * @param firstUnexpiredOffset the start of the oldest segment that is not waiting for its deletion
+     */
+    ViewReader(HistoryView history, IndexView index, long firstKeyOffset, long firstUnexpiredOffset) {
+        this.firstKeyOffset = Math.max(history.getFirstOffset(), firstKeyOffset);
+        this.firstUnexpiredOffset = firstUnexpiredOffset;
         this.history = history;
         this.index = index;
         this.cursor = new RecordCursor(history);
@@ -39,21 +46,64 @@ final class ViewReader implements HistoryReader {
 
     @Override
     public List<IndexedRecord> findByKeyHash(long keyHash) {
-        return readMatches(keyHash, index.findCandidateOffsets(keyHash));
+        return listMatches(keyHash, history.getFirstOffset());
     }
 
-    /** Returns the records at {@code offsets} that are in the view and have {@code keyHash}. */
-    List<IndexedRecord> readMatches(long keyHash, List<Long> offsets) {
-        List<IndexedRecord> records = new ArrayList<>(offsets.size());
-        for (long offset : offsets) {
-            if (offset >= firstKeyOffset && offset < history.endOffset()) {
-                moveToRecord(offset);
-                if (cursor.isIndexed() && cursor.readKeyHash() == keyHash) {
-                    records.add(new IndexedRecord(keyHash, cursor.readContent()));
-                }
+    @Override
+    public List<IndexedRecord> findByKeyHash(long keyHash, long minTimeMillis) {
+        return listMatches(keyHash, Math.max(firstKeyOffset, history.findFirstOffsetAt(minTimeMillis)));
+    }
+
+    @Override
+    public <T> @Nullable T findNewest(long keyHash, Function<IndexedRecord, @Nullable T> mapper) {
+        List<T> results = new ArrayList<>(1);
+        long minOffset = history.getFirstOffset();
+        index.visitCandidateOffsets(keyHash, minOffset, offset -> {
+            IndexedRecord record = readMatch(keyHash, minOffset, offset);
+            T result = record == null ? null : mapper.apply(record);
+            if (result != null) {
+                results.add(result);
             }
-        }
+            return results.isEmpty();
+        });
+        return results.isEmpty() ? null : results.getFirst();
+    }
+
+    /** Returns the records with {@code keyHash} that the newest table has and whose keys may be unexpired. */
+    List<IndexedRecord> findRecentRecords(long keyHash) {
+        List<IndexedRecord> records = new ArrayList<>(1);
+        index.visitRecentOffsets(keyHash, createCollector(keyHash, firstKeyOffset, records));
         return records;
+    }
+
+    /** Returns the lowest offset at which a scan started. */
+    OptionalLong getLowestScannedOffset() {
+        return lowestScannedOffset == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(lowestScannedOffset);
+    }
+
+    private List<IndexedRecord> listMatches(long keyHash, long minOffset) {
+        List<IndexedRecord> records = new ArrayList<>(1);
+        index.visitCandidateOffsets(keyHash, minOffset, createCollector(keyHash, minOffset, records));
+        return records;
+    }
+
+    private LongPredicate createCollector(long keyHash, long minOffset, List<IndexedRecord> records) {
+        return offset -> {
+            IndexedRecord record = readMatch(keyHash, minOffset, offset);
+            if (record != null) {
+                records.add(record);
+            }
+            return true;
+        };
+    }
+
+    /** Returns the record at {@code offset} if it is in the view, is not before {@code minOffset} and has {@code keyHash}. */
+    private @Nullable IndexedRecord readMatch(long keyHash, long minOffset, long offset) {
+        if (offset < minOffset || offset >= history.endOffset()) {
+            return null;
+        }
+        moveToRecord(offset);
+        return cursor.isIndexed() && cursor.readKeyHash() == keyHash ? new IndexedRecord(keyHash, cursor.readContent()) : null;
     }
 
     @Override
@@ -65,10 +115,11 @@ final class ViewReader implements HistoryReader {
             return null;
         }
         if (offset == 0) {
-            cursor.seekToOldest();
+            cursor.seekToPage(Pages.getPage(firstUnexpiredOffset));
         } else {
             cursor.seekTo(offset);
         }
+        lowestScannedOffset = Math.min(lowestScannedOffset, cursor.getNextOffset());
         List<IndexedRecord> records = new ArrayList<>();
         while (records.size() < limit && cursor.moveToNext()) {
             if (cursor.isIndexed()) {

@@ -19,7 +19,7 @@ class ExportTest {
         replica.applyEntries(300);
         List<ShardExport> exports = new ArrayList<>();
         node.store.createExport(LogPosition.INITIAL, _ -> {}, exports::add, () -> {});
-        node.store.advanceTime(2 * StorageConfig.MIN_RETENTION_MILLIS);
+        node.store.advanceTime(2, 1, 1);
         replica.writeCheckpoint();
         cluster.drainEvents();
 

@@ -138,7 +138,7 @@ class HistoryTest {
             }
         }
         replica.writeCheckpoint();
-        node.cluster.drainEvents();
+        replica.loadFilters();
         assertThat(node.disk.getTotalBytes(TestNode.SHARD_PATH)).isLessThan(transferCount * (90 + 3 * 25 + 35L));
         assertThat(LongStream.range(-100_000, 0)
                         .filter(node.store::mightContain)
@@ -149,7 +149,7 @@ class HistoryTest {
     @Test
     void dropsOnlyRecordsOlderThanRetention() throws IOException {
         for (int hour = 0; hour < 100; hour++) {
-            node.store.advanceTime(hour * HOUR_MILLIS);
+            node.store.advanceTime(hour * HOUR_MILLIS, (hour - 24) * HOUR_MILLIS, (hour - 24) * HOUR_MILLIS);
             replica.applyEntries(30 * (hour + 1));
             replica.writeCheckpoint();
             if (hour % 17 == 0) {

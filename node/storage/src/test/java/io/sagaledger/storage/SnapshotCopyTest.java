@@ -78,7 +78,7 @@ class SnapshotCopyTest {
     @Test
     void skipsHistoryThatSourceHasDropped() throws IOException {
         receiver.applyEntries(100);
-        source.node.store.advanceTime(2 * StorageConfig.MIN_RETENTION_MILLIS);
+        source.node.store.advanceTime(2, 1, 1);
         source.applyEntries(1200);
         source.writeCheckpoint();
         assertThat(receiver.installSnapshot(0)).isTrue();

@@ -68,6 +68,12 @@ final class TestReplica {
         }
     }
 
+    /** Probes once, as an owner does, and waits until the filters are cached. */
+    void loadFilters() {
+        node.store.mightContain(0);
+        node.cluster.drainEvents();
+    }
+
     /** Returns whether the checkpoint was reported as durable. */
     boolean writeCheckpoint() {
         List<Long> state = List.copyOf(offsets);

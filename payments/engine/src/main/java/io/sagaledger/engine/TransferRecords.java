@@ -66,7 +66,7 @@ final class TransferRecords {
 
     /** Returns the newest retained saga with {@code keyHash} that satisfies {@code filter}, which resolves hash collisions. */
     static @Nullable Saga findSaga(HistoryReader history, int shard, long keyHash, Predicate<Saga> filter) {
-        return findFirstMatch(history.findByKeyHash(keyHash), shard, filter);
+        return findFirstMatch(history.findByKeyHash(keyHash, Long.MIN_VALUE), shard, filter);
     }
 
     static @Nullable Saga findFirstMatch(List<HistoryReader.IndexedRecord> records, int shard, Predicate<Saga> filter) {
@@ -80,7 +80,7 @@ final class TransferRecords {
     }
 
     static @Nullable Saga findById(HistoryReader history, int shard, TransferId id) {
-        return findSaga(history, shard, id.keyHash(), saga -> saga.id.equals(id));
+        return history.findNewest(id.keyHash(), record -> findFirstMatch(List.of(record), shard, saga -> saga.id.equals(id)));
     }
 
     static Response listEvents(HistoryReader history, int shard, long offset, int limit) {

@@ -1,5 +1,7 @@
 package io.sagaledger.model;
 
+import java.util.Objects;
+import java.util.function.Function;
 import io.sagaledger.codec.ByteReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +24,19 @@ public interface HistoryReader {
     /** Returns every retained record with {@code keyHash}, newest first. */
     List<IndexedRecord> findByKeyHash(long keyHash);
 
+    /** Like {@link #findByKeyHash(long)}, but may omit records older than {@code minTimeMillis} or the key cutoff, and is faster for it. */
+    default List<IndexedRecord> findByKeyHash(long keyHash, long minTimeMillis) {
+        return findByKeyHash(keyHash);
+    }
+
+    /** Returns the first non-null result of {@code mapper} for the records of {@link #findByKeyHash(long)}, without reading older ones. */
+    default <T> @Nullable T findNewest(long keyHash, Function<IndexedRecord, @Nullable T> mapper) {
+        return findByKeyHash(keyHash).stream().map(mapper).filter(Objects::nonNull).findFirst().orElse(null);
+    }
+
     /**
      * Returns up to {@code limit} indexed records from {@code offset}: none if it is at or past the end, and null if retention
-     * dropped it. Offset 0 starts at the oldest retained record.
+     * dropped it. Offset 0 starts at the oldest unexpired file. A scan delays the deletion of the files from its start on.
      *
      * @throws io.sagaledger.codec.MalformedDataException if no record starts there
      */

@@ -20,7 +20,9 @@ public final class HistoryLog {
     private final SegmentFiles files;
     private final int bufferBytes;
     private final ByteWriter recordHeader = new ByteWriter();
-    private final List<HistoryState.SegmentEnd> segmentEnds = new ArrayList<>();
+
+    /** Immutable, because views share it. */
+    private List<HistoryState.SegmentEnd> segmentEnds = List.of();
 
     /**
      * The unwritten buffers, ending with {@code buffer}, after the last written one, because most reads are of recent records.
@@ -50,8 +52,11 @@ public final class HistoryLog {
 
     /** Continues from an installed snapshot, whose complete pages are in the files. */
     public void adoptState(HistoryState state) {
+        boolean leavesGap = state.firstPage() > currentPage;
         moveToEnd(state);
-        dropPagesBefore(state.firstPage());
+        if (leavesGap) {
+            dropPagesBefore(state.firstPage());
+        }
     }
 
     private void moveToEnd(HistoryState state) {
@@ -61,8 +66,7 @@ public final class HistoryLog {
         payloadIndex = (int) (state.endOffset() % Pages.PAYLOAD_BYTES);
         buffer = new PageBuffer(currentPage, Arrays.copyOf(state.tailPage(), bufferBytes));
         buffers = List.of(buffer);
-        segmentEnds.clear();
-        segmentEnds.addAll(state.segmentEnds());
+        segmentEnds = List.copyOf(state.segmentEnds());
     }
 
     public SegmentFiles getFiles() {
@@ -87,12 +91,12 @@ public final class HistoryLog {
     }
 
     public HistoryView createView() {
-        return new HistoryView(files, firstPage, getNextOffset(), buffers);
+        return new HistoryView(files, firstPage, getNextOffset(), segmentEnds, buffers);
     }
 
     /** Returns a view of the buffered pages, which reads no file. */
     public HistoryView createMemoryView() {
-        return new HistoryView(files, Math.max(firstPage, buffers.getFirst().firstPage()), getNextOffset(), buffers);
+        return new HistoryView(files, Math.max(firstPage, buffers.getFirst().firstPage()), getNextOffset(), segmentEnds, buffers);
     }
 
     public void advanceTime(long logTimeMillis) {
@@ -146,7 +150,7 @@ public final class HistoryLog {
         currentPage++;
         payloadIndex = 0;
         if (files.getSegmentStart(currentPage) == currentPage) {
-            segmentEnds.add(new HistoryState.SegmentEnd(currentPage, timeMillis));
+            segmentEnds = Stream.concat(segmentEnds.stream(), Stream.of(new HistoryState.SegmentEnd(currentPage, timeMillis))).toList();
         }
         if (currentPage == buffer.getEndPage()) {
             submitCompletePages();
@@ -191,35 +195,19 @@ public final class HistoryLog {
                 .toList();
     }
 
-    /** Returns the state for a checkpoint, without the segments whose records are all older than {@code retentionMillis}. */
-    public HistoryState captureState(long retentionMillis) {
+    /** Returns the state for a checkpoint, without the pages before {@code firstIncludedPage}. */
+    public HistoryState captureState(long firstIncludedPage) {
         int pageStart = buffer.getPageStart(currentPage);
         byte[] tailPage = Arrays.copyOfRange(buffer.bytes(), pageStart, pageStart + Pages.PAGE_BYTES);
         return new HistoryState(firstPage, getNextOffset(), tailPage, segmentEnds)
-                .dropPagesBefore(findFirstUnexpiredPage(retentionMillis));
-    }
-
-    /** Returns the offset below which a checkpoint at the current log time drops the records. */
-    public long findFirstUnexpiredOffset(long retentionMillis) {
-        return Pages.getStartOffset(findFirstUnexpiredPage(retentionMillis));
-    }
-
-    private long findFirstUnexpiredPage(long retentionMillis) {
-        long page = firstPage;
-        for (HistoryState.SegmentEnd segmentEnd : segmentEnds) {
-            if (timeMillis - segmentEnd.timeMillis() <= retentionMillis) {
-                break;
-            }
-            page = segmentEnd.endPage();
-        }
-        return page;
+                .dropPagesBefore(firstIncludedPage);
     }
 
     /** Deletes expired segments. The durable checkpoint must not include them. */
     public void dropPagesBefore(long page) {
         if (page > firstPage) {
             firstPage = page;
-            segmentEnds.removeIf(segmentEnd -> segmentEnd.endPage() <= page);
+            segmentEnds = segmentEnds.stream().filter(segmentEnd -> segmentEnd.endPage() > page).toList();
             context.submitAfterReads(context.queues().history(), () -> files.deleteSegmentsBefore(page));
         }
     }

@@ -26,7 +26,7 @@ public final class Pages {
     }
 
     /** Returns the lowest offset that a record in {@code page} can have. */
-    static long getStartOffset(long page) {
+    public static long getStartOffset(long page) {
         return Math.max(FIRST_RECORD_OFFSET, page * PAYLOAD_BYTES);
     }
 

@@ -28,10 +28,10 @@ public final class RecordCursor {
         this.loader = new PageLoader(view);
     }
 
-    /** Positions the cursor before the oldest record that is retained completely. */
-    public void seekToOldest() {
+    /** Positions the cursor before the first record that starts in or after {@code firstPage}, which must be retained. */
+    public void seekToPage(long firstPage) {
         nextOffset = view.endOffset();
-        for (long page = view.firstPage(); Pages.getStartOffset(page) < view.endOffset(); page++) {
+        for (long page = firstPage; Pages.getStartOffset(page) < view.endOffset(); page++) {
             long firstRecordOffset = findFirstRecordOffset(Pages.getStartOffset(page));
             if (firstRecordOffset < nextOffset) {
                 nextOffset = firstRecordOffset;

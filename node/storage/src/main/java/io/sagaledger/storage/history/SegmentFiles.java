@@ -83,6 +83,10 @@ public final class SegmentFiles {
         return missingPages;
     }
 
+    int getPagesPerSegment() {
+        return pagesPerSegment;
+    }
+
     long getSegmentStart(long page) {
         return page - page % pagesPerSegment;
     }

@@ -1,5 +1,7 @@
 package io.sagaledger.storage.index;
 
+import java.util.stream.IntStream;
+
 /**
  * A blocked Bloom filter: a key sets one bit in each of the eight words of one block. The block number grows with the
  * fingerprint, so building the filter of a sorted run writes memory sequentially.
@@ -14,16 +16,26 @@ record BloomFilter(long[] words) {
     }
 
     void addFingerprint(long fingerprint) {
-        int blockStart = getBlockStart(fingerprint);
+        int blockStart = getBlockStart(fingerprint, words.length);
         long bitIndexes = Fingerprints.mixBits(fingerprint);
         for (int word = 0; word < WORDS_PER_BLOCK; word++) {
             words[blockStart + word] |= 1L << (bitIndexes >>> (word * BIT_INDEX_BITS));
         }
     }
 
-    /** Has no branch on the loaded words, so that the cache misses of several filters overlap. */
+    /** Like {@link #mightContain}, reading only the block of {@code fingerprint} from a file. */
+    static boolean probeStoredFilter(StoredWords stored, long fingerprint) {
+        int blockStart = getBlockStart(fingerprint, stored.wordCount());
+        long[] block = IntStream.range(blockStart, blockStart + WORDS_PER_BLOCK).mapToLong(stored.createReader()).toArray();
+        return matchesBlock(block, 0, fingerprint);
+    }
+
     boolean mightContain(long fingerprint) {
-        int blockStart = getBlockStart(fingerprint);
+        return matchesBlock(words, getBlockStart(fingerprint, words.length), fingerprint);
+    }
+
+    /** Has no branch on the loaded words, so that the cache misses of several filters overlap. */
+    private static boolean matchesBlock(long[] words, int blockStart, long fingerprint) {
         long bitIndexes = Fingerprints.mixBits(fingerprint);
         long match = 1;
         for (int word = 0; word < WORDS_PER_BLOCK; word++) {
@@ -32,8 +44,7 @@ record BloomFilter(long[] words) {
         return match != 0;
     }
 
-    private int getBlockStart(long fingerprint) {
-        long highBits = fingerprint >>> (Fingerprints.BITS - Integer.SIZE);
-        return (int) ((highBits * (words.length / WORDS_PER_BLOCK)) >>> Integer.SIZE) * WORDS_PER_BLOCK;
+    private static int getBlockStart(long fingerprint, int wordCount) {
+        return Fingerprints.scaleToRange(fingerprint, wordCount / WORDS_PER_BLOCK) * WORDS_PER_BLOCK;
     }
 }

@@ -10,6 +10,11 @@ final class Fingerprints {
         return mixBits(keyHash) >>> (Long.SIZE - BITS);
     }
 
+    /** Maps fingerprints uniformly and in order to the integers from 0 up to but excluding {@code size}. */
+    static int scaleToRange(long fingerprint, int size) {
+        return (int) (((fingerprint >>> (BITS - Integer.SIZE)) * size) >>> Integer.SIZE);
+    }
+
     /** The finalizer of SplitMix64. */
     static long mixBits(long value) {
         long mixed = (value ^ (value >>> 30)) * 0xBF58476D1CE4E5B9L;

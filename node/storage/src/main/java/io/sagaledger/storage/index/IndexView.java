@@ -4,71 +4,103 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /** The tables and runs of the index at one moment. A key moves between tiers by replacing the view, so no lookup misses it. */
 public final class IndexView {
     private final RecentKeys[] tables;
     private final List<Run> runs;
-    private final BloomFilter[] filters;
-    private final boolean complete;
 
-    IndexView(List<RecentKeys> tables, List<Run> runs, boolean complete) {
+    /** The tables and runs, newest first. */
+    private final List<KeySource> sources;
+
+    /** The cached filters of the runs that have unexpired keys. */
+    private final BloomFilter[] filters;
+
+    /** Whether {@code tables} and {@code filters} cover every unexpired key. */
+    private final boolean coveredInMemory;
+
+    /** The end of the newest history range that is not indexed, or 0. */
+    private final long unindexedEndOffset;
+
+    /** {@code firstKeyOffset} is the offset below which all keys have expired. */
+    IndexView(List<RecentKeys> tables, List<Run> runs, long unindexedEndOffset, long firstKeyOffset) {
         this.tables = tables.toArray(RecentKeys[]::new);
         this.runs = List.copyOf(runs);
-        this.filters = runs.stream().map(run -> run.getSummary().filter()).toArray(BloomFilter[]::new);
-        this.complete = complete;
+        this.sources = Stream.<KeySource>concat(tables.stream(), runs.stream())
+                .sorted(Comparator.comparingLong(KeySource::getStartOffset).reversed())
+                .toList();
+        List<Run> unexpiredRuns = selectRunsAfter(runs, firstKeyOffset);
+        this.filters = unexpiredRuns.stream()
+                .map(Run::getCachedSummary)
+                .filter(Objects::nonNull)
+                .map(RunSummary::filter)
+                .toArray(BloomFilter[]::new);
+        this.coveredInMemory = filters.length == unexpiredRuns.size() && unindexedEndOffset <= firstKeyOffset;
+        this.unindexedEndOffset = unindexedEndOffset;
     }
 
-    public boolean mightContain(long keyHash) {
+    /** Returns, newest first, the elements of {@code runs} that end after {@code offset}. */
+    static List<Run> selectRunsAfter(List<Run> runs, long offset) {
+        return runs.reversed().stream()
+                .takeWhile(run -> run.getRange().end() > offset)
+                .toList();
+    }
+
+    /** Returns false if no unexpired key has {@code keyHash}. Uses memory only. */
+    boolean mightContain(long keyHash) {
         long fingerprint = Fingerprints.computeFingerprint(keyHash);
-        boolean found = !complete;
+        boolean found = !coveredInMemory;
         for (BloomFilter filter : filters) {
             found |= filter.mightContain(fingerprint);
         }
         for (RecentKeys table : tables) {
-            found |= table.findOffsets(fingerprint, _ -> {});
+            found |= table.containsFingerprint(fingerprint);
         }
         return found;
     }
 
     /**
-     * Returns, highest first, the offsets of all records with {@code keyHash}. It can also return offsets of other keys and
-     * offsets outside the caller's history view.
+     * Passes to {@code visitor}, highest first and until it returns false, the offsets from {@code minOffset} of all records
+     * with {@code keyHash}. It can also pass offsets of other keys and offsets outside the caller's history view.
      *
-     * @throws IndexUnavailableException if the result could be incomplete
+     * @throws IndexUnavailableException if an offset could be missing
      */
-    public List<Long> findCandidateOffsets(long keyHash) {
-        if (!complete) {
+    public void visitCandidateOffsets(long keyHash, long minOffset, LongPredicate visitor) {
+        if (unindexedEndOffset > minOffset) {
             throw new IndexUnavailableException("a damaged history range is not indexed yet", null);
         }
         long fingerprint = Fingerprints.computeFingerprint(keyHash);
-        List<Long> offsets = new ArrayList<>();
-        for (RecentKeys table : tables) {
-            table.findOffsets(fingerprint, offsets::add);
+        for (KeySource source : sources) {
+            if (!visitSource(source, fingerprint, visitor) || source.getStartOffset() <= minOffset) {
+                return;
+            }
         }
-        for (Run run : runs) {
-            run.findOffsets(fingerprint, offsets::add);
-        }
-        offsets.sort(Comparator.reverseOrder());
-        return offsets;
     }
 
-    /** Like {@link #findCandidateOffsets}, for the newest table alone. */
-    public List<Long> findRecentOffsets(long keyHash) {
-        List<Long> offsets = new ArrayList<>(1);
-        tables[tables.length - 1].findOffsets(Fingerprints.computeFingerprint(keyHash), offsets::add);
-        offsets.sort(Comparator.reverseOrder());
-        return offsets;
+    /** Like {@link #visitCandidateOffsets}, for the newest table alone. */
+    public void visitRecentOffsets(long keyHash, LongPredicate visitor) {
+        visitSource(tables[tables.length - 1], Fingerprints.computeFingerprint(keyHash), visitor);
     }
 
-    /** Includes expired keys that no merge has removed yet. */
+    /** Includes the keys of dropped records that no merge has removed yet. */
     public long estimateKeyCount() {
         return MergePolicy.countKeys(runs)
                 + Arrays.stream(tables).mapToLong(RecentKeys::getCount).sum();
     }
 
-    /** Returns the memory that grows with the number of keys: filters and block directories. */
-    public long getMemoryBytes() {
-        return runs.stream().mapToLong(run -> run.getSummary().getMemoryBytes()).sum();
+    /** Returns false if {@code visitor} did. */
+    private static boolean visitSource(KeySource source, long fingerprint, LongPredicate visitor) {
+        List<Long> offsets = new ArrayList<>();
+        source.findOffsets(fingerprint, offsets::add);
+        offsets.sort(Comparator.reverseOrder());
+        for (long offset : offsets) {
+            if (!visitor.test(offset)) {
+                return false;
+            }
+        }
+        return true;
     }
 }

@@ -21,6 +21,9 @@ import java.util.function.LongConsumer;
 public final class KeyIndex {
     private static final int MAX_UNWRITTEN_TABLES = 16;
 
+    /** Only a shard's owner probes, so the summaries of the other replicas leave the cache after this long. */
+    private static final int SUMMARY_CACHE_SECONDS = 60;
+
     /** Background work that produces runs. */
     @FunctionalInterface
     private interface RunTask {
@@ -31,6 +34,7 @@ public final class KeyIndex {
     private final RunFiles files;
     private final HistoryLog history;
     private final LongConsumer onDamagedPage;
+    private final SummaryCache summaries;
 
     /** The tables that are being written, followed by {@code activeTable}. */
     private final List<RecentKeys> tables = new ArrayList<>();
@@ -38,18 +42,28 @@ public final class KeyIndex {
     private final List<Run> runs = new ArrayList<>();
     private final List<OffsetRange> unindexedRanges = new ArrayList<>();
     private RecentKeys activeTable;
-    private volatile IndexView view = new IndexView(List.of(), List.of(), false);
+    private volatile IndexView view = new IndexView(List.of(), List.of(), 0, 0);
+
+    /** The offset below which all keys have expired. */
+    private long firstKeyOffset;
+
+    /** For how much longer summaries are cached if no probe arrives. */
+    private int remainingCacheSeconds;
 
     /** Whether a merge or rebuild is in progress. Only one may be, because it replaces its input runs. */
     private boolean replacingRuns;
 
     /** Opens the runs and indexes the history that they do not cover. Blocks. */
-    public KeyIndex(ShardContext context, RunFiles files, HistoryLog history, LongConsumer onDamagedPage)
+    public KeyIndex(ShardContext context, RunFiles files, HistoryLog history, SummaryBudget budget, LongConsumer onDamagedPage)
             throws IOException {
         this.context = context;
         this.files = files;
         this.history = history;
         this.onDamagedPage = onDamagedPage;
+        summaries = new SummaryCache(context, budget, () -> {
+            publishView();
+            startMaintenance();
+        });
         startTable();
         HistoryView historyView = history.createView();
         long gapStart = historyView.getFirstOffset();
@@ -78,6 +92,37 @@ public final class KeyIndex {
             writeActiveTable(history.getNextOffset());
             publishView();
         }
+    }
+
+    /** Lets {@link #mightContain} ignore the keys below {@code offset}, which may also decrease. */
+    public void setFirstKeyOffset(long offset) {
+        if (offset != firstKeyOffset) {
+            firstKeyOffset = offset;
+            publishView();
+        }
+    }
+
+    /** Returns false if no unexpired key has {@code keyHash}. Never waits for a file: it returns true while a filter is not cached. */
+    public boolean mightContain(long keyHash) {
+        boolean wasCaching = remainingCacheSeconds > 0;
+        remainingCacheSeconds = SUMMARY_CACHE_SECONDS;
+        if (!wasCaching) {
+            publishView();
+        }
+        return prepareView().mightContain(keyHash);
+    }
+
+    /** Releases unused summaries, and loads those for which the budget had no room. Call it once per second. */
+    public void advanceSecond() {
+        if (remainingCacheSeconds > 0) {
+            remainingCacheSeconds--;
+            publishView();
+        }
+    }
+
+    /** Returns the cached summaries to the node's budget. Thread-safe. */
+    public void releaseMemory() {
+        summaries.close();
     }
 
     /** Returns a view with every key added so far, which may be handed to another thread. */
@@ -131,7 +176,7 @@ public final class KeyIndex {
         tables.add(activeTable);
     }
 
-    /** Drops expired runs and starts a rebuild or merge if one is due. Call it after retention, repairs and failed lookups. */
+    /** Deletes the runs of dropped history and starts a rebuild or merge if one is due. Call it after retention, repairs and failed lookups. */
     public void startMaintenance() {
         if (replacingRuns) {
             return;
@@ -167,7 +212,7 @@ public final class KeyIndex {
 
     private void startMerge(long firstOffset) {
         int largeRunKeyCount = context.sizes().largeRunKeyCount();
-        List<Run> inputs = MergePolicy.selectRuns(runs, largeRunKeyCount);
+        List<Run> inputs = MergePolicy.selectRuns(runs, context.sizes().sealedRunKeyCount());
         if (!inputs.isEmpty()) {
             TaskQueues queues = context.queues();
             Executor queue = MergePolicy.countKeys(inputs) < largeRunKeyCount ? queues.index() : queues.bulk();
@@ -213,6 +258,8 @@ public final class KeyIndex {
     }
 
     private void publishView() {
-        view = new IndexView(tables, runs, unindexedRanges.isEmpty());
+        summaries.selectRuns(runs, remainingCacheSeconds > 0 ? IndexView.selectRunsAfter(runs, firstKeyOffset) : List.of());
+        long unindexedEndOffset = unindexedRanges.isEmpty() ? 0 : unindexedRanges.getLast().end();
+        view = new IndexView(tables, runs, unindexedEndOffset, firstKeyOffset);
     }
 }

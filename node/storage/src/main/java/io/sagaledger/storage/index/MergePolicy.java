@@ -3,28 +3,24 @@ package io.sagaledger.storage.index;
 import java.util.List;
 
 /**
- * Chooses runs to merge. Small runs merge in tiers, which keeps write amplification low. A large oldest run absorbs the newer
- * ones early, because each large run adds to the false positive rate and only a merge removes its expired keys.
+ * Chooses runs to merge. Runs merge in tiers until they are sealed, and a sealed run is never rewritten. That bounds the writes
+ * per key and the duration of a merge, however long the history is.
  */
 final class MergePolicy {
     private static final int TIER_SIZE_RATIO = 4;
-    private static final int OLDEST_RUN_SIZE_RATIO = 8;
 
     private MergePolicy() {}
 
     /** Returns consecutive elements of {@code runs}, which are in offset order, or none. */
-    static List<Run> selectRuns(List<Run> runs, long largeRunKeyCount) {
-        List<Run> candidates = getContiguousPrefix(runs);
-        long newerKeyCount = countKeys(candidates);
-        for (int index = 0; index < candidates.size() - 1; index++) {
-            long keyCount = candidates.get(index).getKeyCount();
-            newerKeyCount -= keyCount;
-            boolean fillsTier = newerKeyCount >= (TIER_SIZE_RATIO - 1) * keyCount;
-            boolean absorbsNewer =
-                    index == 0 && newerKeyCount >= Math.max(largeRunKeyCount, keyCount / OLDEST_RUN_SIZE_RATIO);
-            if (fillsTier || absorbsNewer) {
-                return List.copyOf(candidates.subList(index, candidates.size()));
+    static List<Run> selectRuns(List<Run> runs, long sealedRunKeyCount) {
+        int groupStart = 0;
+        while (groupStart < runs.size()) {
+            List<Run> group = getMergeablePrefix(runs.subList(groupStart, runs.size()), sealedRunKeyCount);
+            List<Run> inputs = group.size() > 1 && countKeys(group) >= sealedRunKeyCount ? group : selectTier(group);
+            if (!inputs.isEmpty()) {
+                return List.copyOf(inputs);
             }
+            groupStart += group.size();
         }
         return List.of();
     }
@@ -33,15 +29,34 @@ final class MergePolicy {
         return runs.stream().mapToLong(Run::getKeyCount).sum();
     }
 
-    /** A run merged across a gap would claim keys that it does not have. */
-    private static List<Run> getContiguousPrefix(List<Run> runs) {
+    /** Returns the first run and its contiguous unsealed successors, up to the one with which they fill a sealed run. */
+    private static List<Run> getMergeablePrefix(List<Run> runs, long sealedRunKeyCount) {
         int limit = Math.min(runs.size(), RunWriter.MAX_INPUT_COUNT);
-        for (int index = 1; index < limit; index++) {
-            if (runs.get(index).getRange().start()
-                    != runs.get(index - 1).getRange().end()) {
-                return runs.subList(0, index);
+        long keyCount = runs.getFirst().getKeyCount();
+        int runCount = 1;
+        while (runCount < limit && keyCount < sealedRunKeyCount) {
+            Run next = runs.get(runCount);
+            // A run merged across a gap would claim keys that it does not have.
+            if (next.getStartOffset() != runs.get(runCount - 1).getRange().end()
+                    || next.getKeyCount() >= sealedRunKeyCount) {
+                break;
+            }
+            keyCount += next.getKeyCount();
+            runCount++;
+        }
+        return runs.subList(0, runCount);
+    }
+
+    /** Returns the oldest run that its successors outweigh by a tier, with those successors, or none. */
+    private static List<Run> selectTier(List<Run> group) {
+        long newerKeyCount = countKeys(group);
+        for (int index = 0; index < group.size() - 1; index++) {
+            long keyCount = group.get(index).getKeyCount();
+            newerKeyCount -= keyCount;
+            if (newerKeyCount >= (TIER_SIZE_RATIO - 1) * keyCount) {
+                return group.subList(index, group.size());
             }
         }
-        return runs.subList(0, limit);
+        return List.of();
     }
 }

@@ -10,7 +10,7 @@ import java.util.function.LongConsumer;
  * <p>One thread writes. Another may look up the entries that were linked before it was handed the table: slots never change
  * once filled, and the probe sequence of an entry passes only older entries.
  */
-final class RecentKeys {
+final class RecentKeys implements KeySource {
     private static final int ENTRY_INDEX_BITS = Long.SIZE - Fingerprints.BITS;
     private static final int MAX_CAPACITY = 1 << ENTRY_INDEX_BITS;
     private static final int ENTRY_INDEX_MASK = MAX_CAPACITY - 1;
@@ -35,7 +35,8 @@ final class RecentKeys {
         this.slots = new int[Integer.highestOneBit(4 * capacity - 1)];
     }
 
-    long getStartOffset() {
+    @Override
+    public long getStartOffset() {
         return startOffset;
     }
 
@@ -64,11 +65,17 @@ final class RecentKeys {
         }
     }
 
-    /**
-     * Passes the offsets of the linked entries with {@code fingerprint} to {@code consumer} and returns whether there are
-     * any. For an entry that is being added concurrently, the offset may read as 0.
-     */
-    boolean findOffsets(long fingerprint, LongConsumer consumer) {
+    /** Considers only linked entries. For an entry that is being added concurrently, the offset may read as 0. */
+    @Override
+    public void findOffsets(long fingerprint, LongConsumer consumer) {
+        probeSlots(fingerprint, consumer);
+    }
+
+    boolean containsFingerprint(long fingerprint) {
+        return probeSlots(fingerprint, _ -> {});
+    }
+
+    private boolean probeSlots(long fingerprint, LongConsumer consumer) {
         boolean found = false;
         for (int slot = wrapSlot((int) fingerprint); ; slot = wrapSlot(slot + 1)) {
             int value = slots[slot];

@@ -1,5 +1,8 @@
 package io.sagaledger.storage.index;
 
+import java.util.function.Supplier;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
@@ -15,7 +18,7 @@ import java.util.function.LongConsumer;
  * An immutable file with the keys of one history range, sorted by fingerprint. An entry is a long with the fingerprint and
  * the high 16 bits of the 48-bit offset, followed by an int with the low 32 bits. Thread-safe.
  */
-public final class Run {
+public final class Run implements KeySource {
     static final int ENTRY_BYTES = Long.BYTES + Integer.BYTES;
 
     /** Gives blocks of about 4 KiB. */
@@ -28,14 +31,15 @@ public final class Run {
     private final RunName name;
     private final StorageFile file;
     private final long salt;
-    private final RunSummary summary;
+    private final RunLayout layout;
+    private volatile @Nullable RunSummary cachedSummary;
     private volatile boolean damaged;
 
-    Run(RunName name, StorageFile file, long salt, RunSummary summary) {
+    Run(RunName name, StorageFile file, long salt, RunLayout layout) {
         this.name = name;
         this.file = file;
         this.salt = salt;
-        this.summary = summary;
+        this.layout = layout;
     }
 
     static void writeEntry(ByteWriter block, long fingerprint, long offset) {
@@ -55,24 +59,51 @@ public final class Run {
         return file;
     }
 
-    RunSummary getSummary() {
-        return summary;
+    @Override
+    public long getStartOffset() {
+        return getRange().start();
     }
 
     long getKeyCount() {
-        return summary.keyCount();
+        return layout.keyCount();
     }
 
-    /** Returns whether a read has met a damaged block. The filter and the other blocks remain usable. */
+    long getSummaryBytes() {
+        return layout.getSummaryBytes();
+    }
+
+    @Nullable
+    RunSummary getCachedSummary() {
+        return cachedSummary;
+    }
+
+    void setCachedSummary(@Nullable RunSummary summary) {
+        cachedSummary = summary;
+    }
+
+    RunSummary readSummary() {
+        return readVerified(layout::readSummary);
+    }
+
+    /** Returns whether a read has met a damaged chunk. The other chunks remain usable. */
     boolean isDamaged() {
         return damaged;
     }
 
-    void findOffsets(long fingerprint, LongConsumer consumer) {
-        if (!summary.filter().mightContain(fingerprint)) {
+    @Override
+    public void findOffsets(long fingerprint, LongConsumer consumer) {
+        RunSummary summary = cachedSummary;
+        boolean mightContain = summary != null
+                ? summary.filter().mightContain(fingerprint)
+                : readVerified(() -> BloomFilter.probeStoredFilter(layout.filterWords(), fingerprint));
+        if (!mightContain) {
             return;
         }
-        EntryCursor cursor = new BlockCursor(findFirstBlock(fingerprint), new OffsetRange(0, Long.MAX_VALUE));
+        IntToLongFunction blockFingerprints = summary != null
+                ? block -> summary.blockFingerprints()[block]
+                : layout.blockFingerprints().createReader();
+        int firstBlock = readVerified(() -> findFirstBlock(blockFingerprints, fingerprint));
+        EntryCursor cursor = new BlockCursor(firstBlock, new OffsetRange(0, Long.MAX_VALUE));
         for (long next = cursor.readNextFingerprint(); next <= fingerprint; next = cursor.readNextFingerprint()) {
             // A run that was shortened to a checkpoint still has entries beyond its range.
             if (next == fingerprint && getRange().containsOffset(cursor.getOffset())) {
@@ -82,11 +113,13 @@ public final class Run {
     }
 
     /** Returns the last block that starts below {@code fingerprint}, because equal fingerprints can span blocks. */
-    private int findFirstBlock(long fingerprint) {
-        long[] blockFingerprints = summary.blockFingerprints();
-        int searchResult = Arrays.binarySearch(blockFingerprints, fingerprint);
-        int block = searchResult >= 0 ? searchResult : Math.max(0, -searchResult - 2);
-        while (block > 0 && blockFingerprints[block] == fingerprint) {
+    private int findFirstBlock(IntToLongFunction blockFingerprints, long fingerprint) {
+        // Fingerprints are uniform, so in a sealed run this estimate is about 8 blocks off, mostly within one stored chunk.
+        int block = Fingerprints.scaleToRange(fingerprint, layout.getBlockCount());
+        while (block + 1 < layout.getBlockCount() && blockFingerprints.applyAsLong(block + 1) < fingerprint) {
+            block++;
+        }
+        while (block > 0 && blockFingerprints.applyAsLong(block) >= fingerprint) {
             block--;
         }
         return block;
@@ -99,15 +132,18 @@ public final class Run {
 
     /** Reads up to {@code maxBlockCount} full blocks from {@code block}, or the short last block. */
     private List<ByteReader> readBlocks(long block, int maxBlockCount) {
-        int blockCount = Math.clamp(summary.keyCount() / ENTRIES_PER_BLOCK - block, 1, maxBlockCount);
+        int blockCount = Math.clamp(getKeyCount() / ENTRIES_PER_BLOCK - block, 1, maxBlockCount);
         long position = block * ChunkWriter.getStoredBytes(ENTRIES_PER_BLOCK * ENTRY_BYTES);
-        int entryCount = (int) Math.min(ENTRIES_PER_BLOCK, summary.keyCount() - block * ENTRIES_PER_BLOCK);
+        int entryCount = (int) Math.min(ENTRIES_PER_BLOCK, getKeyCount() - block * ENTRIES_PER_BLOCK);
+        return readVerified(() -> ChunkReader.readChunksAt(file, salt, position, entryCount * ENTRY_BYTES, blockCount));
+    }
+
+    private <T> T readVerified(Supplier<T> read) {
         try {
-            return ChunkReader.readChunksAt(file, salt, position, entryCount * ENTRY_BYTES, blockCount);
+            return read.get();
         } catch (MalformedDataException cause) {
             damaged = true;
-            throw new IndexUnavailableException(
-                    "block=%d of file=%s is damaged".formatted(block, name.toFileName()), cause);
+            throw new IndexUnavailableException("file=%s is damaged".formatted(name.toFileName()), cause);
         }
     }
 
@@ -126,7 +162,7 @@ public final class Run {
 
         @Override
         public long readNextFingerprint() {
-            while (entries.hasRemaining() || nextBlock < summary.blockFingerprints().length) {
+            while (entries.hasRemaining() || nextBlock < layout.getBlockCount()) {
                 if (!entries.hasRemaining()) {
                     moveToNextBlock();
                 }

@@ -20,8 +20,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * lists them: a range without a valid run is indexed again. Methods block, and may run on any thread.
  */
 public final class RunFiles {
-    /** Large runs hold nearly all keys and determine the memory use. This gives 1.3% false positives per run. */
-    private static final double LARGE_RUN_BITS_PER_KEY = 9.5;
+    /** Large runs hold nearly all keys and determine the memory use. This gives 0.4% false positives per run. */
+    private static final double LARGE_RUN_BITS_PER_KEY = 12;
 
     /** Small runs are more numerous and hold few keys. This gives 0.1% false positives per run. */
     private static final double SMALL_RUN_BITS_PER_KEY = 16;
@@ -84,7 +84,7 @@ public final class RunFiles {
     private Optional<Run> openRun(RunName name) throws IOException {
         StorageFile file = directory.openFile(name.toFileName());
         try {
-            return Optional.of(new Run(name, file, getSalt(name), RunSummary.readFrom(file, getSalt(name))));
+            return Optional.of(new Run(name, file, getSalt(name), RunLayout.readFrom(file, getSalt(name))));
         } catch (MalformedDataException damage) {
             context.reportWarning("rebuilding damaged file=%s: %s".formatted(name.toFileName(), damage.getMessage()));
             directory.deleteFile(name.toFileName());
@@ -124,6 +124,8 @@ public final class RunFiles {
             long startOffset = Math.max(range.start(), history.getFirstOffset());
             while (startOffset < range.end()) {
                 runs.add(buildRun(history, new OffsetRange(startOffset, range.end())));
+                // The summaries of a long range would not fit in the heap.
+                runs.getLast().setCachedSummary(null);
                 startOffset = runs.getLast().getRange().end();
             }
             return runs;
@@ -137,7 +139,7 @@ public final class RunFiles {
     private Run buildRun(HistoryView history, OffsetRange range) throws IOException {
         RecordCursor cursor = new RecordCursor(history);
         if (range.start() == history.getFirstOffset()) {
-            cursor.seekToOldest();
+            cursor.seekToPage(history.firstPage());
         } else {
             cursor.seekTo(range.start());
         }
@@ -156,6 +158,7 @@ public final class RunFiles {
         return writeTables(tables, indexedEnd);
     }
 
+    /** The result has its summary in memory, so that {@link SummaryCache} need not read it back. */
     private Run writeRun(OffsetRange range, long expectedKeyCount, List<EntryCursor> inputs) throws IOException {
         RunName name = new RunName(range, lastNumber.incrementAndGet());
         String temporaryName = name.toFileName() + ".tmp";
@@ -166,9 +169,14 @@ public final class RunFiles {
         ChunkWriter chunks =
                 new ChunkWriter(file, getSalt(name), 0, context.sizes().syncIntervalBytes());
         try {
-            RunSummary summary = new RunWriter(chunks, filter, inputs).writeRun();
+            RunWriter writer = new RunWriter(chunks, filter, inputs);
+            long keyCount = writer.writeBlocks();
+            RunSummary summary = writer.buildSummary();
+            RunLayout layout = RunLayout.writeSummary(chunks, file, getSalt(name), keyCount, summary);
             directory.renameFile(temporaryName, name.toFileName());
-            return new Run(name, file, getSalt(name), summary);
+            Run run = new Run(name, file, getSalt(name), layout);
+            run.setCachedSummary(summary);
+            return run;
         } catch (IndexUnavailableException damagedInput) {
             directory.deleteFile(temporaryName);
             directory.closeFile(file);

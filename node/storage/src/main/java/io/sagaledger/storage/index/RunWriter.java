@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 
-/** Merges sorted inputs into the content of a run file. */
+/** Merges sorted inputs into the blocks of a run file. */
 final class RunWriter {
     private static final int INPUT_INDEX_BITS = 8;
 
@@ -29,16 +29,20 @@ final class RunWriter {
         this.heads = new long[inputs.size()];
     }
 
-    RunSummary writeRun() throws IOException {
+    /** Writes all blocks and returns their number of entries. */
+    long writeBlocks() throws IOException {
         Arrays.setAll(heads, this::readHead);
         long keyCount = 0;
         for (int entryCount = fillBlock(); entryCount > 0; entryCount = fillBlock()) {
             chunks.writeChunk(block);
             keyCount += entryCount;
         }
-        RunSummary summary = new RunSummary(keyCount, blockFingerprints.build().toArray(), filter);
-        summary.writeTo(chunks);
-        return summary;
+        return keyCount;
+    }
+
+    /** Call it once, after {@link #writeBlocks}. */
+    RunSummary buildSummary() {
+        return new RunSummary(blockFingerprints.build().toArray(), filter);
     }
 
     private int fillBlock() {

@@ -1,5 +1,6 @@
 package io.sagaledger.storage.task;
 
+import java.util.function.Supplier;
 import io.sagaledger.storage.StorageSizes;
 import io.sagaledger.storage.file.Directory;
 import java.util.concurrent.Executor;
@@ -20,6 +21,18 @@ public record ShardContext(
         Consumer<String> warningSink) {
     public void submitTask(Executor queue, IoTask task) {
         scope.submitTask(queue, task);
+    }
+
+    /** Runs {@code read} in the background, and its result on the worker. No file that it may use is deleted before both have run. */
+    public void submitRead(Supplier<Runnable> read) {
+        ReadTracker.Generation generation = readTracker.beginRead();
+        submitTask(queues.reads(), () -> {
+            Runnable callback = read.get();
+            postToWorker(() -> {
+                callback.run();
+                readTracker.endRead(generation);
+            });
+        });
     }
 
     /** Submits {@code task} once the reads in progress have finished. */

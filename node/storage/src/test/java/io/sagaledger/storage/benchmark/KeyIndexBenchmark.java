@@ -43,6 +43,8 @@ public final class KeyIndexBenchmark {
         for (long count = 1; count <= keyCount; count++) {
             store.appendIndexed(keys.nextLong(), record);
             if (count % StorageSizes.DEFAULT.recentKeyCount() == 0) {
+                // Keeps the filters cached, as on an owner.
+                store.mightContain(0);
                 node.waitUntilIdle();
             }
         }

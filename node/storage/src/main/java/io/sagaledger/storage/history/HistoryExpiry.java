@@ -1,0 +1,71 @@
+package io.sagaledger.storage.history;
+
+/**
+ * Deletes the segments before the history cutoff: a checkpoint omits them, and their files go once it is durable and no scan
+ * needs them. Belongs to the worker thread.
+ */
+public final class HistoryExpiry {
+    private final HistoryLog history;
+    private final ScanLeases leases;
+    private final Runnable onDropped;
+    private long cutoffMillis = Long.MIN_VALUE;
+
+    /** The first page of the latest checkpoint that was begun. Earlier pages stay expired if the cutoff moves backwards. */
+    private long checkpointFirstPage;
+
+    /** The first page of the latest durable checkpoint. */
+    private long durableFirstPage;
+
+    public HistoryExpiry(HistoryLog history, Runnable onDropped) {
+        this.history = history;
+        this.leases = new ScanLeases(history.getFiles());
+        this.onDropped = onDropped;
+    }
+
+    public void setCutoff(long historyCutoffMillis) {
+        cutoffMillis = historyCutoffMillis;
+    }
+
+    public long findFirstUnexpiredPage() {
+        return Math.max(checkpointFirstPage, history.createView().findFirstPageAt(cutoffMillis));
+    }
+
+    /** Returns the first page that the checkpoint includes. With {@code keepsExpired} it omits no further pages. */
+    public long beginCheckpoint(boolean keepsExpired) {
+        if (!keepsExpired) {
+            checkpointFirstPage = findFirstUnexpiredPage();
+        }
+        return checkpointFirstPage;
+    }
+
+    /** Returns the history that a checkpoint may still include, without the pages that only scans keep. */
+    public HistoryView createCheckpointView() {
+        HistoryView view = history.createView();
+        return new HistoryView(view.files(), Math.max(view.firstPage(), checkpointFirstPage), view.endOffset(), view.segmentEnds(), view.buffers());
+    }
+
+    /** Reports a written or installed checkpoint. */
+    public void onCheckpointDurable(long firstPage) {
+        checkpointFirstPage = Math.max(checkpointFirstPage, firstPage);
+        durableFirstPage = Math.max(durableFirstPage, firstPage);
+        dropExpiredPages();
+    }
+
+    public void recordScan(long offset) {
+        leases.renewLease(offset);
+    }
+
+    /** Call it once per second. */
+    public void advanceSecond() {
+        leases.advanceSecond();
+        dropExpiredPages();
+    }
+
+    private void dropExpiredPages() {
+        long firstKeptPage = leases.findFirstKeptPage(history.createView(), durableFirstPage);
+        if (firstKeptPage > history.getFirstPage()) {
+            history.dropPagesBefore(firstKeptPage);
+            onDropped.run();
+        }
+    }
+}
