@@ -1,8 +1,5 @@
 package io.sagaledger.storage;
 
-import io.sagaledger.storage.history.Pages;
-import io.sagaledger.storage.history.HistoryExpiry;
-import io.sagaledger.storage.index.SummaryBudget;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.Snapshot;
 import io.sagaledger.consensus.LogPosition;
@@ -14,20 +11,22 @@ import io.sagaledger.storage.checkpoint.Checkpoint;
 import io.sagaledger.storage.checkpoint.CheckpointFiles;
 import io.sagaledger.storage.checkpoint.CheckpointMetadata;
 import io.sagaledger.storage.history.DamagedPageException;
+import io.sagaledger.storage.history.HistoryExpiry;
 import io.sagaledger.storage.history.HistoryLog;
 import io.sagaledger.storage.history.HistoryState;
 import io.sagaledger.storage.history.HistoryView;
+import io.sagaledger.storage.history.Pages;
 import io.sagaledger.storage.history.SegmentFiles;
 import io.sagaledger.storage.index.IndexUnavailableException;
 import io.sagaledger.storage.index.IndexView;
 import io.sagaledger.storage.index.KeyIndex;
 import io.sagaledger.storage.index.RunFiles;
+import io.sagaledger.storage.index.SummaryBudget;
 import io.sagaledger.storage.snapshotcopy.HistoryRepair;
 import io.sagaledger.storage.snapshotcopy.ShardPeers;
 import io.sagaledger.storage.snapshotcopy.ShardSource;
 import io.sagaledger.storage.snapshotcopy.SnapshotInstaller;
 import io.sagaledger.storage.task.IoTask;
-import io.sagaledger.storage.task.ReadTracker;
 import io.sagaledger.storage.task.ShardContext;
 import java.io.Closeable;
 import java.io.IOException;
@@ -169,7 +168,8 @@ final class FileShardStore implements ShardStore, Closeable {
     }
 
     private ViewReader createReader(HistoryView view) {
-        return new ViewReader(view, index.prepareView(), firstKeyOffset, Pages.getStartOffset(expiry.findFirstUnexpiredPage()));
+        return new ViewReader(
+                view, index.prepareView(), firstKeyOffset, Pages.getStartOffset(expiry.findFirstUnexpiredPage()));
     }
 
     /** Returns the callback for the worker. A read changes nothing, so none of its failures stops the node. */
@@ -233,7 +233,8 @@ final class FileShardStore implements ShardStore, Closeable {
             LogPosition position, Snapshot snapshot, Consumer<ShardExport> onCreated, Runnable onFailure) {
         history.submitCompletePages();
         // Expired pages are left out, because a checkpoint in progress may be about to drop them.
-        exporter.createExport(position, history.captureState(expiry.findFirstUnexpiredPage()), snapshot, onCreated, onFailure);
+        exporter.createExport(
+                position, history.captureState(expiry.findFirstUnexpiredPage()), snapshot, onCreated, onFailure);
     }
 
     @Override
@@ -246,7 +247,8 @@ final class FileShardStore implements ShardStore, Closeable {
         history.submitCompletePages();
         installer.installSnapshot(
                 sourceNode,
-                new SnapshotInstaller.Parameters<>(appliedIndex, expiry.createCheckpointView(), restorer, onDurable, onFailure));
+                new SnapshotInstaller.Parameters<>(
+                        appliedIndex, expiry.createCheckpointView(), restorer, onDurable, onFailure));
     }
 
     private void adoptSnapshot(SnapshotInstaller.Result<?> result) {

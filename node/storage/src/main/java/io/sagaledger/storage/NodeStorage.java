@@ -1,6 +1,5 @@
 package io.sagaledger.storage;
 
-import io.sagaledger.storage.index.SummaryBudget;
 import io.sagaledger.consensus.DiskState;
 import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.consensus.WalWriter;
@@ -12,6 +11,7 @@ import io.sagaledger.storage.file.StorageFileSystem;
 import io.sagaledger.storage.file.Witness;
 import io.sagaledger.storage.history.HistoryState;
 import io.sagaledger.storage.history.Pages;
+import io.sagaledger.storage.index.SummaryBudget;
 import io.sagaledger.storage.snapshotcopy.SnapshotCopyService;
 import io.sagaledger.storage.task.ReadTracker;
 import io.sagaledger.storage.task.ShardContext;
@@ -152,7 +152,8 @@ public final class NodeStorage implements Closeable {
                     context,
                     checkpoints,
                     snapshotCopies.createPeers(context, members),
-                    config.retentionMillis(), summaryBudget,
+                    config.retentionMillis(),
+                    summaryBudget,
                     counters);
             store.startBackgroundWork();
             stores.put(shard, store);

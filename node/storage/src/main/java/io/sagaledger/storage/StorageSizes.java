@@ -47,8 +47,8 @@ public record StorageSizes(
             2 * MIB,
             1 << 16,
             1 << 22,
- 1 << 25,
- Runtime.getRuntime().maxMemory() / 4,
+            1 << 25,
+            Runtime.getRuntime().maxMemory() / 4,
             256 * KIB,
             24 * MIB,
             150L * MIB,
@@ -57,5 +57,6 @@ public record StorageSizes(
 
     /** Sizes at which a few hundred records exercise segment reuse, index merges and chunked copies. */
     public static final StorageSizes SMALL = new StorageSizes(
-            64, 4 * KIB, 16 * KIB, 4 * KIB, 2 * KIB, 2 * KIB, 8, 128, 512, 8 * KIB, KIB, 64 * KIB, 4L * MIB, 8 * KIB, 5);
+            64, 4 * KIB, 16 * KIB, 4 * KIB, 2 * KIB, 2 * KIB, 8, 128, 512, 8 * KIB, KIB, 64 * KIB, 4L * MIB, 8 * KIB,
+            5);
 }

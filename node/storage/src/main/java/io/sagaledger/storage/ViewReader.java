@@ -1,16 +1,16 @@
 package io.sagaledger.storage;
 
-import java.util.OptionalLong;
-import java.util.function.Function;
-import java.util.function.LongPredicate;
-import io.sagaledger.storage.history.Pages;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.model.HistoryReader;
 import io.sagaledger.storage.history.HistoryView;
+import io.sagaledger.storage.history.Pages;
 import io.sagaledger.storage.history.RecordCursor;
 import io.sagaledger.storage.index.IndexView;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the history and key index as they were when a read was submitted. Used by one task. */
@@ -103,7 +103,9 @@ final class ViewReader implements HistoryReader {
             return null;
         }
         moveToRecord(offset);
-        return cursor.isIndexed() && cursor.readKeyHash() == keyHash ? new IndexedRecord(keyHash, cursor.readContent()) : null;
+        return cursor.isIndexed() && cursor.readKeyHash() == keyHash
+                ? new IndexedRecord(keyHash, cursor.readContent())
+                : null;
     }
 
     @Override

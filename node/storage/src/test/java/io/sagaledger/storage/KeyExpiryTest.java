@@ -34,7 +34,9 @@ class KeyExpiryTest {
         applyEntries(6000);
 
         assertThat(replica.readHistory(reader -> IntStream.range(0, 6000)
-                        .allMatch(entry -> reader.findByKeyHash(TestReplica.getKeyHash(entry)).size() == 1)))
+                        .allMatch(entry -> reader.findByKeyHash(TestReplica.getKeyHash(entry))
+                                        .size()
+                                == 1)))
                 .contains(true);
         assertThat(replica.isHistoryReadable(6000 - KEY_PERIOD_MILLIS)).isTrue();
         assertThat(countProbeHits(0, 4000)).isLessThan(100);
@@ -62,7 +64,9 @@ class KeyExpiryTest {
         applyEntries(20_000);
 
         assertThat(oldestRuns).hasSize(1);
-        assertThat(node.disk.findFiles(TestNode.SHARD_PATH + "index-")).containsAll(oldestRuns).hasSizeLessThan(50);
+        assertThat(node.disk.findFiles(TestNode.SHARD_PATH + "index-"))
+                .containsAll(oldestRuns)
+                .hasSizeLessThan(50);
         assertThat(node.storage.getMetrics().retainedKeyCount()).isEqualTo(20_000);
         assertThat(node.storage.getMetrics().indexMemoryBytes()).isBetween(1L, 3_000L);
     }
@@ -97,8 +101,8 @@ class KeyExpiryTest {
         applyEntries(10_000);
         long readCount = node.disk.getReadCount();
 
-        assertThat(replica.readHistory(reader ->
-                        reader.findNewest(TestReplica.getKeyHash(9_900), record -> TestReplica.getBytes(record.content()))))
+        assertThat(replica.readHistory(reader -> reader.findNewest(
+                        TestReplica.getKeyHash(9_900), record -> TestReplica.getBytes(record.content()))))
                 .contains(TestReplica.createContent(9_900));
         assertThat(node.disk.getReadCount() - readCount).isLessThan(5);
     }
@@ -142,12 +146,16 @@ class KeyExpiryTest {
     }
 
     private long countProbeHits(int startEntry, int endEntry) {
-        return LongStream.range(startEntry, endEntry).map(TestReplica::getKeyHash).filter(node.store::mightContain).count();
+        return LongStream.range(startEntry, endEntry)
+                .map(TestReplica::getKeyHash)
+                .filter(node.store::mightContain)
+                .count();
     }
 
     private long countKeyMatches(int startEntry, int endEntry, long minTimeMillis) {
         return replica.readHistory(reader -> LongStream.range(startEntry, endEntry)
-                        .map(entry -> reader.findByKeyHash(TestReplica.getKeyHash(entry), minTimeMillis).size())
+                        .map(entry -> reader.findByKeyHash(TestReplica.getKeyHash(entry), minTimeMillis)
+                                .size())
                         .sum())
                 .orElseThrow();
     }

@@ -88,7 +88,8 @@ class ScanLeaseTest {
         node.store.advanceTime(round, round - 10, round - 10);
         replica.writeCheckpoint();
 
-        HistoryReader.Scan newScan = replica.readHistory(reader -> reader.scanIndexed(0, 1000)).orElseThrow();
+        HistoryReader.Scan newScan =
+                replica.readHistory(reader -> reader.scanIndexed(0, 1000)).orElseThrow();
         assertThat(newScan.records()).hasSizeBetween(10 * ENTRIES_PER_ROUND, 15 * ENTRIES_PER_ROUND);
         assertThat(scanRecords(1)).isTrue();
     }
@@ -124,7 +125,8 @@ class ScanLeaseTest {
         node.rebootHost();
         cluster.runFor(Duration.ofSeconds(10));
         assertThat(node.warnings).isEmpty();
-        assertThat(replica.isHistoryReadable(replica.offsets.size() - 5 * ENTRIES_PER_ROUND)).isTrue();
+        assertThat(replica.isHistoryReadable(replica.offsets.size() - 5 * ENTRIES_PER_ROUND))
+                .isTrue();
     }
 
     private void runRound() {
@@ -136,7 +138,9 @@ class ScanLeaseTest {
 
     /** Returns false if the scan's position was deleted. */
     private boolean scanRecords(int limit) {
-        Optional<HistoryReader.Scan> scan = replica.readHistory(reader -> Optional.ofNullable(reader.scanIndexed(scanOffset, limit))).orElseThrow();
+        Optional<HistoryReader.Scan> scan = replica.readHistory(
+                        reader -> Optional.ofNullable(reader.scanIndexed(scanOffset, limit)))
+                .orElseThrow();
         scan.ifPresent(page -> {
             page.records().forEach(record -> scannedKeyHashes.add(record.keyHash()));
             scanOffset = page.nextOffset();

@@ -80,7 +80,8 @@ final class TransferRecords {
     }
 
     static @Nullable Saga findById(HistoryReader history, int shard, TransferId id) {
-        return history.findNewest(id.keyHash(), record -> findFirstMatch(List.of(record), shard, saga -> saga.id.equals(id)));
+        return history.findNewest(
+                id.keyHash(), record -> findFirstMatch(List.of(record), shard, saga -> saga.id.equals(id)));
     }
 
     static Response listEvents(HistoryReader history, int shard, long offset, int limit) {

@@ -1,9 +1,9 @@
 package io.sagaledger.model;
 
-import java.util.Objects;
-import java.util.function.Function;
 import io.sagaledger.codec.ByteReader;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Blocking access to a shard's history, for use off the apply thread. */
@@ -31,7 +31,11 @@ public interface HistoryReader {
 
     /** Returns the first non-null result of {@code mapper} for the records of {@link #findByKeyHash(long)}, without reading older ones. */
     default <T> @Nullable T findNewest(long keyHash, Function<IndexedRecord, @Nullable T> mapper) {
-        return findByKeyHash(keyHash).stream().map(mapper).filter(Objects::nonNull).findFirst().orElse(null);
+        return findByKeyHash(keyHash).stream()
+                .map(mapper)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
     }
 
     /**

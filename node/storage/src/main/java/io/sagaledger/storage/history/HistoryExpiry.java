@@ -41,7 +41,12 @@ public final class HistoryExpiry {
     /** Returns the history that a checkpoint may still include, without the pages that only scans keep. */
     public HistoryView createCheckpointView() {
         HistoryView view = history.createView();
-        return new HistoryView(view.files(), Math.max(view.firstPage(), checkpointFirstPage), view.endOffset(), view.segmentEnds(), view.buffers());
+        return new HistoryView(
+                view.files(),
+                Math.max(view.firstPage(), checkpointFirstPage),
+                view.endOffset(),
+                view.segmentEnds(),
+                view.buffers());
     }
 
     /** Reports a written or installed checkpoint. */

@@ -2,7 +2,6 @@ package io.sagaledger.storage.history;
 
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.storage.task.ShardContext;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -96,7 +95,8 @@ public final class HistoryLog {
 
     /** Returns a view of the buffered pages, which reads no file. */
     public HistoryView createMemoryView() {
-        return new HistoryView(files, Math.max(firstPage, buffers.getFirst().firstPage()), getNextOffset(), segmentEnds, buffers);
+        return new HistoryView(
+                files, Math.max(firstPage, buffers.getFirst().firstPage()), getNextOffset(), segmentEnds, buffers);
     }
 
     public void advanceTime(long logTimeMillis) {
@@ -150,7 +150,9 @@ public final class HistoryLog {
         currentPage++;
         payloadIndex = 0;
         if (files.getSegmentStart(currentPage) == currentPage) {
-            segmentEnds = Stream.concat(segmentEnds.stream(), Stream.of(new HistoryState.SegmentEnd(currentPage, timeMillis))).toList();
+            segmentEnds = Stream.concat(
+                            segmentEnds.stream(), Stream.of(new HistoryState.SegmentEnd(currentPage, timeMillis)))
+                    .toList();
         }
         if (currentPage == buffer.getEndPage()) {
             submitCompletePages();
@@ -199,15 +201,16 @@ public final class HistoryLog {
     public HistoryState captureState(long firstIncludedPage) {
         int pageStart = buffer.getPageStart(currentPage);
         byte[] tailPage = Arrays.copyOfRange(buffer.bytes(), pageStart, pageStart + Pages.PAGE_BYTES);
-        return new HistoryState(firstPage, getNextOffset(), tailPage, segmentEnds)
-                .dropPagesBefore(firstIncludedPage);
+        return new HistoryState(firstPage, getNextOffset(), tailPage, segmentEnds).dropPagesBefore(firstIncludedPage);
     }
 
     /** Deletes expired segments. The durable checkpoint must not include them. */
     public void dropPagesBefore(long page) {
         if (page > firstPage) {
             firstPage = page;
-            segmentEnds = segmentEnds.stream().filter(segmentEnd -> segmentEnd.endPage() > page).toList();
+            segmentEnds = segmentEnds.stream()
+                    .filter(segmentEnd -> segmentEnd.endPage() > page)
+                    .toList();
             context.submitAfterReads(context.queues().history(), () -> files.deleteSegmentsBefore(page));
         }
     }

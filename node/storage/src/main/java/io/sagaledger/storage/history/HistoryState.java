@@ -58,6 +58,7 @@ public record HistoryState(long firstPage, long endOffset, byte[] tailPage, List
     }
 
     public HistoryView createView(SegmentFiles files) {
-        return new HistoryView(files, firstPage, endOffset, segmentEnds, List.of(new PageBuffer(getEndPage(), tailPage)));
+        return new HistoryView(
+                files, firstPage, endOffset, segmentEnds, List.of(new PageBuffer(getEndPage(), tailPage)));
     }
 }

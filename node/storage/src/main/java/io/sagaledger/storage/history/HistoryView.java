@@ -3,7 +3,12 @@ package io.sagaledger.storage.history;
 import java.util.List;
 
 /** The history at one moment, readable from any thread. Pages that are not in {@code buffers} are in {@code files}. */
-public record HistoryView(SegmentFiles files, long firstPage, long endOffset, List<HistoryState.SegmentEnd> segmentEnds, List<PageBuffer> buffers) {
+public record HistoryView(
+        SegmentFiles files,
+        long firstPage,
+        long endOffset,
+        List<HistoryState.SegmentEnd> segmentEnds,
+        List<PageBuffer> buffers) {
     /** Returns the offset below which retention has dropped the records. */
     public long getFirstOffset() {
         return Pages.getStartOffset(firstPage);
@@ -25,6 +30,8 @@ public record HistoryView(SegmentFiles files, long firstPage, long endOffset, Li
                 limit = middle;
             }
         }
-        return olderCount == 0 ? firstPage : Math.max(firstPage, segmentEnds.get(olderCount - 1).endPage());
+        return olderCount == 0
+                ? firstPage
+                : Math.max(firstPage, segmentEnds.get(olderCount - 1).endPage());
     }
 }

@@ -26,7 +26,9 @@ record BloomFilter(long[] words) {
     /** Like {@link #mightContain}, reading only the block of {@code fingerprint} from a file. */
     static boolean probeStoredFilter(StoredWords stored, long fingerprint) {
         int blockStart = getBlockStart(fingerprint, stored.wordCount());
-        long[] block = IntStream.range(blockStart, blockStart + WORDS_PER_BLOCK).mapToLong(stored.createReader()).toArray();
+        long[] block = IntStream.range(blockStart, blockStart + WORDS_PER_BLOCK)
+                .mapToLong(stored.createReader())
+                .toArray();
         return matchesBlock(block, 0, fingerprint);
     }
 

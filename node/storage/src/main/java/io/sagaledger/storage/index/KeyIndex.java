@@ -54,7 +54,8 @@ public final class KeyIndex {
     private boolean replacingRuns;
 
     /** Opens the runs and indexes the history that they do not cover. Blocks. */
-    public KeyIndex(ShardContext context, RunFiles files, HistoryLog history, SummaryBudget budget, LongConsumer onDamagedPage)
+    public KeyIndex(
+            ShardContext context, RunFiles files, HistoryLog history, SummaryBudget budget, LongConsumer onDamagedPage)
             throws IOException {
         this.context = context;
         this.files = files;
@@ -258,8 +259,10 @@ public final class KeyIndex {
     }
 
     private void publishView() {
-        summaries.selectRuns(runs, remainingCacheSeconds > 0 ? IndexView.selectRunsAfter(runs, firstKeyOffset) : List.of());
-        long unindexedEndOffset = unindexedRanges.isEmpty() ? 0 : unindexedRanges.getLast().end();
+        summaries.selectRuns(
+                runs, remainingCacheSeconds > 0 ? IndexView.selectRunsAfter(runs, firstKeyOffset) : List.of());
+        long unindexedEndOffset =
+                unindexedRanges.isEmpty() ? 0 : unindexedRanges.getLast().end();
         view = new IndexView(tables, runs, unindexedEndOffset, firstKeyOffset);
     }
 }

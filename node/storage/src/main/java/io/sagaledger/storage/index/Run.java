@@ -1,8 +1,5 @@
 package io.sagaledger.storage.index;
 
-import java.util.function.Supplier;
-import java.util.function.IntToLongFunction;
-import org.jspecify.annotations.Nullable;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
@@ -10,9 +7,11 @@ import io.sagaledger.storage.file.ChunkReader;
 import io.sagaledger.storage.file.ChunkWriter;
 import io.sagaledger.storage.file.StorageFile;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable file with the keys of one history range, sorted by fingerprint. An entry is a long with the fingerprint and
@@ -114,7 +113,8 @@ public final class Run implements KeySource {
 
     /** Returns the last block that starts below {@code fingerprint}, because equal fingerprints can span blocks. */
     private int findFirstBlock(IntToLongFunction blockFingerprints, long fingerprint) {
-        // Fingerprints are uniform, so in a sealed run this estimate is about 8 blocks off, mostly within one stored chunk.
+        // Fingerprints are uniform, so in a sealed run this estimate is about 8 blocks off, mostly within one stored
+        // chunk.
         int block = Fingerprints.scaleToRange(fingerprint, layout.getBlockCount());
         while (block + 1 < layout.getBlockCount() && blockFingerprints.applyAsLong(block + 1) < fingerprint) {
             block++;

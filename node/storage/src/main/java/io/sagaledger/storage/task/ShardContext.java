@@ -1,10 +1,10 @@
 package io.sagaledger.storage.task;
 
-import java.util.function.Supplier;
 import io.sagaledger.storage.StorageSizes;
 import io.sagaledger.storage.file.Directory;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * What the parts of one shard's store share. Their mutable state belongs to the worker thread: a background task gets

@@ -34,7 +34,8 @@ class RunTest {
             } else {
                 RunLayout.writeSummary(chunks, file, SALT, KEY_COUNT, writer.buildSummary());
             }
-            Run run = new Run(new RunName(new OffsetRange(0, KEY_COUNT), 1), file, SALT, RunLayout.readFrom(file, SALT));
+            Run run =
+                    new Run(new RunName(new OffsetRange(0, KEY_COUNT), 1), file, SALT, RunLayout.readFrom(file, SALT));
 
             assertFindsKeys(run, 101);
             run.setCachedSummary(run.readSummary());
@@ -67,7 +68,8 @@ class RunTest {
         ByteWriter footer = new ByteWriter();
         footer.writeVarLong(chunks.getPosition());
         footer.writeVarLong(KEY_COUNT);
-        for (long[] words : List.of(summary.blockFingerprints(), summary.filter().words())) {
+        for (long[] words :
+                List.of(summary.blockFingerprints(), summary.filter().words())) {
             footer.writeVarLong(words.length);
             for (int start = 0; start < words.length; start += 32_768) {
                 ByteWriter chunk = new ByteWriter();
