@@ -78,6 +78,14 @@ public final class ByteReader {
         return constants[ordinal];
     }
 
+    public <T extends Coded> T readCode(CodeTable<T> table) {
+        return table.get(readByte());
+    }
+
+    public <T extends Coded> @Nullable T readNullableCode(CodeTable<T> table) {
+        return readBoolean() ? readCode(table) : null;
+    }
+
     public int readInt() {
         return LittleEndian.getInt(bytes, skipBytes(Integer.BYTES));
     }

@@ -58,6 +58,36 @@ public final class ByteWriter {
         writeByte(value.ordinal());
     }
 
+    public void writeCode(Coded value) {
+        writeByte(value.getCode());
+    }
+
+    public void writeNullableCode(@Nullable Coded value) {
+        writeBoolean(value != null);
+        if (value != null) {
+            writeCode(value);
+        }
+    }
+
+    /** Starts a record of a type code, a varint length and a body. Returns the position to pass to {@link #endRecord}. */
+    public int beginRecord(int typeCode) {
+        writeByte(typeCode);
+        writeByte(0);
+        return size;
+    }
+
+    /** Sets the length of the record whose body starts at {@code bodyStart}. {@link ByteReader#readSlice} reads that body. */
+    public void endRecord(int bodyStart) {
+        int length = size - bodyStart;
+        if (length <= Byte.MAX_VALUE) {
+            bytes[bodyStart - 1] = (byte) length;
+        } else {
+            byte[] body = Arrays.copyOfRange(bytes, bodyStart, size);
+            size = bodyStart - 1;
+            writeBytes(body);
+        }
+    }
+
     public void writeInt(int value) {
         ensureCapacity(Integer.BYTES);
         LittleEndian.putInt(bytes, size, value);
