@@ -52,7 +52,7 @@ groups:
         annotations:
           summary: "A node is down or cut off from a peer"
       - alert: SagaledgerNodeNotReady
-        expr: sagaledger_ready == 0
+        expr: sagaledger_caught_up == 0
         for: 2m
         labels: {severity: warning}
         annotations:

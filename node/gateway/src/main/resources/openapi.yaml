@@ -617,8 +617,13 @@ paths:
     get:
       operationId: getReadiness
       tags: [node]
-      summary: Check that the node can serve every shard
+      summary: Check that the node should get requests
       security: []
+      parameters:
+        - name: caught_up
+          in: query
+          description: Also require that every replica of the node is current and that it reaches every shard.
+          schema: {type: boolean, default: false}
       responses:
         '200': {$ref: '#/components/responses/Probe'}
         default: {$ref: '#/components/responses/Problem'}

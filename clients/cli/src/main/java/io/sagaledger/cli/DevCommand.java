@@ -107,7 +107,6 @@ final class DevCommand {
             @Parameters(paramLabel = "TARGET", index = "1..*", arity = "0..*") @Nullable List<String> targets)
             throws IOException, InterruptedException {
         LocalCluster.open(directory)
-                .enableDetaching()
                 .getFaults()
                 .injectFault(action, targets == null ? List.of() : targets);
     }
@@ -117,7 +116,7 @@ final class DevCommand {
             @Option(names = "--directory", paramLabel = "DIRECTORY", required = true) Path directory,
             @Parameters(paramLabel = "NODE", arity = "1..*") List<String> nodeIds)
             throws IOException, InterruptedException {
-        new LocalMembership(LocalCluster.open(directory).enableDetaching()).addNodes(nodeIds);
+        new LocalMembership(LocalCluster.open(directory)).addNodes(nodeIds);
     }
 
     @Command(name = "replace-node", description = "Kill a node, and start it with an empty disk on new ports.")
@@ -125,7 +124,7 @@ final class DevCommand {
             @Option(names = "--directory", paramLabel = "DIRECTORY", required = true) Path directory,
             @Parameters(paramLabel = "NODE") String nodeId)
             throws IOException, InterruptedException {
-        new LocalMembership(LocalCluster.open(directory).enableDetaching()).replaceNode(nodeId);
+        new LocalMembership(LocalCluster.open(directory)).replaceNode(nodeId);
     }
 
     @Command(name = "down", description = "Stop the cluster and keep its data.")

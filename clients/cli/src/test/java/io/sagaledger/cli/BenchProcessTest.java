@@ -1,5 +1,6 @@
 package io.sagaledger.cli;
 
+import io.sagaledger.devcluster.LocalCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -65,6 +66,22 @@ class BenchProcessTest {
         assertThat(report.path("violation_count").asInt()).isOne();
         assertThat(report.at("/violations/0").asText()).startsWith("node=s3n1 exited");
         assertThat(directory.resolve("report.json.s3n1.log")).content().contains("The node is ready");
+    }
+
+    @Test
+    void leavesRestartedNodeOfExistingClusterRunningAfterExit() throws IOException, InterruptedException {
+        LocalCluster cluster = SharedCluster.getReadyCluster();
+        long previousPid = cluster.findProcesses(List.of("s2n1")).getFirst().pid();
+
+        // runCommand starts a separate JVM, whose exit is what ended the nodes.
+        cluster.runCommand(List.of(
+                ("bench --workload transfers --currency BEN --first-account 900000001 --accounts 100 --participants 2 --rate 20"
+                        + " --warmup-s 0 --duration-s 2 --fault 0:restart:s2 --cluster %s --output %s")
+                        .formatted(cluster.getDirectory(), directory.resolve("report.json"))
+                        .split(" ")));
+        cluster.waitUntilReady(List.of("s2n1"));
+
+        assertThat(cluster.findProcesses(List.of("s2n1"))).singleElement().extracting(ProcessHandle::pid).isNotEqualTo(previousPid);
     }
 
     private ProcessHandle waitForNodeProcess(String nodeId) throws InterruptedException {

@@ -1,5 +1,6 @@
 package io.sagaledger.gateway;
 
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Principal;
 import io.sagaledger.model.Request;
@@ -33,11 +34,14 @@ public interface Backend {
     /** Returns the fraction of new writes that the gateway must refuse without submitting them. Called for every request. */
     double getRefusedFraction();
 
-    /** Returns whether this node can serve every shard. */
+    /** Returns whether this node is worth sending requests to. */
     boolean isReady();
 
-    /** Returns the node's metrics in the Prometheus text format. The gateway appends its own. */
-    String getMetricsText();
+    /** Returns whether this node is ready and can serve every shard. */
+    boolean isCaughtUp();
+
+    /** Returns the node's metrics, to which the gateway adds its own. */
+    MetricSnapshots collectMetrics();
 
     /** Returns the routes to serve besides the ledger API. Called once, at the start. */
     List<ExtraRoute> getExtraRoutes();

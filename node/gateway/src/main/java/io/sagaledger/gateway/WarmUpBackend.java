@@ -1,5 +1,6 @@
 package io.sagaledger.gateway;
 
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.AccountStatus;
@@ -83,8 +84,13 @@ final class WarmUpBackend implements Backend {
     }
 
     @Override
-    public String getMetricsText() {
-        return "";
+    public boolean isCaughtUp() {
+ return true;
+}
+
+@Override
+public MetricSnapshots collectMetrics() {
+ return MetricSnapshots.of();
     }
 
     @Override

@@ -239,6 +239,15 @@ class RoutesTest extends GatewayTestBase {
     }
 
     @Test
+    void reportsCatchUpOnlyToProbeThatAsksForIt() throws Exception {
+        backend.caughtUp = false;
+
+        assertThat(sendAsOperator("GET /readyz", "").status()).isEqualTo(200);
+        assertThat(sendAsOperator("GET /readyz?caught_up=true", "").status()).isEqualTo(503);
+        assertThat(sendAsOperator("GET /readyz?caught_up=yes", "").status()).isEqualTo(400);
+    }
+
+    @Test
     void distinguishesUnknownPathsFromUnknownMethods() throws Exception {
         assertThat(sendAsOperator("GET /v1/transfer", "").getText("code")).isEqualTo("route_not_found");
         assertThat(sendAsOperator("DELETE /v1/accounts/1", "").headers().firstValue("Allow"))
@@ -253,9 +262,12 @@ class RoutesTest extends GatewayTestBase {
                         .body()
                         .lines())
                 .contains(
-                        "node_metric 1",
-                        "sagaledger_gateway_results_total{status=\"200\"} 1",
-                        "sagaledger_gateway_outstanding_operations 0",
+                        "node_metric 1.0",
+                        "sagaledger_gateway_results_total{status=\"200\"} 1.0",
+                        "sagaledger_gateway_outstanding_operations 0.0",
+"sagaledger_gateway_connections 1.0",
+"sagaledger_gateway_transfer_duration_seconds_bucket{le=\"30.0\"} 1",
+"sagaledger_gateway_transfer_duration_seconds_bucket{le=\"+Inf\"} 1",
                         "sagaledger_gateway_transfer_duration_seconds_count 1");
         HttpResponse<String> echo = sendUnchecked(buildRequest(FakeBackend.OPERATOR_TOKEN, "POST /echo/csv", "a,b"));
         assertThat(echo.body()).isEqualTo("a,b");

@@ -1,5 +1,6 @@
 package io.sagaledger.gateway;
 
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -7,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class WarmUpTest {
     @Test
     void everySampleSucceeds() {
-        assertThat(WarmUp.runBatch().formatText())
-                .contains("results_total{status=\"200\"} " + 3 * WarmUp.CHUNK_COUNT + "\n");
+        assertThat(WarmUp.runBatch().formatText(MetricSnapshots.of()))
+                .contains("results_total{status=\"200\"} " + 3 * WarmUp.CHUNK_COUNT + ".0\n");
     }
 }

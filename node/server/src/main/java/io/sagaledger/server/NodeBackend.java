@@ -1,5 +1,6 @@
 package io.sagaledger.server;
 
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.sagaledger.gateway.Backend;
 import io.sagaledger.gateway.ClusterView;
 import io.sagaledger.gateway.ExtraRoute;
@@ -96,8 +97,13 @@ final class NodeBackend implements Backend {
     }
 
     @Override
-    public String getMetricsText() {
-        return metrics.formatText();
+    public boolean isCaughtUp() {
+ return !stopping && health.isCaughtUp();
+}
+
+@Override
+public MetricSnapshots collectMetrics() {
+ return metrics.collectMetrics();
     }
 
     @Override

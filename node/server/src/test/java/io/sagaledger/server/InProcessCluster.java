@@ -33,22 +33,27 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 
-/** Five nodes in this JVM, with real sockets, TLS and files. */
+/** Five sites in this JVM, with real sockets, TLS and files. */
 final class InProcessCluster implements AutoCloseable {
-    private static final int SHARD_COUNT = 5;
-    private static final int PORT_COUNT = 2 * NodeIds.SITE_COUNT;
+    private static final int SHARDS_PER_NODE = 5;
     private static final ObjectMapper JSON = new ObjectMapper();
 
     private final Path directory;
+    private final int nodeCount;
     private final Map<Integer, Node> nodes = new HashMap<>();
     private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
     private final JsonNode clusterFile;
     private final HttpClient client;
 
     InProcessCluster(Path directory) throws Exception {
+ this(directory, 1);
+}
+
+InProcessCluster(Path directory, int nodesPerSite) throws Exception {
+nodeCount = nodesPerSite * NodeIds.SITE_COUNT;
         this.directory = directory;
         ClusterInitializer.initializeCluster(
-                directory, new InitOptions(1, SHARD_COUNT, 2, findBasePort(), List.of("127.0.0.1"), true, null));
+                directory, new InitOptions(nodesPerSite, nodesPerSite * SHARDS_PER_NODE, 2, findBasePort(2 * nodeCount), List.of("127.0.0.1"), true, null));
         clusterFile =
                 JSON.readTree(directory.resolve(ClusterInitializer.CLUSTER_FILE).toFile());
         File authority =
@@ -76,10 +81,10 @@ final class InProcessCluster implements AutoCloseable {
     }
 
     void startAllNodes() throws Exception {
-        for (int node = 0; node < NodeIds.SITE_COUNT; node++) {
+        for (int node = 0; node < nodeCount; node++) {
             startNode(node);
         }
-        for (int node = 0; node < NodeIds.SITE_COUNT; node++) {
+        for (int node = 0; node < nodeCount; node++) {
             waitUntilReady(node);
         }
     }
@@ -89,12 +94,16 @@ final class InProcessCluster implements AutoCloseable {
         nodes.clear();
     }
 
+void crashNode(int node) {
+ nodes.remove(node).close();
+}
+
     void stopNode(int node) throws InterruptedException {
         nodes.remove(node).stopGracefully();
     }
 
     void waitUntilReady(int node) throws Exception {
-        waitUntil(() -> sendRequest(node, "GET", "/readyz", "").statusCode() == 200);
+        waitUntil(() -> sendRequest(node, "GET", "/readyz?caught_up=true", "").statusCode() == 200);
     }
 
     void waitUntil(Callable<Boolean> condition) throws Exception {
@@ -111,7 +120,7 @@ final class InProcessCluster implements AutoCloseable {
     private HttpResponse<String> sendWithToken(String token, int node, String method, String path, String body)
             throws Exception {
         HttpRequest request = HttpRequest.newBuilder(
-                        URI.create(clusterFile.get("nodes").get(node).get("url").asText() + path))
+                        URI.create(getUrl(node) + path))
                 .header("Authorization", "Bearer " + token)
                 .header("Content-Type", "application/json")
                 .header("Idempotency-Key", "key" + body.hashCode())
@@ -138,6 +147,10 @@ final class InProcessCluster implements AutoCloseable {
         return JSON.readTree(response.body());
     }
 
+private String getUrl(int node) {
+ return clusterFile.get("nodes").valueStream().filter(entry -> entry.get("id").asText().equals(NodeIds.format(node))).findFirst().orElseThrow().get("url").asText();
+}
+
     private String getOperatorToken() {
         return clusterFile.get("operator_token").asText();
     }
@@ -146,7 +159,7 @@ final class InProcessCluster implements AutoCloseable {
     public void close() throws IOException {
         client.shutdownNow();
         closeAllNodes();
-        for (int node = 0; node < NodeIds.SITE_COUNT; node++) {
+        for (int node = 0; node < nodeCount; node++) {
             NodeConfig config = getConfig(node);
             Files.deleteIfExists(MappedWitness.getPath(
                     config.witnessDirectory(), config.cluster().id(), node));
@@ -155,10 +168,10 @@ final class InProcessCluster implements AutoCloseable {
     }
 
     /** Searches below the ephemeral range, where outbound connections cannot take a stopped node's port. */
-    private static int findBasePort() {
+    private static int findBasePort(int portCount) {
         return new Random()
                 .ints(20_000, 30_000)
-                .filter(base -> IntStream.range(base, base + PORT_COUNT).allMatch(InProcessCluster::isPortFree))
+                .filter(base -> IntStream.range(base, base + portCount).allMatch(InProcessCluster::isPortFree))
                 .findFirst()
                 .orElseThrow();
     }

@@ -54,8 +54,9 @@ public final class LocalCluster implements AutoCloseable {
         return cluster;
     }
 
+    /** Opens a cluster that this process does not own, so the processes that it starts outlive this one. */
     public static LocalCluster open(Path directory) throws IOException {
-        return new LocalCluster(directory, ClusterOptions.readFrom(directory));
+        return new LocalCluster(directory, ClusterOptions.readFrom(directory)).enableDetaching();
     }
 
     /** Starts a cluster in a temporary directory. {@link #close()} or the exit of this JVM removes it. */
@@ -218,7 +219,7 @@ public final class LocalCluster implements AutoCloseable {
                     .repeatUntilSuccess(
                             node.id(),
                             node.pid(),
-                            HttpRequest.newBuilder(node.url().resolve("/readyz")));
+                            HttpRequest.newBuilder(node.url().resolve("/readyz?caught_up=true")));
         }
     }
 

@@ -1,5 +1,7 @@
 package io.sagaledger.gateway.api;
 
+import io.sagaledger.model.ErrorCode;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.sagaledger.gateway.Access;
 import io.sagaledger.gateway.Backend;
 import io.sagaledger.gateway.ExtraRoute;
@@ -22,7 +24,8 @@ final class NodeEndpoints {
     private static final HttpReply PROBE_PASSED =
             HttpReply.ofJson("{\"status\":\"ok\"}\n".getBytes(StandardCharsets.UTF_8));
     private static final HttpReply NOT_READY =
-            HttpReply.ofProblem(503, "not_ready", "this node is drained or cannot serve every shard");
+            HttpReply.ofProblem(503, "not_ready", "this node is drained, stopping, behind or without a majority");
+private static final HttpReply NOT_CAUGHT_UP = HttpReply.ofProblem(503, "not_ready", "this node cannot serve every shard");
     private static final HttpReply OPENAPI_FILE = new HttpReply(200, "application/yaml", readOpenApiFile());
 
     private final LoopContext context;
@@ -36,7 +39,7 @@ final class NodeEndpoints {
     List<Route> createRoutes(List<ExtraRoute> extraRoutes) {
         List<Route> routes = new ArrayList<>();
         routes.add(createGetRoute("/healthz", Access.PUBLIC, () -> PROBE_PASSED));
-        routes.add(createGetRoute("/readyz", Access.PUBLIC, () -> backend.isReady() ? PROBE_PASSED : NOT_READY));
+        routes.add(Route.of("GET", "/readyz", Access.PUBLIC, request -> context.responder().sendReply(request.exchange(), checkReadiness(request))));
         routes.add(createGetRoute("/openapi.yaml", Access.PUBLIC, () -> OPENAPI_FILE));
         routes.add(createGetRoute("/metrics", Access.OPERATOR, this::formatMetrics));
         for (ExtraRoute route : extraRoutes) {
@@ -54,9 +57,20 @@ final class NodeEndpoints {
                 "GET", path, access, request -> context.responder().sendReply(request.exchange(), replySupplier.get()));
     }
 
+    private HttpReply checkReadiness(ApiRequest request) {
+        String caughtUp = request.query().getOrDefault("caught_up", List.of("false")).getLast();
+        if (!caughtUp.equals("true") && !caughtUp.equals("false")) {
+            return HttpReply.ofProblem(ErrorCode.INVALID_REQUEST, "caught_up must be true or false");
+        }
+        if (!backend.isReady()) {
+            return NOT_READY;
+        }
+        return caughtUp.equals("true") && !backend.isCaughtUp() ? NOT_CAUGHT_UP : PROBE_PASSED;
+    }
+
     private HttpReply formatMetrics() {
-        String text = context.gateway().metrics().formatText() + backend.getMetricsText();
-        return new HttpReply(200, "text/plain; version=0.0.4; charset=utf-8", text.getBytes(StandardCharsets.UTF_8));
+        String text = context.gateway().metrics().formatText(backend.collectMetrics());
+        return new HttpReply(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.getBytes(StandardCharsets.UTF_8));
     }
 
     private void serveExtraRoute(ExtraRoute.Handler handler, ApiRequest request) {

@@ -1,15 +1,34 @@
 package io.sagaledger.gateway.operation;
 
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.Arrays;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.Unit;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.stream.DoubleStream;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 
-/** The gateway's Prometheus metrics. Thread-safe. */
+/**
+ * The gateway's Prometheus metrics. Requests update plain adders, which a scrape converts to the client library's snapshots: its own
+ * histogram costs more per observation (journal/metrics.md). Thread-safe.
+ */
 public final class GatewayMetrics {
     private static final long[] BUCKET_BOUNDS_MILLIS = {
         10, 25, 50, 100, 150, 200, 250, 300, 350, 400, 500, 750, 1_000, 3_000, 10_000, 30_000
     };
+    private static final String PREFIX = "sagaledger_gateway_";
     private static final int STATUS_LIMIT = 600;
 
     private final LongAdder[] resultCounts = createCounters(STATUS_LIMIT);
@@ -46,45 +65,59 @@ public final class GatewayMetrics {
         return Stream.of(bucketCounts).mapToLong(LongAdder::sum).toArray();
     }
 
-    public String formatText() {
-        StringBuilder text = new StringBuilder();
-        String results = appendHeader(text, "results_total", "counter", "Responses and batch results by HTTP status.");
+    /** Returns the gateway's metrics and {@code nodeMetrics} in the Prometheus text format. */
+    public String formatText(MetricSnapshots nodeMetrics) {
+        MetricSnapshots.Builder snapshots = MetricSnapshots.builder()
+                .metricSnapshot(collectResults())
+                .metricSnapshot(collectDurations())
+                .metricSnapshot(collectGauge("outstanding_operations", "Operations that await a result.", outstandingCount))
+                .metricSnapshot(collectGauge("connections", "Open client connections.", connectionCount));
+        nodeMetrics.forEach(snapshots::metricSnapshot);
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        try {
+            PrometheusTextFormatWriter.create().write(text, snapshots.build());
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        return text.toString(StandardCharsets.UTF_8);
+    }
+
+    private MetricSnapshot collectResults() {
+        CounterSnapshot.Builder counter =
+                CounterSnapshot.builder().name(PREFIX + "results").help("Responses and batch results by HTTP status.");
         for (int status = 0; status < STATUS_LIMIT; status++) {
-            if (resultCounts[status].sum() > 0) {
-                appendSample(text, results + "{status=\"" + status + "\"}", resultCounts[status].sum());
+            long resultCount = resultCounts[status].sum();
+            if (resultCount > 0) {
+                counter.dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder()
+                        .labels(Labels.of("status", Integer.toString(status)))
+                        .value((double) resultCount)
+                        .build());
             }
         }
-        String outstanding = appendHeader(text, "outstanding_operations", "gauge", "Operations that await a result.");
-        appendSample(text, outstanding, outstandingCount.getAsInt());
-        String connections = appendHeader(text, "connections", "gauge", "Open client connections.");
-        appendSample(text, connections, connectionCount.getAsInt());
-        appendDurations(text);
-        return text.toString();
+        return counter.build();
     }
 
-    private void appendDurations(StringBuilder text) {
-        String name = appendHeader(
-                text, "transfer_duration_seconds", "histogram", "Time from submission to the terminal state.");
-        long cumulativeCount = 0;
-        for (int bucket = 0; bucket < bucketCounts.length; bucket++) {
-            cumulativeCount += bucketCounts[bucket].sum();
-            String bound =
-                    bucket < BUCKET_BOUNDS_MILLIS.length ? Double.toString(BUCKET_BOUNDS_MILLIS[bucket] / 1e3) : "+Inf";
-            appendSample(text, name + "_bucket{le=\"" + bound + "\"}", cumulativeCount);
-        }
-        appendSample(text, name + "_sum", durationSumMicros.sum() / 1e6);
-        appendSample(text, name + "_count", cumulativeCount);
+    private MetricSnapshot collectDurations() {
+        double[] boundsSeconds = DoubleStream.concat(
+                        Arrays.stream(BUCKET_BOUNDS_MILLIS).mapToDouble(Unit::millisToSeconds),
+                        DoubleStream.of(Double.POSITIVE_INFINITY))
+                .toArray();
+        return HistogramSnapshot.builder()
+                .name(PREFIX + "transfer_duration_seconds")
+                .help("Time from submission to the terminal state.")
+                .dataPoint(HistogramSnapshot.HistogramDataPointSnapshot.builder()
+                        .classicHistogramBuckets(ClassicHistogramBuckets.of(boundsSeconds, getDurationBucketCounts()))
+                        .sum(durationSumMicros.sum() / 1e6)
+                        .build())
+                .build();
     }
 
-    /** Returns the full name of the metric. */
-    private static String appendHeader(StringBuilder text, String suffix, String type, String help) {
-        String name = "sagaledger_gateway_" + suffix;
-        text.append("# HELP %s %s\n# TYPE %s %s\n".formatted(name, help, name, type));
-        return name;
-    }
-
-    private static void appendSample(StringBuilder text, String series, Number value) {
-        text.append(series).append(' ').append(value).append('\n');
+    private static MetricSnapshot collectGauge(String name, String help, IntSupplier value) {
+        return GaugeSnapshot.builder()
+                .name(PREFIX + name)
+                .help(help)
+                .dataPoint(GaugeSnapshot.GaugeDataPointSnapshot.builder().value(value.getAsInt()).build())
+                .build();
     }
 
     private static LongAdder[] createCounters(int count) {

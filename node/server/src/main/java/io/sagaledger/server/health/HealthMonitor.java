@@ -1,5 +1,6 @@
 package io.sagaledger.server.health;
 
+import java.util.stream.IntStream;
 import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.gateway.ClusterView;
@@ -34,12 +35,13 @@ public final class HealthMonitor {
     private final Poller<ClusterView> clusterView =
             new Poller<>(new ClusterView(false, List.of()), this::queryClusterView);
     private final Poller<List<ShardStatus>> replicas = new Poller<>(List.of(), this::queryReplicas);
-    private final Poller<Boolean> allShardsReachable = new Poller<>(false, this::probeShards);
+    private final Poller<Boolean> anyGroupHasQuorum = new Poller<>(false, this::queryAnyGroupQuorum);
     private final Poller<Boolean> settingsCurrent = new Poller<>(false, this::refreshSettings);
     private final Readiness readiness = new Readiness(System.nanoTime());
 
-    /** Whether a reachable replica in this site does not serve yet. */
-    private volatile boolean siteCatchingUp;
+    private final Readiness catchUp = new Readiness(System.nanoTime());
+    private final ShardAvailability shards;
+    private boolean hadCurrentSettings;
 
     public HealthMonitor(
             NodeConfig config,
@@ -52,17 +54,25 @@ public final class HealthMonitor {
         this.transport = transport;
         this.requests = requests;
         this.membership = membership;
+ shards = new ShardAvailability(requests, getControlShard(), System.nanoTime());
     }
 
     public void pollHealth() {
-        List.of(clusterView, replicas, allShardsReachable, settingsCurrent, blockedShards)
-                .forEach(Poller::refreshResult);
-        if (siteCatchingUp) {
-            readiness.recordSiteCatchUp(System.nanoTime());
+        List.of(clusterView, replicas, anyGroupHasQuorum, settingsCurrent, blockedShards).forEach(Poller::refreshResult);
+        long nowNanos = System.nanoTime();
+        shards.pollShards(anyGroupHasQuorum.getLatestResult(), nowNanos);
+if (!settingsCurrent.getLatestResult() || streamUnservedShards().anyMatch(shard -> shard == getControlShard())) {
+shards.pollControlShard();
+}
+        hadCurrentSettings |= settingsCurrent.getLatestResult();
+        if (shards.isSiteCatchingUp()) {
+            readiness.recordSiteCatchUp(nowNanos);
+            catchUp.recordSiteCatchUp(nowNanos);
         }
-        readiness.recordSample(getClusterView().hasQuorum(), servesAllShards(), System.nanoTime());
+        readiness.recordSample(anyGroupHasQuorum.getLatestResult(), servesAvailableShards(nowNanos), nowNanos);
+        catchUp.recordSample(getClusterView().hasQuorum(), servesAllShards(nowNanos), nowNanos);
         // An owner takes channel messages from the replicas in its own site, so one that is behind would delay it.
-        if (siteCatchingUp || !isReady()) {
+        if (shards.isSiteCatchingUp() || !isCaughtUp()) {
             threads.consensus.postTask(ConsensusNode::deferLeadershipRequests);
         }
     }
@@ -80,15 +90,45 @@ public final class HealthMonitor {
         return blockedShards.getLatestResult();
     }
 
+    /** Returns whether this node is worth sending requests to. A fault that every node would meet does not count. */
     public boolean isReady() {
         return membership.isInService() && readiness.isReady(System.nanoTime());
     }
 
-    /** Returns whether all local replicas serve, and every other shard is served in this site or another. */
-    private boolean servesAllShards() {
-        return getReplicaStatuses().stream().allMatch(status -> isServing(status) || isMoving(status.shard()))
-                && allShardsReachable.getLatestResult()
+    /** Returns whether this node is ready, all its replicas are current and it reaches every shard. */
+    public boolean isCaughtUp() {
+        return isReady() && catchUp.isReady(System.nanoTime());
+    }
+
+    /** Returns whether some account shard answers, and this node lacks nothing that another replica could give it. */
+    private boolean servesAvailableShards(long nowNanos) {
+        return streamUnservedShards().allMatch(shard -> shards.isUnavailableInAllSites(shard, nowNanos))
+                && IntStream.range(0, getControlShard()).anyMatch(shard -> shards.isAvailable(shard, nowNanos))
+                && hasUsableSettings(nowNanos);
+    }
+
+    private boolean servesAllShards(long nowNanos) {
+        return streamUnservedShards().findAny().isEmpty()
+                && IntStream.range(0, getControlShard()).allMatch(shard -> shards.isAvailable(shard, nowNanos))
                 && settingsCurrent.getLatestResult();
+    }
+
+    /** Settings cannot change while the control shard is unavailable, and the log of every shard carries them too. */
+    private boolean hasUsableSettings(long nowNanos) {
+        return settingsCurrent.getLatestResult()
+                || (shards.isUnavailableInAllSites(getControlShard(), nowNanos)
+                        && (hadCurrentSettings || getReplicaStatuses().stream().anyMatch(ShardAvailability::isServing)));
+    }
+
+    /** Returns the shards whose local replica should serve and does not. */
+    private IntStream streamUnservedShards() {
+        return getReplicaStatuses().stream()
+                .filter(status -> !ShardAvailability.isServing(status) && !isMoving(status.shard()))
+                .mapToInt(ShardStatus::shard);
+    }
+
+    private int getControlShard() {
+        return config.cluster().shardCount();
     }
 
     /** Other replicas serve a shard while it moves, so it does not count against this node's health. */
@@ -102,8 +142,9 @@ public final class HealthMonitor {
         return threads.consensus.postQuery(ConsensusNode::listBlockedRecoveries);
     }
 
-    private static boolean isServing(ShardStatus status) {
-        return status.serving() && status.ownerSite() != NodeIds.NONE;
+    private CompletableFuture<Boolean> queryAnyGroupQuorum() {
+        return threads.consensus.postQuery(consensus -> consensus.getMetrics().isEmpty()
+                || consensus.getMetrics().stream().anyMatch(group -> group.status().hasQuorum() || isMoving(group.group())));
     }
 
     private CompletableFuture<ClusterView> queryClusterView() {
@@ -129,31 +170,8 @@ public final class HealthMonitor {
             if (response instanceof Response.CurrentSettings(Settings settings)) {
                 requests.updateSettings(settings);
             }
-            return isAnswered(response);
+            return ShardAvailability.isAnswered(response);
         });
-    }
-
-    private CompletableFuture<Boolean> probeShards() {
-        return requests.executeRequest(new Request.GetStatus())
-                .thenCompose(response -> response instanceof Response.SiteStatus(List<ShardStatus> statuses)
-                        ? probeOtherSites(statuses)
-                        : CompletableFuture.completedFuture(isAnswered(response)));
-    }
-
-    /** Sends an empty confirmed read to each shard that this site does not serve. */
-    private CompletableFuture<Boolean> probeOtherSites(List<ShardStatus> siteStatuses) {
-        siteCatchingUp = !siteStatuses.stream().allMatch(ShardStatus::serving);
-        BitSet unservedShards = new BitSet();
-        unservedShards.set(0, config.cluster().shardCount());
-        siteStatuses.stream().filter(HealthMonitor::isServing).forEach(status -> unservedShards.clear(status.shard()));
-        return collectResults(unservedShards.stream()
-                        .mapToObj(shard -> requests.executeRequest(Request.ListEvents.createEndQuery(shard))))
-                .thenApply(responses -> responses.allMatch(HealthMonitor::isAnswered));
-    }
-
-    /** Counts overload as an answer: a load balancer that removed busy nodes would overload the remaining ones. */
-    private static boolean isAnswered(Response response) {
-        return !(response instanceof Response.Problem problem) || problem.code() == ErrorCode.OVERLOADED;
     }
 
     private static <T> CompletableFuture<Stream<T>> collectResults(Stream<CompletableFuture<T>> queries) {

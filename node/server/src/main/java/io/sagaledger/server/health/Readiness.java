@@ -2,7 +2,7 @@ package io.sagaledger.server.health;
 
 import java.time.Duration;
 
-/** Derives the answer of {@code /readyz} from periodic health samples. One thread records samples, and any thread reads. */
+/** Derives one answer of {@code /readyz} from periodic health samples. One thread records samples, and any thread reads. */
 final class Readiness {
     /** Outlasts a change of owner, which all nodes see at once and which must not remove them all from a load balancer. */
     static final long GRACE_NANOS = Duration.ofSeconds(3).toNanos();
@@ -31,18 +31,18 @@ final class Readiness {
         siteCurrentNanos = nowNanos + CATCH_UP_DELAY_NANOS;
     }
 
-    void recordSample(boolean hasQuorum, boolean servesAllShards, long nowNanos) {
+    void recordSample(boolean hasQuorum, boolean servesShards, long nowNanos) {
         if (nowNanos - previousSampleNanos > GRACE_NANOS) {
             staleUntilNanos = nowNanos + STALE_SAMPLE_NANOS;
         }
         previousSampleNanos = nowNanos;
-        if (!hasQuorum || !servesAllShards) {
+        if (!hasQuorum || !servesShards) {
             siteWaitEndNanos = nowNanos + MAX_SITE_WAIT_NANOS;
         }
         boolean waitsForSite = !isReady(nowNanos) && nowNanos < Math.min(siteCurrentNanos, siteWaitEndNanos);
         if (!hasQuorum) {
             readyUntilNanos = Long.MIN_VALUE;
-        } else if (servesAllShards && nowNanos >= staleUntilNanos && !waitsForSite) {
+        } else if (servesShards && nowNanos >= staleUntilNanos && !waitsForSite) {
             readyUntilNanos = nowNanos + GRACE_NANOS;
         }
     }

@@ -1,5 +1,6 @@
 package io.sagaledger.server.metrics;
 
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
@@ -27,7 +28,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
-/** Renders the node's Prometheus metrics from counters and samples. They are documented in docs/monitoring.md. */
+/** Collects the node's Prometheus metrics from counters and samples. They are documented in docs/monitoring.md. */
 public final class NodeMetrics {
     private static final String PREFIX = "sagaledger_";
 
@@ -40,7 +41,8 @@ public final class NodeMetrics {
     }
 
     public void registerHealth(HealthMonitor health) {
-        addGauge("ready", "1 if the node can serve every shard", () -> health.isReady() ? 1 : 0);
+        addGauge("ready", "1 if the node should get requests", () -> health.isReady() ? 1 : 0);
+addGauge("caught_up", "1 if the node can serve every shard", () -> health.isCaughtUp() ? 1 : 0);
         addGauge(
                 "has_quorum",
                 "1 if the node reaches a majority of sites",
@@ -170,15 +172,9 @@ public final class NodeMetrics {
                 audit::getMismatchCount);
     }
 
-    public String formatText() {
-        ByteArrayOutputStream text = new ByteArrayOutputStream();
-        try {
-            PrometheusTextFormatWriter.create().write(text, registry.scrape());
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
-        }
-        return text.toString(StandardCharsets.UTF_8);
-    }
+    public MetricSnapshots collectMetrics() {
+ return registry.scrape();
+}
 
     /** Returns 0 for a time in the future and for 0, which stands for no time. */
     private static double getSecondsSince(long timeMillis) {

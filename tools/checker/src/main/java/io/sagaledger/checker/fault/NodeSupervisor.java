@@ -77,7 +77,7 @@ final class NodeSupervisor {
                     && shards.valueStream()
                             .allMatch(shard -> shard.path("serving").asBoolean()
                                     && !shard.path("recovering").asBoolean())
-                    && sendGet(node, "/readyz").statusCode() == 200;
+                    && sendGet(node, "/readyz?caught_up=true").statusCode() == 200;
         } catch (IOException _) {
             return false;
         }
