@@ -106,9 +106,7 @@ final class DevCommand {
             @Parameters(paramLabel = "ACTION", index = "0") String action,
             @Parameters(paramLabel = "TARGET", index = "1..*", arity = "0..*") @Nullable List<String> targets)
             throws IOException, InterruptedException {
-        LocalCluster.open(directory)
-                .getFaults()
-                .injectFault(action, targets == null ? List.of() : targets);
+        LocalCluster.open(directory).getFaults().injectFault(action, targets == null ? List.of() : targets);
     }
 
     @Command(name = "add-node", description = "Register and start new nodes, such as s1n4, without shards.")

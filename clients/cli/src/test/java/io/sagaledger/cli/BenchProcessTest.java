@@ -1,10 +1,10 @@
 package io.sagaledger.cli;
 
-import io.sagaledger.devcluster.LocalCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.sagaledger.devcluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -76,12 +76,15 @@ class BenchProcessTest {
         // runCommand starts a separate JVM, whose exit is what ended the nodes.
         cluster.runCommand(List.of(
                 ("bench --workload transfers --currency BEN --first-account 900000001 --accounts 100 --participants 2 --rate 20"
-                        + " --warmup-s 0 --duration-s 2 --fault 0:restart:s2 --cluster %s --output %s")
+                                + " --warmup-s 0 --duration-s 2 --fault 0:restart:s2 --cluster %s --output %s")
                         .formatted(cluster.getDirectory(), directory.resolve("report.json"))
                         .split(" ")));
         cluster.waitUntilReady(List.of("s2n1"));
 
-        assertThat(cluster.findProcesses(List.of("s2n1"))).singleElement().extracting(ProcessHandle::pid).isNotEqualTo(previousPid);
+        assertThat(cluster.findProcesses(List.of("s2n1")))
+                .singleElement()
+                .extracting(ProcessHandle::pid)
+                .isNotEqualTo(previousPid);
     }
 
     private ProcessHandle waitForNodeProcess(String nodeId) throws InterruptedException {

@@ -85,12 +85,12 @@ final class WarmUpBackend implements Backend {
 
     @Override
     public boolean isCaughtUp() {
- return true;
-}
+        return true;
+    }
 
-@Override
-public MetricSnapshots collectMetrics() {
- return MetricSnapshots.of();
+    @Override
+    public MetricSnapshots collectMetrics() {
+        return MetricSnapshots.of();
     }
 
     @Override

@@ -1,7 +1,7 @@
 package io.sagaledger.gateway;
 
-import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;
@@ -72,7 +72,7 @@ class FakeBackend implements Backend {
     volatile Settings localSettings = INITIAL_SETTINGS;
     volatile Settings confirmedSettings = INITIAL_SETTINGS;
     volatile boolean hasQuorum = true;
-volatile boolean caughtUp = true;
+    volatile boolean caughtUp = true;
     volatile double refusedFraction;
     volatile Predicate<Request> deferredRequests = _ -> false;
     /** Returns null for the canned response. */
@@ -189,12 +189,16 @@ volatile boolean caughtUp = true;
 
     @Override
     public boolean isCaughtUp() {
- return hasQuorum && caughtUp;
-}
+        return hasQuorum && caughtUp;
+    }
 
-@Override
-public MetricSnapshots collectMetrics() {
- return MetricSnapshots.of(GaugeSnapshot.builder().name("node_metric").dataPoint(GaugeSnapshot.GaugeDataPointSnapshot.builder().value(1).build()).build());
+    @Override
+    public MetricSnapshots collectMetrics() {
+        return MetricSnapshots.of(GaugeSnapshot.builder()
+                .name("node_metric")
+                .dataPoint(
+                        GaugeSnapshot.GaugeDataPointSnapshot.builder().value(1).build())
+                .build());
     }
 
     @Override

@@ -265,9 +265,9 @@ class RoutesTest extends GatewayTestBase {
                         "node_metric 1.0",
                         "sagaledger_gateway_results_total{status=\"200\"} 1.0",
                         "sagaledger_gateway_outstanding_operations 0.0",
-"sagaledger_gateway_connections 1.0",
-"sagaledger_gateway_transfer_duration_seconds_bucket{le=\"30.0\"} 1",
-"sagaledger_gateway_transfer_duration_seconds_bucket{le=\"+Inf\"} 1",
+                        "sagaledger_gateway_connections 1.0",
+                        "sagaledger_gateway_transfer_duration_seconds_bucket{le=\"30.0\"} 1",
+                        "sagaledger_gateway_transfer_duration_seconds_bucket{le=\"+Inf\"} 1",
                         "sagaledger_gateway_transfer_duration_seconds_count 1");
         HttpResponse<String> echo = sendUnchecked(buildRequest(FakeBackend.OPERATOR_TOKEN, "POST /echo/csv", "a,b"));
         assertThat(echo.body()).isEqualTo("a,b");

@@ -1,8 +1,8 @@
 package io.sagaledger.gateway;
 
-import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import org.junit.jupiter.api.Test;
 
 class WarmUpTest {

@@ -98,12 +98,12 @@ final class NodeBackend implements Backend {
 
     @Override
     public boolean isCaughtUp() {
- return !stopping && health.isCaughtUp();
-}
+        return !stopping && health.isCaughtUp();
+    }
 
-@Override
-public MetricSnapshots collectMetrics() {
- return metrics.collectMetrics();
+    @Override
+    public MetricSnapshots collectMetrics() {
+        return metrics.collectMetrics();
     }
 
     @Override

@@ -46,14 +46,22 @@ final class InProcessCluster implements AutoCloseable {
     private final HttpClient client;
 
     InProcessCluster(Path directory) throws Exception {
- this(directory, 1);
-}
+        this(directory, 1);
+    }
 
-InProcessCluster(Path directory, int nodesPerSite) throws Exception {
-nodeCount = nodesPerSite * NodeIds.SITE_COUNT;
+    InProcessCluster(Path directory, int nodesPerSite) throws Exception {
+        nodeCount = nodesPerSite * NodeIds.SITE_COUNT;
         this.directory = directory;
         ClusterInitializer.initializeCluster(
-                directory, new InitOptions(nodesPerSite, nodesPerSite * SHARDS_PER_NODE, 2, findBasePort(2 * nodeCount), List.of("127.0.0.1"), true, null));
+                directory,
+                new InitOptions(
+                        nodesPerSite,
+                        nodesPerSite * SHARDS_PER_NODE,
+                        2,
+                        findBasePort(2 * nodeCount),
+                        List.of("127.0.0.1"),
+                        true,
+                        null));
         clusterFile =
                 JSON.readTree(directory.resolve(ClusterInitializer.CLUSTER_FILE).toFile());
         File authority =
@@ -94,9 +102,9 @@ nodeCount = nodesPerSite * NodeIds.SITE_COUNT;
         nodes.clear();
     }
 
-void crashNode(int node) {
- nodes.remove(node).close();
-}
+    void crashNode(int node) {
+        nodes.remove(node).close();
+    }
 
     void stopNode(int node) throws InterruptedException {
         nodes.remove(node).stopGracefully();
@@ -119,8 +127,7 @@ void crashNode(int node) {
 
     private HttpResponse<String> sendWithToken(String token, int node, String method, String path, String body)
             throws Exception {
-        HttpRequest request = HttpRequest.newBuilder(
-                        URI.create(getUrl(node) + path))
+        HttpRequest request = HttpRequest.newBuilder(URI.create(getUrl(node) + path))
                 .header("Authorization", "Bearer " + token)
                 .header("Content-Type", "application/json")
                 .header("Idempotency-Key", "key" + body.hashCode())
@@ -147,9 +154,16 @@ void crashNode(int node) {
         return JSON.readTree(response.body());
     }
 
-private String getUrl(int node) {
- return clusterFile.get("nodes").valueStream().filter(entry -> entry.get("id").asText().equals(NodeIds.format(node))).findFirst().orElseThrow().get("url").asText();
-}
+    private String getUrl(int node) {
+        return clusterFile
+                .get("nodes")
+                .valueStream()
+                .filter(entry -> entry.get("id").asText().equals(NodeIds.format(node)))
+                .findFirst()
+                .orElseThrow()
+                .get("url")
+                .asText();
+    }
 
     private String getOperatorToken() {
         return clusterFile.get("operator_token").asText();

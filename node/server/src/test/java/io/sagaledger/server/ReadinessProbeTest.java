@@ -1,15 +1,17 @@
 package io.sagaledger.server;
 
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.consensus.NodeIds;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
-import java.time.Duration;
-import io.sagaledger.consensus.NodeIds;
-import java.nio.file.Path;
-import java.nio.file.Files;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
 @Timeout(120)
 class ReadinessProbeTest {
     /** Exceeds the time in which a node notices an unavailable shard, plus the grace period of readiness. */
@@ -28,7 +30,9 @@ class ReadinessProbeTest {
                 assertThat(sendProbe(cluster, node, "")).as("node=%d", node).isEqualTo(200);
                 assertThat(sendProbe(cluster, node, "?caught_up=true")).isEqualTo(503);
             }
-            assertThat(sendProbe(cluster, NodeIds.parse("s4n1"), "")).as("node without a majority").isEqualTo(503);
+            assertThat(sendProbe(cluster, NodeIds.parse("s4n1"), ""))
+                    .as("node without a majority")
+                    .isEqualTo(503);
 
             // Three empty disks block the recovery of the shards that s4n1 and s5n1 host, the control shard included.
             for (int node : lostNodes) {
@@ -42,7 +46,9 @@ class ReadinessProbeTest {
                 cluster.waitUntil(() -> sendProbe(cluster, node, "") == 200);
                 assertThat(sendProbe(cluster, node, "?caught_up=true")).isEqualTo(503);
             }
-            assertThat(sendProbe(cluster, lostNodes.getFirst(), "")).as("node that knows no token").isEqualTo(503);
+            assertThat(sendProbe(cluster, lostNodes.getFirst(), ""))
+                    .as("node that knows no token")
+                    .isEqualTo(503);
         }
     }
 

@@ -1,11 +1,11 @@
 package io.sagaledger.gateway.api;
 
-import io.sagaledger.model.ErrorCode;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.sagaledger.gateway.Access;
 import io.sagaledger.gateway.Backend;
 import io.sagaledger.gateway.ExtraRoute;
 import io.sagaledger.gateway.HttpReply;
+import io.sagaledger.model.ErrorCode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -25,7 +25,8 @@ final class NodeEndpoints {
             HttpReply.ofJson("{\"status\":\"ok\"}\n".getBytes(StandardCharsets.UTF_8));
     private static final HttpReply NOT_READY =
             HttpReply.ofProblem(503, "not_ready", "this node is drained, stopping, behind or without a majority");
-private static final HttpReply NOT_CAUGHT_UP = HttpReply.ofProblem(503, "not_ready", "this node cannot serve every shard");
+    private static final HttpReply NOT_CAUGHT_UP =
+            HttpReply.ofProblem(503, "not_ready", "this node cannot serve every shard");
     private static final HttpReply OPENAPI_FILE = new HttpReply(200, "application/yaml", readOpenApiFile());
 
     private final LoopContext context;
@@ -39,7 +40,11 @@ private static final HttpReply NOT_CAUGHT_UP = HttpReply.ofProblem(503, "not_rea
     List<Route> createRoutes(List<ExtraRoute> extraRoutes) {
         List<Route> routes = new ArrayList<>();
         routes.add(createGetRoute("/healthz", Access.PUBLIC, () -> PROBE_PASSED));
-        routes.add(Route.of("GET", "/readyz", Access.PUBLIC, request -> context.responder().sendReply(request.exchange(), checkReadiness(request))));
+        routes.add(Route.of(
+                "GET",
+                "/readyz",
+                Access.PUBLIC,
+                request -> context.responder().sendReply(request.exchange(), checkReadiness(request))));
         routes.add(createGetRoute("/openapi.yaml", Access.PUBLIC, () -> OPENAPI_FILE));
         routes.add(createGetRoute("/metrics", Access.OPERATOR, this::formatMetrics));
         for (ExtraRoute route : extraRoutes) {
@@ -58,7 +63,8 @@ private static final HttpReply NOT_CAUGHT_UP = HttpReply.ofProblem(503, "not_rea
     }
 
     private HttpReply checkReadiness(ApiRequest request) {
-        String caughtUp = request.query().getOrDefault("caught_up", List.of("false")).getLast();
+        String caughtUp =
+                request.query().getOrDefault("caught_up", List.of("false")).getLast();
         if (!caughtUp.equals("true") && !caughtUp.equals("false")) {
             return HttpReply.ofProblem(ErrorCode.INVALID_REQUEST, "caught_up must be true or false");
         }

@@ -1,23 +1,23 @@
 package io.sagaledger.gateway.operation;
 
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.util.Arrays;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
-import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
-import io.prometheus.metrics.model.snapshots.MetricSnapshot;
-import io.prometheus.metrics.model.snapshots.Unit;
-import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
-import java.util.stream.DoubleStream;
+import io.prometheus.metrics.model.snapshots.Unit;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntSupplier;
+import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 
 /**
@@ -70,7 +70,8 @@ public final class GatewayMetrics {
         MetricSnapshots.Builder snapshots = MetricSnapshots.builder()
                 .metricSnapshot(collectResults())
                 .metricSnapshot(collectDurations())
-                .metricSnapshot(collectGauge("outstanding_operations", "Operations that await a result.", outstandingCount))
+                .metricSnapshot(
+                        collectGauge("outstanding_operations", "Operations that await a result.", outstandingCount))
                 .metricSnapshot(collectGauge("connections", "Open client connections.", connectionCount));
         nodeMetrics.forEach(snapshots::metricSnapshot);
         ByteArrayOutputStream text = new ByteArrayOutputStream();
@@ -116,7 +117,9 @@ public final class GatewayMetrics {
         return GaugeSnapshot.builder()
                 .name(PREFIX + name)
                 .help(help)
-                .dataPoint(GaugeSnapshot.GaugeDataPointSnapshot.builder().value(value.getAsInt()).build())
+                .dataPoint(GaugeSnapshot.GaugeDataPointSnapshot.builder()
+                        .value(value.getAsInt())
+                        .build())
                 .build();
     }
 

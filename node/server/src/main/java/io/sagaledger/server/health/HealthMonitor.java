@@ -1,10 +1,7 @@
 package io.sagaledger.server.health;
 
-import java.util.stream.IntStream;
 import io.sagaledger.consensus.ConsensusNode;
-import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.gateway.ClusterView;
-import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
@@ -17,9 +14,9 @@ import io.sagaledger.server.placement.Membership;
 import io.sagaledger.server.thread.NodeThreads;
 import io.sagaledger.transport.PeerTransport;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Samples the state of the consensus and worker threads, so that probes and metrics never wait for those threads. */
@@ -54,16 +51,18 @@ public final class HealthMonitor {
         this.transport = transport;
         this.requests = requests;
         this.membership = membership;
- shards = new ShardAvailability(requests, getControlShard(), System.nanoTime());
+        shards = new ShardAvailability(requests, getControlShard(), System.nanoTime());
     }
 
     public void pollHealth() {
-        List.of(clusterView, replicas, anyGroupHasQuorum, settingsCurrent, blockedShards).forEach(Poller::refreshResult);
+        List.of(clusterView, replicas, anyGroupHasQuorum, settingsCurrent, blockedShards)
+                .forEach(Poller::refreshResult);
         long nowNanos = System.nanoTime();
         shards.pollShards(anyGroupHasQuorum.getLatestResult(), nowNanos);
-if (!settingsCurrent.getLatestResult() || streamUnservedShards().anyMatch(shard -> shard == getControlShard())) {
-shards.pollControlShard();
-}
+        if (!settingsCurrent.getLatestResult()
+                || streamUnservedShards().anyMatch(shard -> shard == getControlShard())) {
+            shards.pollControlShard();
+        }
         hadCurrentSettings |= settingsCurrent.getLatestResult();
         if (shards.isSiteCatchingUp()) {
             readiness.recordSiteCatchUp(nowNanos);
@@ -117,7 +116,8 @@ shards.pollControlShard();
     private boolean hasUsableSettings(long nowNanos) {
         return settingsCurrent.getLatestResult()
                 || (shards.isUnavailableInAllSites(getControlShard(), nowNanos)
-                        && (hadCurrentSettings || getReplicaStatuses().stream().anyMatch(ShardAvailability::isServing)));
+                        && (hadCurrentSettings
+                                || getReplicaStatuses().stream().anyMatch(ShardAvailability::isServing)));
     }
 
     /** Returns the shards whose local replica should serve and does not. */
@@ -144,7 +144,8 @@ shards.pollControlShard();
 
     private CompletableFuture<Boolean> queryAnyGroupQuorum() {
         return threads.consensus.postQuery(consensus -> consensus.getMetrics().isEmpty()
-                || consensus.getMetrics().stream().anyMatch(group -> group.status().hasQuorum() || isMoving(group.group())));
+                || consensus.getMetrics().stream()
+                        .anyMatch(group -> group.status().hasQuorum() || isMoving(group.group())));
     }
 
     private CompletableFuture<ClusterView> queryClusterView() {

@@ -1,18 +1,19 @@
 package io.sagaledger.server.health;
 
-import io.sagaledger.server.admission.RequestDispatcher;
-import java.util.concurrent.atomic.AtomicLongArray;
-import io.sagaledger.model.ShardStatus;
 import io.sagaledger.consensus.NodeIds;
-import io.sagaledger.model.Request;
-import java.util.List;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
-import java.util.BitSet;
+import io.sagaledger.model.ShardStatus;
+import io.sagaledger.server.admission.RequestDispatcher;
 import java.time.Duration;
-import java.util.stream.LongStream;
+import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
 /** Tracks when each shard last answered this node, from any site. One thread polls, and results arrive on any thread. */
 final class ShardAvailability {
     /** Shorter than {@link Readiness#GRACE_NANOS}, so a node is still ready when it learns that a shard fails in every site. */
@@ -32,8 +33,9 @@ final class ShardAvailability {
         this.requests = requests;
         this.controlShard = controlShard;
         quorumSinceNanos = nowNanos;
-        answeredNanosByShard = new AtomicLongArray(
-                LongStream.rangeClosed(0, controlShard).map(_ -> nowNanos - TIMEOUT_NANOS).toArray());
+        answeredNanosByShard = new AtomicLongArray(LongStream.rangeClosed(0, controlShard)
+                .map(_ -> nowNanos - TIMEOUT_NANOS)
+                .toArray());
         probes = IntStream.rangeClosed(0, controlShard)
                 .mapToObj(shard -> new Poller<>(false, () -> probeShard(shard)))
                 .toList();
@@ -91,7 +93,8 @@ final class ShardAvailability {
 
     /** Sends an empty confirmed read, which the nearest serving replica answers. */
     private CompletableFuture<Boolean> probeShard(int shard) {
-        Request probe = shard == controlShard ? new Request.GetSettings(true) : Request.ListEvents.createEndQuery(shard);
+        Request probe =
+                shard == controlShard ? new Request.GetSettings(true) : Request.ListEvents.createEndQuery(shard);
         return requests.executeRequest(probe).thenApply(response -> {
             boolean answered = isAnswered(response);
             if (answered) {

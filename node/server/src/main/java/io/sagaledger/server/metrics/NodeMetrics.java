@@ -1,7 +1,5 @@
 package io.sagaledger.server.metrics;
 
-import io.prometheus.metrics.model.snapshots.MetricSnapshots;
-import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
@@ -9,6 +7,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.prometheus.metrics.model.snapshots.Unit;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.ShardStatus;
@@ -18,11 +17,7 @@ import io.sagaledger.server.health.BackgroundAudit;
 import io.sagaledger.server.health.HealthMonitor;
 import io.sagaledger.storage.StorageMetrics;
 import io.sagaledger.transport.PeerTransport;
-import java.io.ByteArrayOutputStream;
 import java.io.File;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -42,7 +37,7 @@ public final class NodeMetrics {
 
     public void registerHealth(HealthMonitor health) {
         addGauge("ready", "1 if the node should get requests", () -> health.isReady() ? 1 : 0);
-addGauge("caught_up", "1 if the node can serve every shard", () -> health.isCaughtUp() ? 1 : 0);
+        addGauge("caught_up", "1 if the node can serve every shard", () -> health.isCaughtUp() ? 1 : 0);
         addGauge(
                 "has_quorum",
                 "1 if the node reaches a majority of sites",
@@ -173,8 +168,8 @@ addGauge("caught_up", "1 if the node can serve every shard", () -> health.isCaug
     }
 
     public MetricSnapshots collectMetrics() {
- return registry.scrape();
-}
+        return registry.scrape();
+    }
 
     /** Returns 0 for a time in the future and for 0, which stands for no time. */
     private static double getSecondsSince(long timeMillis) {
