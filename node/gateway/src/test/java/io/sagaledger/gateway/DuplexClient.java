@@ -97,6 +97,10 @@ final class DuplexClient extends SimpleChannelInboundHandler<HttpObject> {
         channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT);
     }
 
+    void stopReading() {
+        channel.config().setAutoRead(false);
+    }
+
     void cancelRequest() {
         channel.close().syncUninterruptibly();
     }

@@ -1,5 +1,8 @@
 package io.sagaledger.gateway;
 
+import java.util.Collections;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,6 +20,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class EventStreamTest extends GatewayTestBase {
+    /** What format 1 sent first on a stream without a cursor: offset 0 for every shard. */
+    private static final String RELEASED_FIRST_CURSOR = "AgR0ZXN0AwAAAG7Eysg";
+
     @Test
     void everyCursorResumesExactlyAfterTheLinesBeforeIt() throws Exception {
         List<String> keys =
@@ -133,6 +139,51 @@ class EventStreamTest extends GatewayTestBase {
     }
 
     @Test
+    void firstCursorOfStreamWithoutCursorExpires() throws Exception {
+        addEventsToAllShards(3);
+        backend.droppedEventCount = 1;
+        backend.deferredRequests = request -> request instanceof Request.ListEvents read && !read.confirmed();
+        String cursor = openEvents(FakeBackend.OPERATOR_TOKEN, "").readLine().get("cursor").asText();
+        backend.deferredRequests = _ -> false;
+        assertThat(getKeys(openEvents(FakeBackend.OPERATOR_TOKEN, "follow=false&cursor=" + cursor).readRemainingLines()))
+                .hasSize(2 * FakeBackend.SHARD_COUNT);
+
+        backend.droppedEventCount = 2;
+
+        assertThat(getOpeningStatus(cursor)).isEqualTo(410);
+    }
+
+    @Test
+    void releasedCursorWithoutPositionsIsValidOnlyWhileNothingIsDeleted() throws Exception {
+        addEventsToAllShards(2);
+        assertThat(getKeys(openEvents(FakeBackend.OPERATOR_TOKEN, "follow=false&cursor=" + RELEASED_FIRST_CURSOR).readRemainingLines()))
+                .hasSize(2 * FakeBackend.SHARD_COUNT);
+
+        backend.droppedEventCount = 1;
+
+        assertThat(getOpeningStatus(RELEASED_FIRST_CURSOR)).isEqualTo(410);
+    }
+
+    @Test
+    void keepsReadingItsPositionWhileClientIsSlow() throws Exception {
+        Response.EventPage fullPage = new Response.EventPage(Collections.nCopies(256, FakeBackend.createCompletedTransfer("key")), 7);
+        CountDownLatch renewals = new CountDownLatch(FakeBackend.SHARD_COUNT);
+        backend.override = request -> {
+            if (request instanceof Request.ListEvents read && read.offset() > 0) {
+                if (read.limit() == 0) {
+                    renewals.countDown();
+                }
+                return fullPage;
+            }
+            return null;
+        };
+
+        openEvents(FakeBackend.OPERATOR_TOKEN, "").stopReading();
+
+        assertThat(renewals.await(60, TimeUnit.SECONDS)).isTrue();
+    }
+
+    @Test
     void acceptsCursorOfSourceClusterOnlyUpToTheBackup() throws Exception {
         addEvent(0, "in backup");
         String cursorAtBackup = readEndCursor();
@@ -173,6 +224,15 @@ class EventStreamTest extends GatewayTestBase {
                 .getLast()
                 .get("cursor")
                 .asText();
+    }
+
+    private int getOpeningStatus(String cursor) throws Exception {
+        return sendUnchecked(buildRequest(FakeBackend.OPERATOR_TOKEN, "GET /v1/events?follow=false&cursor=" + cursor, "")).statusCode();
+    }
+
+    private void addEventsToAllShards(int eventCount) {
+        IntStream.range(0, eventCount * FakeBackend.SHARD_COUNT)
+                .forEach(index -> addEvent(index % FakeBackend.SHARD_COUNT, "key-" + index));
     }
 
     private void addEvent(int shard, String key) {

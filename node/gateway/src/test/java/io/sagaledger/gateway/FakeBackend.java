@@ -65,6 +65,9 @@ class FakeBackend implements Backend {
     /** The responses to requests that match {@link #deferredRequests}; running one delivers it. */
     final BlockingQueue<Runnable> deferredResponses = new LinkedBlockingQueue<>();
     /** The history of every shard; the event with index i has offset i + 1. */
+    /** How many events of each shard retention has deleted. */
+    volatile int droppedEventCount;
+
     final List<List<Response.Transfer>> events = Stream.<List<Response.Transfer>>generate(CopyOnWriteArrayList::new)
             .limit(SHARD_COUNT)
             .toList();
@@ -145,7 +148,10 @@ class FakeBackend implements Backend {
 
     private Response listEvents(Request.ListEvents request) {
         List<Response.Transfer> history = List.copyOf(events.get(request.shard()));
-        int start = request.offset() < 0 ? history.size() : Math.clamp(request.offset() - 1, 0, history.size());
+        if (request.offset() > 0 && request.offset() <= droppedEventCount) {
+            return new Response.Problem(ErrorCode.CURSOR_EXPIRED, "");
+        }
+        int start = request.offset() < 0 ? history.size() : Math.clamp(request.offset() - 1, droppedEventCount, history.size());
         int end = Math.min(history.size(), start + request.limit());
         return new Response.EventPage(history.subList(start, end), end + 1L);
     }

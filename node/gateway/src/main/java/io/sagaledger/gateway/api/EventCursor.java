@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class EventCursor {
     private static final int FORMAT_VERSION = 2;
 
+    /** The offset of the first record that a shard ever writes. */
+    private static final long FIRST_OFFSET = 1;
+
     private EventCursor() {}
 
     static String encodeOffsets(long[] offsets, HistoryOrigin origin) {
@@ -50,7 +53,9 @@ final class EventCursor {
             if (!issuerId.equals(origin.clusterId())) {
                 checkWithinBackup(issuerId, offsets, origin.restorePoint());
             }
-            return offsets;
+            // Format 1 issued offset 0 for "the oldest record", without saying which that was. Only the start of the
+            // history is certain to skip nothing.
+            return Arrays.stream(offsets).map(offset -> Math.max(offset, FIRST_OFFSET)).toArray();
         } catch (IllegalArgumentException | MalformedDataException exception) {
             throw createViolation();
         }

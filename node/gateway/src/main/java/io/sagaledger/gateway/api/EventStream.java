@@ -33,6 +33,8 @@ final class EventStream implements ExchangeListener {
     private static final int HEARTBEAT_TICKS = 100;
     /** After a shard has failed or the quorum has been missing for this long, the stream ends so that the client changes site. */
     private static final int FAILURE_TIMEOUT_TICKS = 50;
+    /** A replica keeps an expired file for a minute after a read of it, so a stream that waits for its client reads this often. */
+    private static final int LEASE_RENEWAL_TICKS = 50;
 
     private final LoopContext context;
     private final Exchange exchange;
@@ -57,6 +59,11 @@ final class EventStream implements ExchangeListener {
                 .toList();
         this.flush = context.flushQueue().createFlush(this::endGroup);
         this.timer = context.scheduleRepeatedly(this::onTick, TICK_MILLIS);
+    }
+
+    /** Returns a read of no transfers, whose page continues at {@code offset}, or at the oldest record if that is 0. */
+    static Request createPositionQuery(int shard, long offset, boolean confirmed) {
+        return new Request.ListEvents(shard, offset, 0, confirmed);
     }
 
     void startStreaming() {
@@ -90,6 +97,13 @@ final class EventStream implements ExchangeListener {
             flush.scheduleFlush();
         }
         pollShards();
+        if (tick % LEASE_RENEWAL_TICKS == 0 && isWaitingForClient()) {
+            pollers.forEach(ShardPoller::renewLease);
+        }
+    }
+
+    private boolean isWaitingForClient() {
+        return exchange.getUnsentBytes() > MAX_UNSENT_BYTES;
     }
 
     private void pollShards() {
@@ -174,12 +188,19 @@ final class EventStream implements ExchangeListener {
                     || tick < nextPollTick
                     || isFinished()
                     || exchange.isClosed()
-                    || exchange.getUnsentBytes() > MAX_UNSENT_BYTES) {
+                    || isWaitingForClient()) {
                 return;
             }
             pageInFlight = true;
             Request request = new Request.ListEvents(shard, offsets[shard], PAGE_TRANSFER_COUNT, false);
             context.backendClient().submitRequest(Principal.OPERATOR, request, this::onResponse);
+        }
+
+        /** Ignores the response, because the next poll meets any failure that lasts. */
+        void renewLease() {
+            if (!isFinished()) {
+                context.backendClient().submitRequest(Principal.OPERATOR, createPositionQuery(shard, offsets[shard], false), _ -> {});
+            }
         }
 
         private void onResponse(Response response) {

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Probes every shard before an event stream starts, so that an expired cursor or a missing quorum gets its own HTTP status.
- * The probes also find the confirmed end of each shard, for {@code cursor=now} and {@code follow=false}.
+ * The probes also find the confirmed end of each shard, for {@code cursor=now} and {@code follow=false}, and the
+ * oldest record of each, so that every cursor of the stream names definite positions.
  */
 final class EventStreamOpener {
     private static final String CURSOR_NOW = "now";
@@ -24,6 +25,7 @@ final class EventStreamOpener {
     private final Admission.Quota quota;
     private final boolean follow;
     private final boolean startsAtEnd;
+    private final boolean hasCursor;
     private final long[] startOffsets;
     private final long[] endOffsets;
     private int pendingProbeCount;
@@ -39,6 +41,7 @@ final class EventStreamOpener {
         this.quota = context.gateway().admission().getQuota(request.credential().principal());
         this.follow = fields.getBooleanOrDefault(Field.FOLLOW, true);
         this.startsAtEnd = CURSOR_NOW.equals(cursor);
+        this.hasCursor = cursor != null && !startsAtEnd;
         this.startOffsets = cursor == null || startsAtEnd
                 ? new long[shardCount]
                 : EventCursor.decodeOffsets(
@@ -63,8 +66,9 @@ final class EventStreamOpener {
             sendProbe(
                     Request.ListEvents.createEndQuery(shard),
                     response -> endOffsets[shard] = ((Response.EventPage) response).nextOffset());
-            if (startOffsets[shard] != 0) {
-                sendProbe(new Request.ListEvents(shard, startOffsets[shard], 1, false), _ -> {});
+            if (!startsAtEnd) {
+                sendProbe(EventStream.createPositionQuery(shard, startOffsets[shard], true),
+                        response -> startOffsets[shard] = Math.max(startOffsets[shard], ((Response.EventPage) response).nextOffset()));
             }
         });
     }
@@ -103,7 +107,7 @@ final class EventStreamOpener {
         if (request.credential().isRevoked(context.gateway().settings())) {
             return ApiException.of(Credential.INVALID_TOKEN);
         }
-        if (failure == null
+        if (failure == null && hasCursor
                 && IntStream.range(0, endOffsets.length).anyMatch(shard -> startOffsets[shard] > endOffsets[shard])) {
             return Fields.createViolation(Field.CURSOR, "is ahead of the history");
         }
