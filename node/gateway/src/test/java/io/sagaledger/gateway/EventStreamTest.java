@@ -1,8 +1,5 @@
 package io.sagaledger.gateway;
 
-import java.util.Collections;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,8 +10,11 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferState;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -143,9 +143,13 @@ class EventStreamTest extends GatewayTestBase {
         addEventsToAllShards(3);
         backend.droppedEventCount = 1;
         backend.deferredRequests = request -> request instanceof Request.ListEvents read && !read.confirmed();
-        String cursor = openEvents(FakeBackend.OPERATOR_TOKEN, "").readLine().get("cursor").asText();
+        String cursor = openEvents(FakeBackend.OPERATOR_TOKEN, "")
+                .readLine()
+                .get("cursor")
+                .asText();
         backend.deferredRequests = _ -> false;
-        assertThat(getKeys(openEvents(FakeBackend.OPERATOR_TOKEN, "follow=false&cursor=" + cursor).readRemainingLines()))
+        assertThat(getKeys(openEvents(FakeBackend.OPERATOR_TOKEN, "follow=false&cursor=" + cursor)
+                        .readRemainingLines()))
                 .hasSize(2 * FakeBackend.SHARD_COUNT);
 
         backend.droppedEventCount = 2;
@@ -156,7 +160,8 @@ class EventStreamTest extends GatewayTestBase {
     @Test
     void releasedCursorWithoutPositionsIsValidOnlyWhileNothingIsDeleted() throws Exception {
         addEventsToAllShards(2);
-        assertThat(getKeys(openEvents(FakeBackend.OPERATOR_TOKEN, "follow=false&cursor=" + RELEASED_FIRST_CURSOR).readRemainingLines()))
+        assertThat(getKeys(openEvents(FakeBackend.OPERATOR_TOKEN, "follow=false&cursor=" + RELEASED_FIRST_CURSOR)
+                        .readRemainingLines()))
                 .hasSize(2 * FakeBackend.SHARD_COUNT);
 
         backend.droppedEventCount = 1;
@@ -166,7 +171,8 @@ class EventStreamTest extends GatewayTestBase {
 
     @Test
     void keepsReadingItsPositionWhileClientIsSlow() throws Exception {
-        Response.EventPage fullPage = new Response.EventPage(Collections.nCopies(256, FakeBackend.createCompletedTransfer("key")), 7);
+        Response.EventPage fullPage =
+                new Response.EventPage(Collections.nCopies(256, FakeBackend.createCompletedTransfer("key")), 7);
         CountDownLatch renewals = new CountDownLatch(FakeBackend.SHARD_COUNT);
         backend.override = request -> {
             if (request instanceof Request.ListEvents read && read.offset() > 0) {
@@ -227,7 +233,9 @@ class EventStreamTest extends GatewayTestBase {
     }
 
     private int getOpeningStatus(String cursor) throws Exception {
-        return sendUnchecked(buildRequest(FakeBackend.OPERATOR_TOKEN, "GET /v1/events?follow=false&cursor=" + cursor, "")).statusCode();
+        return sendUnchecked(
+                        buildRequest(FakeBackend.OPERATOR_TOKEN, "GET /v1/events?follow=false&cursor=" + cursor, ""))
+                .statusCode();
     }
 
     private void addEventsToAllShards(int eventCount) {

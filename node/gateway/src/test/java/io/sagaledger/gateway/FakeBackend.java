@@ -151,7 +151,9 @@ class FakeBackend implements Backend {
         if (request.offset() > 0 && request.offset() <= droppedEventCount) {
             return new Response.Problem(ErrorCode.CURSOR_EXPIRED, "");
         }
-        int start = request.offset() < 0 ? history.size() : Math.clamp(request.offset() - 1, droppedEventCount, history.size());
+        int start = request.offset() < 0
+                ? history.size()
+                : Math.clamp(request.offset() - 1, droppedEventCount, history.size());
         int end = Math.min(history.size(), start + request.limit());
         return new Response.EventPage(history.subList(start, end), end + 1L);
     }

@@ -55,7 +55,9 @@ final class EventCursor {
             }
             // Format 1 issued offset 0 for "the oldest record", without saying which that was. Only the start of the
             // history is certain to skip nothing.
-            return Arrays.stream(offsets).map(offset -> Math.max(offset, FIRST_OFFSET)).toArray();
+            return Arrays.stream(offsets)
+                    .map(offset -> Math.max(offset, FIRST_OFFSET))
+                    .toArray();
         } catch (IllegalArgumentException | MalformedDataException exception) {
             throw createViolation();
         }

@@ -184,11 +184,7 @@ final class EventStream implements ExchangeListener {
         }
 
         void pollIfDue() {
-            if (pageInFlight
-                    || tick < nextPollTick
-                    || isFinished()
-                    || exchange.isClosed()
-                    || isWaitingForClient()) {
+            if (pageInFlight || tick < nextPollTick || isFinished() || exchange.isClosed() || isWaitingForClient()) {
                 return;
             }
             pageInFlight = true;
@@ -199,7 +195,8 @@ final class EventStream implements ExchangeListener {
         /** Ignores the response, because the next poll meets any failure that lasts. */
         void renewLease() {
             if (!isFinished()) {
-                context.backendClient().submitRequest(Principal.OPERATOR, createPositionQuery(shard, offsets[shard], false), _ -> {});
+                context.backendClient()
+                        .submitRequest(Principal.OPERATOR, createPositionQuery(shard, offsets[shard], false), _ -> {});
             }
         }
 

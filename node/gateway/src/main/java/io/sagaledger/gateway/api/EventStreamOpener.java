@@ -67,8 +67,10 @@ final class EventStreamOpener {
                     Request.ListEvents.createEndQuery(shard),
                     response -> endOffsets[shard] = ((Response.EventPage) response).nextOffset());
             if (!startsAtEnd) {
-                sendProbe(EventStream.createPositionQuery(shard, startOffsets[shard], true),
-                        response -> startOffsets[shard] = Math.max(startOffsets[shard], ((Response.EventPage) response).nextOffset()));
+                sendProbe(
+                        EventStream.createPositionQuery(shard, startOffsets[shard], true),
+                        response -> startOffsets[shard] =
+                                Math.max(startOffsets[shard], ((Response.EventPage) response).nextOffset()));
             }
         });
     }
@@ -107,7 +109,8 @@ final class EventStreamOpener {
         if (request.credential().isRevoked(context.gateway().settings())) {
             return ApiException.of(Credential.INVALID_TOKEN);
         }
-        if (failure == null && hasCursor
+        if (failure == null
+                && hasCursor
                 && IntStream.range(0, endOffsets.length).anyMatch(shard -> startOffsets[shard] > endOffsets[shard])) {
             return Fields.createViolation(Field.CURSOR, "is ahead of the history");
         }
