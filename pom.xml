@@ -11,10 +11,10 @@
   <modules>
     <module>core/codec</module>
     <module>core/consensus</module>
+    <module>core/replica</module>
     <module>payments/model</module>
     <module>payments/ledger</module>
     <module>payments/engine</module>
-    <module>core/replica</module>
     <module>node/storage</module>
     <module>node/placement</module>
     <module>node/transport</module>

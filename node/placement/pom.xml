@@ -15,5 +15,10 @@
       <artifactId>sagaledger-storage</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.sagaledger</groupId>
+      <artifactId>sagaledger-engine</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

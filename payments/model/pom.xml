@@ -12,12 +12,8 @@
   <dependencies>
     <dependency>
       <groupId>io.sagaledger</groupId>
-      <artifactId>sagaledger-codec</artifactId>
+      <artifactId>sagaledger-replica</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>com.dynatrace.hash4j</groupId>
-      <artifactId>hash4j</artifactId>
     </dependency>
   </dependencies>
 </project>

@@ -3,8 +3,8 @@ package io.sagaledger.replica;
 import java.util.ArrayDeque;
 
 /**
- * The new writes that wait for capacity in the {@link WriteWindow}. A burst, such as a large batch, waits here, where it holds no money
- * and delays no admitted saga. When the wait grows long, further writes are refused on arrival and the queued ones are still served.
+ * The new writes that wait for capacity in the {@link WriteWindow}. A burst, such as a large batch, waits here, where it holds no state
+ * and delays no admitted work. When the wait grows long, further writes are refused on arrival and the queued ones are still served.
  */
 final class AdmissionQueue {
     /** Exceeds a takeover. */

@@ -1,14 +1,13 @@
 package io.sagaledger.replica;
 
-import io.sagaledger.engine.Answer;
-import io.sagaledger.engine.SagaEffects;
-import io.sagaledger.model.Request;
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.MachineRequest;
 import org.jspecify.annotations.Nullable;
 
-/** Receives the effects of applying a log entry. */
-interface ApplyObserver extends SagaEffects {
-    /** Reports a write; {@code answer} is present in the site that forwarded it. */
-    void onWriteApplied(long requestId, Request.Write write, @Nullable Answer answer);
+/** Receives what applying a log entry means for the runtime. The state machine's own outputs are effects. */
+public interface ApplyObserver {
+    /** Reports a write; {@code result} is present in the site that forwarded it. */
+    void onWriteApplied(long requestId, MachineRequest write, @Nullable ApplyResult result);
 
     /** Reports that the key of a write that this site forwarded is in use. */
     void onRetryApplied(long requestId);

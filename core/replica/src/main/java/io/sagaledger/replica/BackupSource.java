@@ -1,8 +1,6 @@
 package io.sagaledger.replica;
 
-import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Response;
-import io.sagaledger.model.SagaStatistics;
+import io.sagaledger.replica.machine.Refusal;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -14,10 +12,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BackupSource {
     public static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
-
-    // Measured heap sizes, from docs/state-machine.md.
-    private static final int BYTES_PER_ACCOUNT = 72;
-    private static final int BYTES_PER_SAGA = 254;
 
     private static final class Registration {
         final long cutNumber;
@@ -58,14 +52,13 @@ public final class BackupSource {
 
     /** Returns the approximate heap size of the replica's tables, which is the most that a snapshot can copy. */
     public long estimateTableBytes() {
-        SagaStatistics statistics = replica.getMachine().getStatistics();
-        return statistics.accounts() * BYTES_PER_ACCOUNT + statistics.inFlight() * BYTES_PER_SAGA;
+        return replica.getMachine().estimateTableBytes();
     }
 
     /** Registers a backup. The read barrier proves that the cut follows every write acknowledged before this call. */
-    public void registerBackup(long cutNumber, Runnable onRegistered, Consumer<Response.Problem> onRefused) {
-        var unavailable = new Response.Problem(
-                ErrorCode.NO_QUORUM, "this replica of shard=%d is not serving".formatted(replica.getShard()));
+    public void registerBackup(long cutNumber, Runnable onRegistered, Consumer<Refusal> onRefused) {
+        var unavailable = new Refusal(
+                Refusal.Kind.NO_QUORUM, "this replica of shard=%d is not serving".formatted(replica.getShard()));
         if (isServing()) {
             reads.add(() -> addRegistration(cutNumber, onRegistered, onRefused), _ -> onRefused.accept(unavailable));
         } else {
@@ -73,15 +66,16 @@ public final class BackupSource {
         }
     }
 
-    private void addRegistration(long cutNumber, Runnable onRegistered, Consumer<Response.Problem> onRefused) {
+    private void addRegistration(long cutNumber, Runnable onRegistered, Consumer<Refusal> onRefused) {
         if (registration != null) {
-            onRefused.accept(new Response.Problem(
-                    ErrorCode.CONFLICT,
+            onRefused.accept(new Refusal(
+                    Refusal.Kind.CONFLICT,
                     "another backup of shard=%d is in progress; an abandoned one expires after %d s"
                             .formatted(replica.getShard(), IDLE_TIMEOUT.toSeconds())));
         } else if (cutNumber <= getCutNumber()) {
-            onRefused.accept(new Response.Problem(
-                    ErrorCode.CONFLICT, "shard=%d has already passed cut=%d".formatted(replica.getShard(), cutNumber)));
+            onRefused.accept(new Refusal(
+                    Refusal.Kind.CONFLICT,
+                    "shard=%d has already passed cut=%d".formatted(replica.getShard(), cutNumber)));
         } else {
             registration = new Registration(cutNumber, replica.getState(), context.getNowNanos());
             onRegistered.run();

@@ -3,16 +3,18 @@ package io.sagaledger.replica;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
-import io.sagaledger.model.Principal;
-import io.sagaledger.model.Request;
-import io.sagaledger.model.RequestCodec;
+import io.sagaledger.replica.machine.CutRequest;
+import io.sagaledger.replica.machine.Idempotency;
+import io.sagaledger.replica.machine.MachineProtocol;
+import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.Principal;
 
 /** What a router asks of one replica. */
 sealed interface Call {
-    record Execute(Principal principal, Request request) implements Call {}
+    record Execute(Principal principal, MachineRequest request) implements Call {}
 
-    /** Registers a multi-account read or an audit, so that the replica captures it at every later cut. */
-    record OpenCut(Principal principal, Request query) implements Call {}
+    /** Registers a query, so that the replica captures it at every later cut. */
+    record OpenCut(Principal principal, CutRequest query) implements Call {}
 
     /** Asks for what a registered query captured when the shard first reached {@code cutNumber}. */
     record CaptureCut(long queryId, long cutNumber) implements Call {}
@@ -23,30 +25,30 @@ sealed interface Call {
     record GetStatus() implements Call {}
 
     default boolean isWrite() {
-        return this instanceof Execute execute && execute.request() instanceof Request.Write;
+        return this instanceof Execute execute
+                && execute.request().getWorkClass().isWrite();
     }
 
     default boolean isLocalRead() {
-        return this instanceof Execute(Principal _, Request.Read read) && !read.confirmed();
+        return this instanceof Execute execute && !execute.request().confirmed();
     }
 
     /** Returns whether a second execution cannot undo another client's write. */
     default boolean isIdempotent() {
-        return !(this instanceof Execute(Principal _, Request request)
-                && (request instanceof Request.UpdateAccount || request instanceof Request.SettingsWrite));
+        return !(this instanceof Execute execute && execute.request().getIdempotency() == Idempotency.NONE);
     }
 
     default void writeTo(ByteWriter writer) {
         switch (this) {
-            case Execute(Principal principal, Request request) -> {
+            case Execute(Principal principal, MachineRequest request) -> {
                 writer.writeByte(0);
                 principal.writeTo(writer);
-                RequestCodec.writeRequest(request, writer);
+                request.writeTo(writer);
             }
-            case OpenCut(Principal principal, Request query) -> {
+            case OpenCut(Principal principal, CutRequest query) -> {
                 writer.writeByte(1);
                 principal.writeTo(writer);
-                RequestCodec.writeRequest(query, writer);
+                query.writeTo(writer);
             }
             case CaptureCut(long queryId, long cutNumber) -> {
                 writer.writeByte(2);
@@ -61,15 +63,23 @@ sealed interface Call {
         }
     }
 
-    static Call readFrom(ByteReader reader) {
+    static Call readFrom(ByteReader reader, MachineProtocol protocol) {
         int tag = reader.readByte();
         return switch (tag) {
-            case 0 -> new Execute(Principal.readFrom(reader), RequestCodec.readRequest(reader));
-            case 1 -> new OpenCut(Principal.readFrom(reader), RequestCodec.readRequest(reader));
+            case 0 -> new Execute(Principal.readFrom(reader), protocol.readRequest(reader));
+            case 1 -> new OpenCut(Principal.readFrom(reader), readCutRequest(reader, protocol));
             case 2 -> new CaptureCut(reader.readLong(), reader.readVarLong());
             case 3 -> new AwaitMessages(reader.readVarLongs());
             case 4 -> new GetStatus();
             default -> throw new MalformedDataException("unknown call tag=" + tag);
         };
+    }
+
+    private static CutRequest readCutRequest(ByteReader reader, MachineProtocol protocol) {
+        MachineRequest request = protocol.readRequest(reader);
+        if (request instanceof CutRequest query) {
+            return query;
+        }
+        throw new MalformedDataException("request=%s does not execute at a cut".formatted(request));
     }
 }

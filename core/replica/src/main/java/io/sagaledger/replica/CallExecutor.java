@@ -2,22 +2,29 @@ package io.sagaledger.replica;
 
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.consensus.GroupStatus;
-import io.sagaledger.engine.Answer;
-import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Principal;
-import io.sagaledger.model.Request;
-import io.sagaledger.model.Response;
-import java.util.List;
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.CutRequest;
+import io.sagaledger.replica.machine.MachineProtocol;
+import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.MachineResponse;
+import io.sagaledger.replica.machine.Principal;
 import java.util.function.Consumer;
 
 /** Executes a router's call on one replica, or refuses it so that the router tries another. */
 final class CallExecutor {
+    private final MachineProtocol protocol;
     private final Replica replica;
     private final WriteForwarder writes;
     private final ReadBarrierQueue reads;
     private final CutParticipant cuts;
 
-    CallExecutor(Replica replica, WriteForwarder writes, ReadBarrierQueue reads, CutParticipant cuts) {
+    CallExecutor(
+            MachineProtocol protocol,
+            Replica replica,
+            WriteForwarder writes,
+            ReadBarrierQueue reads,
+            CutParticipant cuts) {
+        this.protocol = protocol;
         this.replica = replica;
         this.writes = writes;
         this.reads = reads;
@@ -30,12 +37,12 @@ final class CallExecutor {
             return;
         }
         switch (call) {
-            case Call.Execute(Principal principal, Request request) -> executeRequest(principal, request, callback);
+            case Call.Execute(Principal principal, MachineRequest request) ->
+                executeRequest(principal, request, callback);
             case Call.OpenCut open -> reads.add(() -> callback.accept(cuts.openCut(open)), callback);
             case Call.CaptureCut capture -> cuts.captureCut(capture, callback);
             case Call.AwaitMessages(long[] sequences) -> cuts.awaitMessages(sequences, callback);
-            case Call.GetStatus _ ->
-                callback.accept(new Reply.Executed(new Response.SiteStatus(List.of(replica.getStatus()))));
+            case Call.GetStatus _ -> callback.accept(new Reply.Status(replica.getStatus()));
         }
     }
 
@@ -45,24 +52,30 @@ final class CallExecutor {
         return call.isLocalRead() && !status.hasQuorum() && !status.recovering() && !replica.isInstallingSnapshot();
     }
 
-    private void executeRequest(Principal principal, Request request, Consumer<Reply> callback) {
-        switch (request) {
-            case Request.Write write -> writes.submitWrite(principal, write, callback);
-            case Request.Read read when read.confirmed() -> executeConfirmedRead(principal, read, callback);
-            case Request.Read read -> executeLocalRead(principal, read, callback);
-            default -> throw new MalformedDataException("request=%s does not execute on one shard".formatted(request));
+    private void executeRequest(Principal principal, MachineRequest request, Consumer<Reply> callback) {
+        if (request instanceof CutRequest) {
+            throw new MalformedDataException("request=%s does not execute on one shard".formatted(request));
+        } else if (request.getWorkClass().isWrite()) {
+            writes.submitWrite(principal, request, callback);
+        } else if (request.confirmed()) {
+            executeConfirmedRead(principal, request, callback);
+        } else {
+            executeLocalRead(principal, request, callback);
         }
     }
 
-    private void executeConfirmedRead(Principal principal, Request.Read read, Consumer<Reply> callback) {
-        reads.add(read, () -> sendAnswer(replica.getMachine().executeRead(principal, read), callback), callback);
+    private void executeConfirmedRead(Principal principal, MachineRequest read, Consumer<Reply> callback) {
+        reads.add(
+                read,
+                () -> replica.getResults().resolveResult(replica.getMachine().executeRead(principal, read), callback),
+                callback);
     }
 
     /** A stale replica may not have applied the creation of the token, so only a confirmed read may reject it. */
-    private void executeLocalRead(Principal principal, Request.Read read, Consumer<Reply> callback) {
-        Answer answer = replica.getMachine().executeRead(principal, read);
-        if (!isUnauthorized(answer)) {
-            sendAnswer(answer, callback);
+    private void executeLocalRead(Principal principal, MachineRequest read, Consumer<Reply> callback) {
+        ApplyResult result = replica.getMachine().executeRead(principal, read);
+        if (!isUnauthorized(result)) {
+            replica.getResults().resolveResult(result, callback);
         } else if (replica.isServing()) {
             executeConfirmedRead(principal, read, callback);
         } else {
@@ -70,11 +83,7 @@ final class CallExecutor {
         }
     }
 
-    private static boolean isUnauthorized(Answer answer) {
-        return answer instanceof Answer.Ready(Response.Problem problem) && problem.code() == ErrorCode.UNAUTHORIZED;
-    }
-
-    private void sendAnswer(Answer answer, Consumer<Reply> callback) {
-        replica.getAnswers().resolveAnswer(answer, response -> callback.accept(new Reply.Executed(response)), callback);
+    private boolean isUnauthorized(ApplyResult result) {
+        return result instanceof ApplyResult.Ready(MachineResponse response) && protocol.isUnauthorized(response);
     }
 }

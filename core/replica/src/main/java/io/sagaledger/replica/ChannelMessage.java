@@ -3,7 +3,7 @@ package io.sagaledger.replica;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 
-/** A message between two shards, as frames and log entries carry it. */
+/** A message between two shards, as a frame carries it. */
 record ChannelMessage(int source, long sequence, ByteReader content) {
     static ChannelMessage readFrom(ByteReader reader) {
         return new ChannelMessage(reader.readVarInt(), reader.readVarLong(), reader.readSlice());

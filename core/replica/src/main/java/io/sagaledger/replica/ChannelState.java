@@ -9,15 +9,15 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /** The replicated ends of a shard's channels: an outbox per destination, a high-water mark per source, and the cut number. */
-final class ChannelState {
+public final class ChannelState {
     /**
      * Precedes the payload of every channel message.
      *
      * @param acknowledgedSequence the sender's committed high-water mark of the reverse channel
      * @param cutNumber the sender's cut number
      */
-    record Header(long acknowledgedSequence, long cutNumber) {
-        static Header readFrom(ByteReader message) {
+    public record Header(long acknowledgedSequence, long cutNumber) {
+        public static Header readFrom(ByteReader message) {
             return new Header(message.readVarLong(), message.readVarLong());
         }
     }
@@ -27,7 +27,7 @@ final class ChannelState {
     private final ByteWriter messageBuffer = new ByteWriter();
     private long cutNumber;
 
-    ChannelState(int groupCount) {
+    public ChannelState(int groupCount) {
         this(new long[groupCount], _ -> new MessageQueue());
     }
 
@@ -36,28 +36,28 @@ final class ChannelState {
         outboxes = new Outboxes(appliedSequences.length, outboxFactory);
     }
 
-    Outboxes getOutboxes() {
+    public Outboxes getOutboxes() {
         return outboxes;
     }
 
-    long getAppliedSequence(int source) {
+    public long getAppliedSequence(int source) {
         return appliedSequences[source];
     }
 
-    long[] copyAppliedSequences() {
+    public long[] copyAppliedSequences() {
         return appliedSequences.clone();
     }
 
-    long getCutNumber() {
+    public long getCutNumber() {
         return cutNumber;
     }
 
-    void setCutNumber(long cutNumber) {
+    public void setCutNumber(long cutNumber) {
         this.cutNumber = cutNumber;
     }
 
     /** Appends a message to an outbox and returns it with its header, valid until the next call. */
-    ByteWriter appendMessage(int destination, ByteWriter payload) {
+    public ByteWriter appendMessage(int destination, ByteWriter payload) {
         messageBuffer.clear();
         messageBuffer.writeVarLong(appliedSequences[destination]);
         messageBuffer.writeVarLong(cutNumber);
@@ -66,12 +66,12 @@ final class ChannelState {
         return messageBuffer;
     }
 
-    void recordApplied(int source, Header header) {
+    public void recordApplied(int source, Header header) {
         appliedSequences[source]++;
         outboxes.trimThrough(source, header.acknowledgedSequence());
     }
 
-    long computeHash() {
+    public long computeHash() {
         long hash = cutNumber;
         for (int shard = 0; shard < appliedSequences.length; shard++) {
             hash = Hashing.komihash5_0()
@@ -80,7 +80,7 @@ final class ChannelState {
         return hash;
     }
 
-    Snapshot takeSnapshot() {
+    public Snapshot takeSnapshot() {
         ChannelState copy = new ChannelState(
                 copyAppliedSequences(), shard -> outboxes.loadQueue(shard).copy());
         copy.cutNumber = cutNumber;
@@ -99,8 +99,7 @@ final class ChannelState {
         }
     }
 
-    static ChannelState restore(Supplier<ByteReader> chunks) {
-        ByteReader marks = chunks.get();
+    public static ChannelState restore(ByteReader marks, Supplier<ByteReader> chunks) {
         long cutNumber = marks.readVarLong();
         ChannelState state = new ChannelState(marks.readVarLongs(), _ -> MessageQueue.readFrom(chunks.get()));
         state.cutNumber = cutNumber;

@@ -1,11 +1,10 @@
 package io.sagaledger.replica;
 
-import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Principal;
-import io.sagaledger.model.Request;
-import io.sagaledger.model.Response;
-import io.sagaledger.model.Sharding;
-import java.util.Arrays;
+import io.sagaledger.replica.machine.CutRequest;
+import io.sagaledger.replica.machine.MachineProtocol;
+import io.sagaledger.replica.machine.MachineResponse;
+import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.Refusal;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -13,48 +12,45 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /**
- * Runs one audit or multi-account read at a consistent cut, in three rounds: register with a replica of each shard, capture at a
- * cut number above all of theirs, and wait until the credits that the result leaves out of the open holds are settled.
+ * Runs one query at a consistent cut, in three rounds: register with a replica of each shard, capture at a cut number above all of
+ * theirs, and wait until the messages in transit that the result includes are applied, so that no later read precedes it.
  */
 final class CutCoordinator {
     private static final int MAX_ATTEMPTS = 3;
 
+    private final MachineProtocol protocol;
     private final Router router;
     private final Principal principal;
-    private final Request query;
-    private final Consumer<Response> callback;
-    private final Set<Integer> shards = new TreeSet<>();
+    private final CutRequest query;
+    private final Consumer<MachineResponse> callback;
+    private final Set<Integer> shards;
     private int attemptCount;
 
     CutCoordinator(
-            HostContext context, Router router, Principal principal, Request query, Consumer<Response> callback) {
+            HostContext context,
+            Router router,
+            Principal principal,
+            CutRequest query,
+            Consumer<MachineResponse> callback) {
         this.router = router;
         this.principal = principal;
         this.callback = callback;
-        Sharding sharding = context.getTopology().sharding();
         this.query = query;
-        if (query instanceof Request.GetAccounts(long[] accounts)) {
-            Arrays.stream(accounts).mapToInt(sharding::getShard).forEach(shards::add);
-        } else {
-            IntStream.range(0, sharding.shardCount()).forEach(shards::add);
-        }
+        protocol = context.getProtocol();
+        shards = new TreeSet<>(query.getShards(context.getTopology().sharding()));
     }
 
     void startCut() {
         if (++attemptCount > MAX_ATTEMPTS) {
-            callback.accept(new Response.Problem(
-                    ErrorCode.NO_QUORUM,
-                    "A replica failed in each of %d attempts to take a consistent cut.".formatted(MAX_ATTEMPTS)));
+            callback.accept(protocol.createProblem(new Refusal(
+                    Refusal.Kind.NO_QUORUM,
+                    "A replica failed in each of %d attempts to take a consistent cut.".formatted(MAX_ATTEMPTS))));
             return;
         }
-        Request sortedQuery = query instanceof Request.GetAccounts(long[] accounts)
-                ? new Request.GetAccounts(
-                        Arrays.stream(accounts).sorted().distinct().toArray())
-                : query;
-        Call call = new Call.OpenCut(principal, sortedQuery);
+
+        Call call = new Call.OpenCut(principal, query);
         runRound(
                 shards,
                 (shard, onReply) -> router.callShard(shard, call, onReply),
@@ -73,10 +69,10 @@ final class CutCoordinator {
             router.callNode(
                     registration.node(), shard, new Call.CaptureCut(registration.queryId(), cutNumber), onReply);
         };
-        runRound(shards, sender, Reply.CutCaptured.class, captures -> awaitSettlement(new CutResult(captures)));
+        runRound(shards, sender, Reply.CutCaptured.class, captures -> awaitMessages(new CutResult(captures)));
     }
 
-    private void awaitSettlement(CutResult result) {
+    private void awaitMessages(CutResult result) {
         Map<Integer, long[]> sequences = result.getUnappliedSequences();
         BiConsumer<Integer, Consumer<Reply>> sender = (shard, onReply) ->
                 router.callShard(shard, new Call.AwaitMessages(Objects.requireNonNull(sequences.get(shard))), onReply);
@@ -84,7 +80,7 @@ final class CutCoordinator {
                 sequences.keySet(),
                 sender,
                 Reply.MessagesApplied.class,
-                _ -> callback.accept(result.buildResponse(query)));
+                _ -> callback.accept(result.buildResponse(query, protocol)));
     }
 
     /** Calls each target shard, and continues with {@code next} if all give the expected type of reply. */
@@ -96,8 +92,8 @@ final class CutCoordinator {
         ReplyCollector.collectReplies(targets, sender, replies -> {
             Map<Integer, R> results = new TreeMap<>();
             for (Map.Entry<Integer, Reply> entry : replies.entrySet()) {
-                if (entry.getValue() instanceof Reply.Executed(Response problem)) {
-                    callback.accept(problem);
+                if (entry.getValue().isProblem()) {
+                    callback.accept(entry.getValue().toResponse(protocol));
                     return;
                 }
                 if (!expectedType.isInstance(entry.getValue())) {

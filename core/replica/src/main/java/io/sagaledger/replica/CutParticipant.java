@@ -1,18 +1,16 @@
 package io.sagaledger.replica;
 
 import io.sagaledger.codec.ByteReader;
-import io.sagaledger.engine.Answer;
-import io.sagaledger.engine.CreditedAmount;
-import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Principal;
-import io.sagaledger.model.Request;
-import io.sagaledger.model.Response;
+import io.sagaledger.replica.machine.CutRequest;
+import io.sagaledger.replica.machine.MachineResponse;
+import io.sagaledger.replica.machine.Refusal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -38,9 +36,9 @@ final class CutParticipant {
 
     Reply openCut(Call.OpenCut call) {
         if (queries.size() >= MAX_OPEN_QUERIES) {
-            return Reply.createProblem(
-                    ErrorCode.OVERLOADED,
-                    "The shard has %d audits and multi-account reads in progress.".formatted(queries.size()));
+            return Reply.createRefusal(
+                    Refusal.Kind.OVERLOADED,
+                    "The shard has %d reads at a consistent cut in progress.".formatted(queries.size()));
         }
         long queryId = context.createUniqueId();
         queries.put(queryId, new CutQuery(queryId, call, context.getNowNanos() + QUERY_TIMEOUT_NANOS));
@@ -86,77 +84,49 @@ final class CutParticipant {
             return;
         }
         long[] appliedSequences = replica.getChannels().copyAppliedSequences();
-        List<Reply.CreditReply> credits = listCreditReplies();
+
         for (CutQuery query : dueQueries) {
             query.addCapture(new CutQuery.Capture(
                     firstCutNumber,
                     lastCutNumber,
                     context.getNowNanos(),
-                    captureAnswer(query.call),
+                    replica.getMachine().captureCut(query.call.principal(), query.call.query()),
                     appliedSequences,
-                    selectCredits(query.call.query(), credits)));
+                    listAffectingMessages(query.call.query())));
             replyIfCaptured(query);
         }
     }
 
-    private Answer captureAnswer(Call.OpenCut call) {
-        return call.query() instanceof Request.GetAccounts(long[] sortedAccounts)
-                ? readAccounts(call.principal(), sortedAccounts)
-                : replica.getMachine().captureAudit(CutQuery.isDeepAudit(call.query()));
-    }
-
-    private static List<Reply.CreditReply> selectCredits(Request query, List<Reply.CreditReply> credits) {
-        if (query instanceof Request.GetAccounts(long[] sortedAccounts)) {
-            return credits.stream()
-                    .filter(credit -> Arrays.binarySearch(
-                                    sortedAccounts, credit.credited().payer())
-                            >= 0)
-                    .toList();
-        }
-        return credits;
-    }
-
-    private Answer readAccounts(Principal principal, long[] accountIds) {
-        List<Response.Account> accounts = new ArrayList<>();
-        for (long accountId : accountIds) {
-            if (context.getTopology().sharding().getShard(accountId) == replica.getShard()) {
-                Answer answer = replica.getMachine().executeRead(principal, new Request.GetAccount(accountId, false));
-                if (!(answer instanceof Answer.Ready(Response.Account account))) {
-                    return answer;
-                }
-                accounts.add(account);
-            }
-        }
-        return new Answer.Ready(new Response.Accounts(accounts));
-    }
-
-    /** An outbox is trimmed only by messages from before the cut, so it has every reply that the payer has not applied at the cut. */
-    private List<Reply.CreditReply> listCreditReplies() {
-        List<Reply.CreditReply> credits = new ArrayList<>();
-        for (int shard = 0; shard < context.getTopology().sharding().shardCount(); shard++) {
+    /** An outbox is trimmed only by messages from before the cut, so it has every message that is not applied at the cut. */
+    private List<Reply.OutboxMessage> listAffectingMessages(CutRequest query) {
+        List<Reply.OutboxMessage> messages = new ArrayList<>();
+        for (int shard : new TreeSet<>(query.getShards(context.getTopology().sharding()))) {
             MessageQueue outbox = replica.getChannels().getOutboxes().loadQueue(shard);
             for (long sequence = outbox.getTrimmedSequence() + 1; sequence <= outbox.getLastSequence(); sequence++) {
                 ByteReader message = outbox.get(sequence);
                 var _ = ChannelState.Header.readFrom(message);
-                CreditedAmount credited = replica.getMachine().decodeCreditedAmount(message);
-                if (credited != null) {
-                    credits.add(new Reply.CreditReply(shard, sequence, credited));
+                if (replica.getMachine().affectsCut(query, message.duplicate())) {
+                    int start = message.getPosition();
+                    byte[] payload = Arrays.copyOfRange(message.getArray(), start, start + message.getRemaining());
+                    messages.add(new Reply.OutboxMessage(shard, sequence, payload));
                 }
             }
         }
-        return credits;
+        return messages;
     }
 
     private void replyIfCaptured(CutQuery query) {
         CutQuery.Capture capture = query.findNamedCapture();
         if (capture != null) {
             queries.remove(query.id);
-            replica.getAnswers()
-                    .resolveAnswer(
-                            capture.answer(),
-                            response -> query.sendReply(
-                                    new Reply.CutCaptured(response, capture.appliedSequences(), capture.credits())),
-                            query::sendReply);
+            replica.getResults()
+                    .resolveResult(
+                            capture.result(),
+                            reply -> query.sendReply(
+                                    reply instanceof Reply.Executed(MachineResponse response)
+                                            ? new Reply.CutCaptured(
+                                                    response, capture.appliedSequences(), capture.messages())
+                                            : reply));
         }
     }
 

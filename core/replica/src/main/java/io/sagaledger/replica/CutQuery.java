@@ -1,22 +1,22 @@
 package io.sagaledger.replica;
 
-import io.sagaledger.engine.Answer;
-import io.sagaledger.model.Request;
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.CutRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An audit or multi-account read that is registered with one replica. A channel message can start a cut before the coordinator names
+ * A query that is registered with one replica. A channel message can start a cut before the coordinator names
  * it, so until then the query is captured at every cut that the coordinator may name.
  */
 final class CutQuery {
     /**
-     * A deep audit's capture is a snapshot, which keeps a copy of every page that is accessed. Deep audits therefore use only cut
+     * A capture that is a snapshot keeps a copy of every page that is accessed. Such queries therefore use only cut
      * numbers that are multiples of this, and the frequent cuts of other queries cost them nothing.
      */
-    private static final long DEEP_AUDIT_CUT_STRIDE = 64;
+    private static final long SNAPSHOT_CUT_STRIDE = 64;
 
     /** Exceeds a coordinator's first round, also when another site serves a shard. */
     private static final long UNCLAIMED_SNAPSHOT_TIMEOUT_NANOS = 500_000_000;
@@ -26,9 +26,9 @@ final class CutQuery {
             long firstCutNumber,
             long lastCutNumber,
             long timeNanos,
-            Answer answer,
+            ApplyResult result,
             long[] appliedSequences,
-            List<Reply.CreditReply> credits) {
+            List<Reply.OutboxMessage> messages) {
         boolean includesCut(long cutNumber) {
             return firstCutNumber <= cutNumber && cutNumber <= lastCutNumber;
         }
@@ -48,14 +48,10 @@ final class CutQuery {
     }
 
     /** Returns the lowest cut number from {@code minCutNumber} that a coordinator may name for {@code query}. */
-    static long selectCutNumber(Request query, long minCutNumber) {
-        return isDeepAudit(query)
-                ? Math.ceilDiv(minCutNumber, DEEP_AUDIT_CUT_STRIDE) * DEEP_AUDIT_CUT_STRIDE
+    static long selectCutNumber(CutRequest query, long minCutNumber) {
+        return query.capturesSnapshot()
+                ? Math.ceilDiv(minCutNumber, SNAPSHOT_CUT_STRIDE) * SNAPSHOT_CUT_STRIDE
                 : minCutNumber;
-    }
-
-    static boolean isDeepAudit(Request query) {
-        return query instanceof Request.GetAudit(boolean deep) && deep;
     }
 
     void nameCut(long cutNumber, Consumer<Reply> onReply) {
@@ -79,7 +75,7 @@ final class CutQuery {
     }
 
     void expireSnapshots(long nowNanos) {
-        if (isDeepAudit(call.query())) {
+        if (call.query().capturesSnapshot()) {
             captures.removeIf(capture -> nowNanos - capture.timeNanos() > UNCLAIMED_SNAPSHOT_TIMEOUT_NANOS);
         }
     }

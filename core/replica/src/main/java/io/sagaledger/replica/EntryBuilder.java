@@ -1,72 +1,122 @@
 package io.sagaledger.replica;
 
+import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
-import io.sagaledger.consensus.NodeIds;
-import io.sagaledger.model.Principal;
-import io.sagaledger.model.Request;
-import io.sagaledger.model.RequestCodec;
-import io.sagaledger.model.TransferId;
+import io.sagaledger.replica.machine.CommandSink;
+import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.Principal;
+import org.jspecify.annotations.Nullable;
 
-/** Collects the commands of the owner's next log entry. */
-final class EntryBuilder {
-    /** The origin site of a write that no client waits for. */
-    static final int NO_ORIGIN = NodeIds.SITE_COUNT;
+/** Encodes the commands of the owner's next log entry, as {@link CommandType} describes. */
+final class EntryBuilder implements CommandSink {
+    /** Precedes all other commands, so that they are applied under the new level. 0 if there is none. */
+    private int activatedLevel;
 
-    /**
-     * Precedes {@code otherCommands} in the entry. Credit replies free saga rows, which the entry's new sagas then reuse while they
-     * are in the CPU cache.
-     */
+    /** Precede {@code commands} in the entry. A message often frees a row, which a write then reuses while it is in the CPU cache. */
     private final ByteWriter messages = new ByteWriter(4096);
 
-    private final ByteWriter otherCommands = new ByteWriter(4096);
+    private final ByteWriter commands = new ByteWriter(4096);
 
+    /** The body of the last command, which is not yet in {@code commands}. */
+    private final ByteWriter body = new ByteWriter(4096);
+
+    private final ByteWriter payload = new ByteWriter(4096);
+    private @Nullable CommandType bodyType;
+    private int lastOriginSite;
+    private long lastRequestId;
+
+    boolean isEmpty() {
+        return activatedLevel == 0 && size() == 0;
+    }
+
+    /** Returns the size of the payload, except for a few bytes of headers. */
     int size() {
-        return messages.size() + otherCommands.size();
+        return messages.size() + commands.size() + body.size();
     }
 
-    void addWrite(int originSite, long requestId, Principal principal, Request.Write write) {
-        addOrigin(CommandType.WRITE, originSite, requestId);
-        principal.writeTo(otherCommands);
-        RequestCodec.writeRequest(write, otherCommands);
+    @Override
+    public void addFeatureLevelActivation(int level) {
+        activatedLevel = level;
     }
 
-    void addRetry(int originSite, long requestId) {
-        addOrigin(CommandType.RETRY, originSite, requestId);
+    @Override
+    public void addWrite(int originSite, long requestId, Principal principal, MachineRequest write) {
+        if (bodyType != CommandType.WRITES
+                || originSite != lastOriginSite
+                || (originSite != NO_ORIGIN && requestId != lastRequestId + 1)) {
+            beginCommand(CommandType.WRITES);
+            writeOrigin(originSite, requestId);
+        }
+        lastOriginSite = originSite;
+        lastRequestId = requestId;
+        principal.writeTo(body);
+        write.writeTo(body);
     }
 
-    private void addOrigin(CommandType type, int originSite, long requestId) {
-        otherCommands.writeEnum(type);
-        otherCommands.writeByte(originSite);
-        otherCommands.writeLong(requestId);
+    @Override
+    public void addRetry(int originSite, long requestId) {
+        beginCommand(CommandType.RETRY);
+        writeOrigin(originSite, requestId);
     }
 
-    void addChannelMessage(ChannelMessage message) {
-        messages.writeEnum(CommandType.CHANNEL_MESSAGE);
-        message.writeTo(messages);
+    private void writeOrigin(int originSite, long requestId) {
+        body.writeByte(originSite);
+        if (originSite != NO_ORIGIN) {
+            body.writeLong(requestId);
+        }
     }
 
-    void addExpiry(long epoch, int maxCount) {
-        otherCommands.writeEnum(CommandType.EXPIRY);
-        otherCommands.writeVarLong(epoch);
-        otherCommands.writeVarLong(maxCount);
+    @Override
+    public void addMessage(int sourceShard, long sequence, ByteReader content) {
+        messages.writeVarLong(sourceShard);
+        messages.writeByte((int) sequence);
+        messages.writeBytes(content.getArray(), content.getPosition(), content.getRemaining());
     }
 
-    void addCancelDelivered(long epoch, TransferId id) {
-        otherCommands.writeEnum(CommandType.CANCEL_DELIVERED);
-        otherCommands.writeVarLong(epoch);
-        id.writeTo(otherCommands);
+    @Override
+    public void addTimers(long epoch, int maxCount) {
+        beginCommand(CommandType.TIMERS);
+        body.writeVarLong(epoch);
+        body.writeVarLong(maxCount);
     }
 
-    void addCut(long cutNumber) {
-        otherCommands.writeEnum(CommandType.CUT);
-        otherCommands.writeVarLong(cutNumber);
+    @Override
+    public void addCut(long cutNumber) {
+        beginCommand(CommandType.CUT);
+        body.writeVarLong(cutNumber);
     }
 
     byte[] takePayload() {
-        messages.writeRaw(otherCommands.getArray(), 0, otherCommands.size());
-        byte[] bytes = messages.toByteArray();
-        messages.clear();
-        otherCommands.clear();
-        return bytes;
+        endCommand();
+        payload.clear();
+        if (activatedLevel != 0) {
+            body.writeVarLong(activatedLevel);
+            moveCommand(CommandType.ACTIVATE_FEATURE_LEVEL, body, payload);
+            activatedLevel = 0;
+        }
+        if (!messages.isEmpty()) {
+            moveCommand(CommandType.CHANNEL_MESSAGES, messages, payload);
+        }
+        payload.writeRaw(commands.getArray(), 0, commands.size());
+        commands.clear();
+        return payload.toByteArray();
+    }
+
+    private void beginCommand(CommandType type) {
+        endCommand();
+        bodyType = type;
+    }
+
+    private void endCommand() {
+        if (bodyType != null) {
+            moveCommand(bodyType, body, commands);
+            bodyType = null;
+        }
+    }
+
+    private static void moveCommand(CommandType type, ByteWriter source, ByteWriter target) {
+        target.writeCode(type);
+        target.writeBytes(source.getArray(), 0, source.size());
+        source.clear();
     }
 }

@@ -6,7 +6,7 @@ package io.sagaledger.replica;
  * @param processId a random number that differs for every start of the node
  * @param entryIntervalNanos the least time between two log entries of a shard
  * @param checkpointLogBytes the least log volume between two checkpoints of a shard
- * @param maxInFlightSagas per shard; further sagas are refused as overloaded
+ * @param maxInFlightCount per shard; further writes that have a destination shard are refused as overloaded
  * @param minWriteWindow how many new writes a replica may have outstanding at any latency
  */
 public record HostConfig(
@@ -16,10 +16,11 @@ public record HostConfig(
         long keyHashSeed,
         long entryIntervalNanos,
         long checkpointLogBytes,
-        long maxInFlightSagas,
-        long minWriteWindow) {
+        long maxInFlightCount,
+        long minWriteWindow,
+        FeatureLevelConfig featureLevels) {
     public static final long DEFAULT_ENTRY_INTERVAL_NANOS = 1_000_000;
     public static final long DEFAULT_CHECKPOINT_LOG_BYTES = 40L << 20;
-    public static final long DEFAULT_MAX_IN_FLIGHT_SAGAS = 1_000_000;
+    public static final long DEFAULT_MAX_IN_FLIGHT_COUNT = 1_000_000;
     public static final long DEFAULT_MIN_WRITE_WINDOW = 384;
 }

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.ConsensusCommands;
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.replica.machine.MachineProtocol;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** What the components of one shard worker share: configuration, time and links to other workers. */
 final class HostContext {
     private final HostConfig config;
+    private final MachineProtocol protocol;
     private final HostEnvironment environment;
     private final InstallationPacer installations = new InstallationPacer();
     private final List<PeerLink> links = new ArrayList<>();
@@ -24,7 +26,8 @@ final class HostContext {
     private long lastUniqueId;
     private long lastBarrierToken;
 
-    HostContext(HostConfig config, Topology topology, HostEnvironment environment) {
+    HostContext(HostConfig config, Topology topology, MachineProtocol protocol, HostEnvironment environment) {
+        this.protocol = protocol;
         this.config = config;
         this.topology = topology;
         this.environment = environment;
@@ -35,6 +38,10 @@ final class HostContext {
 
     HostConfig getConfig() {
         return config;
+    }
+
+    MachineProtocol getProtocol() {
+        return protocol;
     }
 
     HostEnvironment getEnvironment() {

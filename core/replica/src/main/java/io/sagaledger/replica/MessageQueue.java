@@ -4,7 +4,7 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 
 /** Channel messages with consecutive sequence numbers, starting at 1. They share one array, so a trim touches none of them. */
-final class MessageQueue {
+public final class MessageQueue {
     private byte[] bytes = new byte[256];
     /** A ring, by sequence, of the messages' offsets in {@code bytes}. */
     private int[] offsets = new int[8];
@@ -14,26 +14,26 @@ final class MessageQueue {
     private long lastSequence;
 
     /** Returns the sequence before the first retained message. */
-    long getTrimmedSequence() {
+    public long getTrimmedSequence() {
         return trimmedSequence;
     }
 
-    long getLastSequence() {
+    public long getLastSequence() {
         return lastSequence;
     }
 
-    int size() {
+    public int size() {
         return (int) (lastSequence - trimmedSequence);
     }
 
     /** Returns a retained message, which is valid until the next {@link #add}. */
-    ByteReader get(long sequence) {
+    public ByteReader get(long sequence) {
         int offset = getOffset(sequence);
         return new ByteReader(bytes, offset, getOffset(sequence + 1) - offset);
     }
 
     /** Appends the remaining bytes of {@code message} and returns their sequence. */
-    long add(ByteReader message) {
+    public long add(ByteReader message) {
         int length = message.getRemaining();
         if (size() == offsets.length || length > bytes.length - endOffset) {
             compactBuffer(length);
@@ -46,12 +46,12 @@ final class MessageQueue {
     }
 
     /** Drops the messages up to {@code sequence}, which may be past the last. */
-    void trimThrough(long sequence) {
+    public void trimThrough(long sequence) {
         trimmedSequence = Math.max(trimmedSequence, sequence);
         lastSequence = Math.max(lastSequence, sequence);
     }
 
-    MessageQueue copy() {
+    public MessageQueue copy() {
         MessageQueue copy = new MessageQueue();
         copy.trimThrough(trimmedSequence);
         for (long sequence = trimmedSequence + 1; sequence <= lastSequence; sequence++) {
@@ -60,7 +60,7 @@ final class MessageQueue {
         return copy;
     }
 
-    void writeTo(ByteWriter writer) {
+    public void writeTo(ByteWriter writer) {
         writer.writeVarLong(trimmedSequence);
         writer.writeVarLong(size());
         for (long sequence = trimmedSequence + 1; sequence <= lastSequence; sequence++) {
@@ -68,7 +68,7 @@ final class MessageQueue {
         }
     }
 
-    static MessageQueue readFrom(ByteReader reader) {
+    public static MessageQueue readFrom(ByteReader reader) {
         MessageQueue queue = new MessageQueue();
         queue.trimThrough(reader.readVarLong());
         reader.readList(ByteReader::readSlice).forEach(queue::add);

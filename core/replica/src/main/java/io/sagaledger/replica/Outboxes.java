@@ -12,10 +12,10 @@ import java.util.function.IntFunction;
  * <p>Nearly every message is acknowledged without being read again. Messages therefore go to one sequential buffer, and move
  * to the queue of their destination only when a queue is read or the buffer is full.
  */
-final class Outboxes {
+public final class Outboxes {
     private static final int SEGMENT_BYTES = 30 << 10;
 
-    /** Holds about a second of messages at 5,000 transfers/s per shard. An acknowledgement takes half of that. */
+    /** Holds about a second of messages at 10,000 messages/s per shard. An acknowledgement takes half of that. */
     private static final int MAX_SEGMENT_COUNT = 16;
 
     private final MessageQueue[] queues;
@@ -24,7 +24,7 @@ final class Outboxes {
     private final ArrayDeque<ByteWriter> fullSegments = new ArrayDeque<>();
     private ByteWriter segment = new ByteWriter();
 
-    Outboxes(int groupCount, IntFunction<MessageQueue> queueFactory) {
+    public Outboxes(int groupCount, IntFunction<MessageQueue> queueFactory) {
         queues = new MessageQueue[groupCount];
         Arrays.setAll(queues, queueFactory);
         lastSequences =
@@ -34,15 +34,15 @@ final class Outboxes {
                 .toArray();
     }
 
-    long getLastSequence(int destination) {
+    public long getLastSequence(int destination) {
         return lastSequences[destination];
     }
 
-    long getTrimmedSequence(int destination) {
+    public long getTrimmedSequence(int destination) {
         return trimmedSequences[destination];
     }
 
-    void appendMessage(int destination, ByteWriter message) {
+    public void appendMessage(int destination, ByteWriter message) {
         if (segment.size() >= SEGMENT_BYTES) {
             fullSegments.add(segment);
             segment = fullSegments.size() < MAX_SEGMENT_COUNT ? new ByteWriter() : fullSegments.remove();
@@ -53,13 +53,13 @@ final class Outboxes {
         segment.writeBytes(message.getArray(), 0, message.size());
     }
 
-    void trimThrough(int destination, long sequence) {
+    public void trimThrough(int destination, long sequence) {
         trimmedSequences[destination] = Math.max(trimmedSequences[destination], sequence);
         lastSequences[destination] = Math.max(lastSequences[destination], sequence);
     }
 
     /** Returns the retained messages to {@code destination}, for reading until the next change. */
-    MessageQueue loadQueue(int destination) {
+    public MessageQueue loadQueue(int destination) {
         while (!fullSegments.isEmpty()) {
             moveToQueues(fullSegments.remove());
         }

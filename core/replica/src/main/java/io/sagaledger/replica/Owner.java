@@ -3,9 +3,13 @@ package io.sagaledger.replica;
 import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.NodeIds;
-import io.sagaledger.model.Principal;
-import io.sagaledger.model.Request;
-import io.sagaledger.model.TransferId;
+import io.sagaledger.replica.machine.CommandSink;
+import io.sagaledger.replica.machine.FeatureLevel;
+import io.sagaledger.replica.machine.Idempotency;
+import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.ReplicatedStateMachine;
+import io.sagaledger.replica.machine.WorkClass;
 
 /**
  * The ownership of a shard for one epoch. It exists once the leader has applied the first entry of its term, and so every earlier
@@ -17,7 +21,7 @@ final class Owner {
     private static final long MAX_UNAPPLIED_BYTES = 8 << 20;
 
     private static final long MAX_CHANNEL_BACKLOG = 1 << 16;
-    private static final int MAX_EXPIRIES_PER_TICK = 1024;
+    private static final int MAX_TIMERS_PER_TICK = 1024;
 
     private final HostContext context;
     private final Replica replica;
@@ -27,12 +31,14 @@ final class Owner {
     private long unappliedBytes;
     private long nextProposalNanos = Long.MIN_VALUE;
     private long proposedCutNumber;
+    private int proposedFeatureLevel;
 
     Owner(HostContext context, Replica replica, long epoch) {
         this.context = context;
         this.replica = replica;
         this.epoch = epoch;
         this.keys = new KeyDeduplicator(replica, entry);
+        activateRequiredFeatureLevel();
     }
 
     long getEpoch() {
@@ -46,9 +52,9 @@ final class Owner {
 
     void admitWrite(ForwardedWrite forwarded) {
         if (!hasCapacity(forwarded.write())) {
-            replica.refuseWrite(forwarded, Refusal.OVERLOADED);
-        } else if (forwarded.write() instanceof Request.KeyedWrite keyedWrite) {
-            keys.appendWriteOrRetry(forwarded, keyedWrite);
+            replica.refuseWrite(forwarded, ForwardRefusal.OVERLOADED);
+        } else if (forwarded.write().getIdempotency() == Idempotency.KEYED) {
+            keys.appendWriteOrRetry(forwarded);
         } else {
             entry.addWrite(
                     NodeIds.getSite(forwarded.originNode()),
@@ -59,25 +65,19 @@ final class Owner {
         proposeIfFull();
     }
 
-    /** Finishing admitted sagas comes before admitting more, and a stalled destination refuses only its own transfers. */
-    private boolean hasCapacity(Request.Write write) {
-        if (write instanceof Request.ForTransfer) {
+    /** Finishing admitted work comes before admitting more, and a stalled destination refuses only the writes that need it. */
+    private boolean hasCapacity(MachineRequest write) {
+        if (write.getWorkClass() == WorkClass.DECISION) {
             return unappliedBytes < 2 * MAX_UNAPPLIED_BYTES;
         }
         if (unappliedBytes >= MAX_UNAPPLIED_BYTES || replica.getStore().isBacklogged()) {
             return false;
         }
-        return switch (write) {
-            case Request.CreateTransfer transfer -> canStartSaga(transfer.payee());
-            case Request.CreateRefund refund -> canStartSaga(refund.payee());
-            default -> true;
-        };
-    }
-
-    private boolean canStartSaga(long payee) {
-        int payeeShard = context.getTopology().sharding().getShard(payee);
-        return replica.getMachine().getInFlightCount() < context.getConfig().maxInFlightSagas()
-                && replica.getSender().getBacklog(payeeShard) < MAX_CHANNEL_BACKLOG;
+        int destination = replica.getMachine().getDestinationShard(write);
+        return destination < 0
+                || (replica.getMachine().getInFlightCount()
+                                < context.getConfig().maxInFlightCount()
+                        && replica.getSender().getBacklog(destination) < MAX_CHANNEL_BACKLOG);
     }
 
     /** Returns false if the next entry is full. */
@@ -85,18 +85,25 @@ final class Owner {
         if (entry.size() >= MAX_ENTRY_BYTES) {
             return false;
         }
-        entry.addChannelMessage(message);
+        entry.addMessage(message.source(), message.sequence(), message.content());
         return true;
     }
 
-    void addVerdict(TransferId id, boolean approved) {
-        entry.addWrite(EntryBuilder.NO_ORIGIN, 0, Principal.OPERATOR, new Request.SubmitVerdict(id, approved, epoch));
+    /** Adds a write of the cluster itself, which no client waits for. */
+    void addInternalWrite(MachineRequest write) {
+        entry.addWrite(CommandSink.NO_ORIGIN, 0, Principal.OPERATOR, write);
         proposeIfFull();
     }
 
-    void addCancelDelivered(TransferId id) {
-        entry.addCancelDelivered(epoch, id);
-        proposeIfFull();
+    private void activateRequiredFeatureLevel() {
+        ReplicatedStateMachine machine = replica.getMachine();
+        int initialLevel = Math.max(
+                FeatureLevel.LEVEL_2, context.getConfig().featureLevels().initialLevel());
+        int requiredLevel = Math.max(initialLevel, machine.getFinalizedFeatureLevel());
+        if (requiredLevel > Math.max(machine.getFeatureLevel(), proposedFeatureLevel)) {
+            proposedFeatureLevel = requiredLevel;
+            entry.addFeatureLevelActivation(requiredLevel);
+        }
     }
 
     void addCut(long cutNumber) {
@@ -112,11 +119,12 @@ final class Owner {
 
     void onEntryApplied(LogEntry applied) {
         unappliedBytes -= applied.payload().length;
+        activateRequiredFeatureLevel();
     }
 
     void onTick() {
-        if (hasLease() && replica.getMachine().getNextDeadlineMillis() <= context.getClusterTimeMillis()) {
-            entry.addExpiry(epoch, MAX_EXPIRIES_PER_TICK);
+        if (hasLease() && replica.getMachine().getNextTimerMillis() <= context.getClusterTimeMillis()) {
+            entry.addTimers(epoch, MAX_TIMERS_PER_TICK);
         }
     }
 
@@ -133,7 +141,7 @@ final class Owner {
     }
 
     private boolean hasWork() {
-        return (entry.size() > 0 || replica.getReceiver().hasUnproposedMessages()) && hasLease();
+        return (!entry.isEmpty() || replica.getReceiver().hasUnproposedMessages()) && hasLease();
     }
 
     private void proposeIfFull() {
@@ -143,9 +151,10 @@ final class Owner {
     }
 
     private void proposeEntry() {
-        if (entry.size() > 0) {
-            unappliedBytes += entry.size();
-            context.getConsensus().proposeEntry(replica.getShard(), epoch, entry.takePayload());
+        if (!entry.isEmpty()) {
+            byte[] payload = entry.takePayload();
+            unappliedBytes += payload.length;
+            context.getConsensus().proposeEntry(replica.getShard(), epoch, payload);
         }
     }
 }

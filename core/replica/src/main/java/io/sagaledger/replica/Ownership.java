@@ -1,8 +1,7 @@
 package io.sagaledger.replica;
 
 import io.sagaledger.consensus.GroupStatus;
-import io.sagaledger.engine.ApprovalTask;
-import io.sagaledger.model.SagaStatistics;
+import io.sagaledger.replica.machine.EndpointCall;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,13 +12,13 @@ final class Ownership {
 
     private final HostContext context;
     private final Replica replica;
-    private final ApprovalScheduler approvals;
+    private final EndpointScheduler endpoints;
     private @Nullable Owner owner;
 
-    Ownership(HostContext context, Replica replica, ApprovalScheduler approvals) {
+    Ownership(HostContext context, Replica replica, EndpointScheduler endpoints) {
         this.context = context;
         this.replica = replica;
-        this.approvals = approvals;
+        this.endpoints = endpoints;
     }
 
     @Nullable
@@ -31,12 +30,14 @@ final class Ownership {
         if (owner != null && owner.getEpoch() == forwarded.epoch() && owner.hasLease()) {
             owner.admitWrite(forwarded);
         } else {
-            replica.refuseWrite(forwarded, Refusal.UNAVAILABLE);
+            replica.refuseWrite(forwarded, ForwardRefusal.UNAVAILABLE);
         }
     }
 
-    void addApprovalTask(ApprovalTask task) {
-        approvals.addNewTask(replica, replica.getState().getPosition().term(), task);
+    void addEndpointCall(EndpointCall call) {
+        if (owner != null) {
+            endpoints.addNewCall(replica, owner.getEpoch(), call);
+        }
     }
 
     void updateOwner() {
@@ -47,14 +48,12 @@ final class Ownership {
         } else if (owner == null) {
             owner = new Owner(context, replica, epoch);
             replica.getReceiver().resetProposals();
-            approvals.resumeTasks(replica, epoch);
-            SagaStatistics sagas = replica.getMachine().getStatistics();
+            endpoints.resumeCalls(replica, epoch);
             LOGGER.info(
-                    "Took ownership of shard={} in epoch={}: resuming {} mid-step sagas, {} holds wait for a decision",
+                    "Took ownership of shard={} in epoch={}: {}",
                     replica.getShard(),
                     epoch,
-                    sagas.inherited(),
-                    sagas.held());
+                    replica.getMachine().getStatistics().describeInheritedWork());
         }
     }
 

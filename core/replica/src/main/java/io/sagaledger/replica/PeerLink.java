@@ -5,7 +5,7 @@ import io.sagaledger.codec.LittleEndian;
 
 /**
  * The frames between this worker and one other. Batches outgoing messages and detects loss, so that a call that waits 25 s for its
- * saga needs no retransmission timer.
+ * outcome needs no retransmission timer.
  */
 final class PeerLink {
     private static final long PING_INTERVAL_NANOS = 100_000_000;
@@ -69,7 +69,7 @@ final class PeerLink {
         }
         frame.writeInt(0);
         messageStart = frame.size();
-        frame.writeEnum(type);
+        frame.writeCode(type);
         frame.writeVarLong(shard);
         return frame;
     }

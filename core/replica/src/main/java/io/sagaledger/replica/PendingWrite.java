@@ -1,13 +1,13 @@
 package io.sagaledger.replica;
 
-import io.sagaledger.model.Principal;
-import io.sagaledger.model.Request;
+import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.Principal;
 import java.util.function.Consumer;
 
 /** A client's write from its arrival at a replica until that replica applies it. */
 final class PendingWrite {
     final Principal principal;
-    final Request.Write write;
+    final MachineRequest write;
     final Consumer<Reply> callback;
 
     /** When the write arrived, or when it left the {@link AdmissionQueue}. */
@@ -18,7 +18,7 @@ final class PendingWrite {
 
     long forwardedNanos;
 
-    PendingWrite(Principal principal, Request.Write write, Consumer<Reply> callback, long arrivalNanos) {
+    PendingWrite(Principal principal, MachineRequest write, Consumer<Reply> callback, long arrivalNanos) {
         this.principal = principal;
         this.write = write;
         this.callback = callback;

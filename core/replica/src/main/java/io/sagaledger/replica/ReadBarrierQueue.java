@@ -1,6 +1,6 @@
 package io.sagaledger.replica;
 
-import io.sagaledger.model.Request;
+import io.sagaledger.replica.machine.MachineRequest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +12,11 @@ final class ReadBarrierQueue {
     private static final long BARRIER_TIMEOUT_NANOS = 5_000_000_000L;
 
     private record WaitingRead(
-            long token, long deadlineNanos, @Nullable Request request, Runnable read, Consumer<Reply> callback) {}
+            long token,
+            long deadlineNanos,
+            @Nullable MachineRequest request,
+            Runnable read,
+            Consumer<Reply> callback) {}
 
     private final HostContext context;
     private final Replica replica;
@@ -31,7 +35,7 @@ final class ReadBarrierQueue {
     }
 
     /** Also prefetches the rows of {@code request}. */
-    void add(@Nullable Request request, Runnable read, Consumer<Reply> callback) {
+    void add(@Nullable MachineRequest request, Runnable read, Consumer<Reply> callback) {
         if (unrequestedToken == 0) {
             unrequestedToken = context.createBarrierToken();
         }
@@ -58,8 +62,8 @@ final class ReadBarrierQueue {
 
     private void runBatch(long token) {
         List<Runnable> actions = new ArrayList<>();
-        List<Request> requests = new ArrayList<>();
-        while (isFirstReadDue(token) && actions.size() < ShardState.PREFETCH_BATCH_SIZE) {
+        List<MachineRequest> requests = new ArrayList<>();
+        while (isFirstReadDue(token) && actions.size() < EntryApplier.PREFETCH_BATCH_SIZE) {
             WaitingRead waiting = reads.remove();
             actions.add(waiting.read());
             if (waiting.request() != null) {

@@ -6,16 +6,15 @@ import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.consensus.NodeIds;
-import io.sagaledger.engine.Answer;
-import io.sagaledger.engine.ApprovalTask;
-import io.sagaledger.engine.SagaConfig;
-import io.sagaledger.engine.SagaMachine;
-import io.sagaledger.engine.SagaMachines;
-import io.sagaledger.model.Request;
-import io.sagaledger.model.Response;
-import io.sagaledger.model.Settings;
-import io.sagaledger.model.ShardStatus;
-import io.sagaledger.model.Sharding;
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.Effect;
+import io.sagaledger.replica.machine.EndpointCall;
+import io.sagaledger.replica.machine.Idempotency;
+import io.sagaledger.replica.machine.MachineConfig;
+import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.MachineSettings;
+import io.sagaledger.replica.machine.ReplicatedStateMachine;
+import io.sagaledger.replica.machine.Sharding;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,9 +27,9 @@ final class Replica {
     private final HostContext context;
     private final int shard;
     private final ShardStore store;
-    private final SagaConfig sagaConfig;
+    private final MachineConfig machineConfig;
     private final ApplyObserver observer = new Observer();
-    private final AnswerResolver answers;
+    private final ResultResolver results;
     private final OutcomeWaiters waiters;
     private final WriteForwarder writes;
     private final ReadBarrierQueue reads;
@@ -45,25 +44,26 @@ final class Replica {
     private final ServingPolicy servingPolicy;
 
     private ShardState state;
+    private EntryApplier applier;
     private GroupStatus status = new GroupStatus(0, NodeIds.NONE, Long.MIN_VALUE, false, true, 0, true);
     private long publishedSettingsVersion = -1;
     private boolean serving;
     private boolean installing;
     private boolean closed;
 
-    Replica(HostContext context, int shard, ShardStore store, ApprovalScheduler approvals) {
+    Replica(HostContext context, int shard, ShardStore store, EndpointScheduler endpoints) {
         this.context = context;
         this.shard = shard;
         this.store = store;
         Sharding sharding = context.getTopology().sharding();
-        sagaConfig = new SagaConfig(shard, sharding, context.getConfig().keyHashSeed());
-        answers = new AnswerResolver(store);
+        machineConfig = new MachineConfig(shard, sharding, context.getConfig().keyHashSeed());
         waiters = new OutcomeWaiters(context);
-        writes = new WriteForwarder(context, this, waiters);
+        results = new ResultResolver(store, waiters);
+        writes = new WriteForwarder(context, this);
         reads = new ReadBarrierQueue(context, this);
         cuts = new CutParticipant(context, this);
-        calls = new CallExecutor(this, writes, reads, cuts);
-        ownership = new Ownership(context, this, approvals);
+        calls = new CallExecutor(context.getProtocol(), this, writes, reads, cuts);
+        ownership = new Ownership(context, this, endpoints);
         backupSource = new BackupSource(context, this, reads, cuts);
         sender = new ChannelSender(context, this);
         receiver = new ChannelReceiver(context, this);
@@ -76,7 +76,7 @@ final class Replica {
                 : new ShardState(
                         LogPosition.INITIAL,
                         new ChannelState(sharding.getGroupCount()),
-                        SagaMachines.create(sagaConfig, store, observer));
+                        context.getProtocol().createMachine(machineConfig, store, this::handleEffect));
         onStateReplaced();
     }
 
@@ -92,7 +92,7 @@ final class Replica {
         return state;
     }
 
-    SagaMachine getMachine() {
+    ReplicatedStateMachine getMachine() {
         return state.getMachine();
     }
 
@@ -108,8 +108,8 @@ final class Replica {
         return ownership;
     }
 
-    AnswerResolver getAnswers() {
-        return answers;
+    ResultResolver getResults() {
+        return results;
     }
 
     BackupSource getBackupSource() {
@@ -172,16 +172,19 @@ final class Replica {
                 Math.max(0, status.commitIndex() - position.index()),
                 status.recovering() || installing,
                 serving,
+                getMachine().getFeatureLevel(),
+                context.getConfig().featureLevels().maxSupportedLevel(),
                 getMachine().getStatistics());
     }
 
-    void refuseWrite(ForwardedWrite forwarded, Refusal refusal) {
+    void refuseWrite(ForwardedWrite forwarded, ForwardRefusal refusal) {
         writes.sendRefusal(forwarded, refusal);
     }
 
     void onMessage(PeerLink link, MessageType type, ByteReader message) {
         switch (type) {
-            case FORWARD -> ownership.admitWrite(ForwardedWrite.readFrom(link.getNode(), message));
+            case FORWARD ->
+                ownership.admitWrite(ForwardedWrite.readFrom(link.getNode(), message, context.getProtocol()));
             case REFUSAL -> writes.onRefusal(message);
             case PROPOSE_CUT -> {
                 Owner owner = getOwner();
@@ -210,7 +213,7 @@ final class Replica {
             ownership.removeOwner();
         }
         store.advanceTime(entry.timeMillis());
-        state.applyEntry(entry, context.getSite(), observer);
+        applier.applyEntry(entry);
         Owner owner = getOwner();
         if (owner != null) {
             owner.onEntryApplied(entry);
@@ -227,7 +230,7 @@ final class Replica {
             stopServing();
         }
         publishSettings();
-        waiters.onEntryApplied(getMachine());
+
         checkpointer.onEntryApplied(entry);
         hashes.onEntryApplied(previous, state);
         context.getConsensus().onApplied(shard, entry.index());
@@ -259,7 +262,7 @@ final class Replica {
         closed = true;
         ownership.removeOwner();
         stopServing();
-        answers.interruptAll();
+        results.interruptAll();
     }
 
     void onSnapshotNeeded(int sourceNode) {
@@ -299,17 +302,22 @@ final class Replica {
     }
 
     private ShardState restoreState(LogPosition position, Supplier<ByteReader> chunks) {
+        RuntimeState runtime = RuntimeState.restore(shard, context.getConfig().featureLevels(), chunks);
         return new ShardState(
-                position, ChannelState.restore(chunks), SagaMachines.restore(sagaConfig, store, observer, chunks));
+                position,
+                runtime.getChannels(),
+                context.getProtocol().restoreMachine(machineConfig, store, this::handleEffect, chunks));
     }
 
     private void onStateReplaced() {
+        applier = new EntryApplier(
+                context.getProtocol(), context.getConfig().featureLevels(), shard, context.getSite(), state, observer);
         sender.onStateReplaced();
         publishSettings();
     }
 
     private void publishSettings() {
-        Settings settings = getMachine().getSettings();
+        MachineSettings settings = getMachine().getSettings();
         if (settings.version() != publishedSettingsVersion) {
             publishedSettingsVersion = settings.version();
             context.getEnvironment().onSettings(settings);
@@ -351,40 +359,24 @@ final class Replica {
         return owner == null ? Long.MAX_VALUE : owner.flushDecisions();
     }
 
+    private void handleEffect(Effect effect) {
+        switch (effect) {
+            case Effect.SendMessage(int destination, ByteWriter message) ->
+                sender.sendMessage(destination, getChannels().appendMessage(destination, message));
+            case Effect.CallEndpoint(EndpointCall call) -> ownership.addEndpointCall(call);
+            case Effect.NotifyWaiter notification -> waiters.notifyWaiters(notification);
+        }
+    }
+
     private final class Observer implements ApplyObserver {
         @Override
-        public void sendMessage(int destinationShard, ByteWriter message) {
-            sender.sendMessage(destinationShard, getChannels().appendMessage(destinationShard, message));
-        }
-
-        @Override
-        public boolean isWatched(long sequence) {
-            return waiters.isWatched(sequence);
-        }
-
-        @Override
-        public void onTransferChanged(Response.Transfer transfer) {
-            waiters.onTransferChanged(transfer);
-        }
-
-        @Override
-        public boolean isOwner() {
-            return getOwner() != null;
-        }
-
-        @Override
-        public void onApprovalTask(ApprovalTask task) {
-            ownership.addApprovalTask(task);
-        }
-
-        @Override
-        public void onWriteApplied(long requestId, Request.Write write, @Nullable Answer answer) {
+        public void onWriteApplied(long requestId, MachineRequest write, @Nullable ApplyResult result) {
             Owner owner = getOwner();
-            if (owner != null && write instanceof Request.KeyedWrite) {
+            if (owner != null && write.getIdempotency() == Idempotency.KEYED) {
                 owner.onKeyedWriteApplied();
             }
-            if (answer != null) {
-                writes.onWriteApplied(requestId, answer);
+            if (result != null) {
+                writes.onWriteApplied(requestId, result);
             }
         }
 

@@ -3,16 +3,19 @@ package io.sagaledger.replica;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
-import io.sagaledger.engine.CreditedAmount;
-import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Response;
-import io.sagaledger.model.ResponseCodec;
+import io.sagaledger.replica.machine.MachineProtocol;
+import io.sagaledger.replica.machine.MachineResponse;
+import io.sagaledger.replica.machine.Refusal;
 import java.util.List;
 
 /** A replica's answer to a {@link Call}. */
 sealed interface Reply {
 
-    record Executed(Response response) implements Reply {}
+    record Executed(MachineResponse response) implements Reply {}
+
+    record Refused(Refusal refusal) implements Reply {}
+
+    record Status(ShardStatus status) implements Reply {}
 
     /** This replica cannot answer, but another might. */
     record Failed(boolean mayHaveApplied) implements Reply {
@@ -26,39 +29,49 @@ sealed interface Reply {
      * A shard's part of a query at a cut.
      *
      * @param appliedSequences the last applied channel message by source shard
-     * @param credits the successful credit replies in the shard's outboxes
+     * @param messages those in the shard's outboxes that affect the query
      */
-    record CutCaptured(Response response, long[] appliedSequences, List<CreditReply> credits) implements Reply {}
+    record CutCaptured(MachineResponse response, long[] appliedSequences, List<OutboxMessage> messages)
+            implements Reply {}
 
     record MessagesApplied() implements Reply {}
 
-    /** The channel message {@code sequence} to {@code payerShard}, which reports a credit. */
-    record CreditReply(int payerShard, long sequence, CreditedAmount credited) {
+    /** The payload of the channel message {@code sequence} to {@code destinationShard}. */
+    record OutboxMessage(int destinationShard, long sequence, byte[] payload) {
         void writeTo(ByteWriter writer) {
-            writer.writeVarLong(payerShard);
+            writer.writeVarLong(destinationShard);
             writer.writeVarLong(sequence);
-            writer.writeVarLong(credited.payer());
-            writer.writeString(credited.currency());
-            writer.writeVarLong(credited.amount());
+            writer.writeBytes(payload);
         }
 
-        static CreditReply readFrom(ByteReader reader) {
-            return new CreditReply(
-                    reader.readVarInt(),
-                    reader.readVarLong(),
-                    new CreditedAmount(reader.readVarLong(), reader.readString(), reader.readVarLong()));
+        static OutboxMessage readFrom(ByteReader reader) {
+            return new OutboxMessage(reader.readVarInt(), reader.readVarLong(), reader.readBytes());
         }
     }
 
-    static Reply createProblem(ErrorCode code, String detail) {
-        return new Executed(new Response.Problem(code, detail));
+    static Reply createRefusal(Refusal.Kind kind, String detail) {
+        return new Refused(new Refusal(kind, detail));
+    }
+
+    /** Returns whether the runtime or the state machine refused this attempt. */
+    default boolean isProblem() {
+        return this instanceof Refused || (this instanceof Executed(MachineResponse response) && response.isProblem());
+    }
+
+    /** Returns what the client gets for {@link Executed} or {@link Refused}. */
+    default MachineResponse toResponse(MachineProtocol protocol) {
+        return switch (this) {
+            case Executed(MachineResponse response) -> response;
+            case Refused(Refusal refusal) -> protocol.createProblem(refusal);
+            default -> throw new IllegalStateException("reply=%s has no response".formatted(this));
+        };
     }
 
     default void writeTo(ByteWriter writer) {
         switch (this) {
-            case Executed(Response response) -> {
+            case Executed(MachineResponse response) -> {
                 writer.writeByte(0);
-                ResponseCodec.writeResponse(response, writer);
+                response.writeTo(writer);
             }
             case Failed(boolean mayHaveApplied) -> {
                 writer.writeByte(1);
@@ -72,26 +85,34 @@ sealed interface Reply {
             }
             case CutCaptured captured -> {
                 writer.writeByte(3);
-                ResponseCodec.writeResponse(captured.response(), writer);
+                captured.response().writeTo(writer);
                 writer.writeVarLongs(captured.appliedSequences());
-                writer.writeList(captured.credits(), CreditReply::writeTo);
+                writer.writeList(captured.messages(), OutboxMessage::writeTo);
             }
             case MessagesApplied _ -> writer.writeByte(4);
+            case Refused(Refusal refusal) -> {
+                writer.writeByte(5);
+                refusal.writeTo(writer);
+            }
+            case Status(ShardStatus status) -> {
+                writer.writeByte(6);
+                status.writeTo(writer);
+            }
         }
     }
 
-    static Reply readFrom(ByteReader reader) {
+    static Reply readFrom(ByteReader reader, MachineProtocol protocol) {
         int tag = reader.readByte();
         return switch (tag) {
-            case 0 -> new Executed(ResponseCodec.readResponse(reader));
+            case 0 -> new Executed(protocol.readResponse(reader));
             case 1 -> new Failed(reader.readBoolean());
             case 2 -> new CutOpened(reader.readVarInt(), reader.readLong(), reader.readVarLong());
             case 3 ->
                 new CutCaptured(
-                        ResponseCodec.readResponse(reader),
-                        reader.readVarLongs(),
-                        reader.readList(CreditReply::readFrom));
+                        protocol.readResponse(reader), reader.readVarLongs(), reader.readList(OutboxMessage::readFrom));
             case 4 -> new MessagesApplied();
+            case 5 -> new Refused(Refusal.readFrom(reader));
+            case 6 -> new Status(ShardStatus.readFrom(reader, protocol::readStatistics));
             default -> throw new MalformedDataException("unknown reply tag=" + tag);
         };
     }

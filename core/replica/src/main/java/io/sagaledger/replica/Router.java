@@ -3,8 +3,7 @@ package io.sagaledger.replica;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.NodeIds;
-import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Response;
+import io.sagaledger.replica.machine.Refusal;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -21,11 +20,11 @@ import java.util.stream.IntStream;
 final class Router {
     private static final long FAILOVER_TIMEOUT_NANOS = 4_000_000_000L;
     private static final long REPLICA_BACKOFF_NANOS = 200_000_000;
-    private static final Reply NO_QUORUM = Reply.createProblem(
-            ErrorCode.NO_QUORUM,
+    private static final Reply NO_QUORUM = Reply.createRefusal(
+            Refusal.Kind.NO_QUORUM,
             "This node cannot reach a majority of the shard's replicas. The request had no effect.");
-    private static final Reply OUTCOME_UNKNOWN = Reply.createProblem(
-            ErrorCode.OUTCOME_UNKNOWN, "The request was forwarded but not confirmed. Retry it with the same key.");
+    private static final Reply OUTCOME_UNKNOWN = Reply.createRefusal(
+            Refusal.Kind.OUTCOME_UNKNOWN, "The request was forwarded but not confirmed. Retry it with the same key.");
 
     private final HostContext context;
     private final ReplicaTable replicas;
@@ -78,7 +77,7 @@ final class Router {
 
     void onCall(PeerLink link, int shard, ByteReader message) {
         long callId = message.readLong();
-        replicas.executeCall(shard, Call.readFrom(message), reply -> {
+        replicas.executeCall(shard, Call.readFrom(message, context.getProtocol()), reply -> {
             ByteWriter writer = link.beginMessage(MessageType.REPLY, shard);
             writer.writeLong(callId);
             reply.writeTo(writer);
@@ -87,7 +86,7 @@ final class Router {
 
     void onReply(PeerLink link, ByteReader message) {
         long callId = message.readLong();
-        Reply reply = Reply.readFrom(message);
+        Reply reply = Reply.readFrom(message, context.getProtocol());
         RemoteCalls calls = remoteCalls.get(link);
         Consumer<Reply> callback = calls == null ? null : calls.callbacks.remove(callId);
         if (callback != null) {
@@ -150,7 +149,7 @@ final class Router {
                 failOver(failed);
             } else {
                 // The refusal of this attempt says nothing about an earlier, interrupted one.
-                boolean unknown = mayHaveApplied && reply instanceof Reply.Executed(Response.Problem _);
+                boolean unknown = mayHaveApplied && reply.isProblem();
                 callback.accept(unknown ? OUTCOME_UNKNOWN : reply);
             }
         }

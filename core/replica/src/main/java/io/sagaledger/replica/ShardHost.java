@@ -5,11 +5,13 @@ import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.consensus.ConsensusListener;
 import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.LogEntry;
-import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Principal;
-import io.sagaledger.model.Request;
-import io.sagaledger.model.Response;
-import io.sagaledger.model.ShardStatus;
+import io.sagaledger.replica.machine.CutRequest;
+import io.sagaledger.replica.machine.MachineProtocol;
+import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.MachineResponse;
+import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.Refusal;
+import io.sagaledger.replica.machine.Sharding;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * inputs and then calls {@link #flushOutput}.
  */
 public final class ShardHost implements ConsensusListener {
-    private static final MessageType[] MESSAGE_TYPES = MessageType.values();
+
     private static final long TICK_INTERVAL_NANOS = 20_000_000;
     private static final int TICKS_PER_TIMEOUT_SCAN = 50;
 
@@ -37,21 +39,21 @@ public final class ShardHost implements ConsensusListener {
     private final HostContext context;
     private final ReplicaTable replicas;
     private final Router router;
-    private final ApprovalScheduler approvals;
+    private final EndpointScheduler endpoints;
 
     private long nextTickNanos = Long.MIN_VALUE;
     private long tickCount;
 
-    public ShardHost(HostConfig config, Topology topology, HostEnvironment environment) {
-        context = new HostContext(config, topology, environment);
+    public ShardHost(HostConfig config, Topology topology, MachineProtocol protocol, HostEnvironment environment) {
+        context = new HostContext(config, topology, protocol, environment);
         replicas = new ReplicaTable(topology.sharding().getGroupCount());
         router = new Router(context, replicas);
-        approvals = new ApprovalScheduler(context);
+        endpoints = new EndpointScheduler(context);
     }
 
     /** Starts a replica from the checkpoint in {@code store}. Precedes the consensus calls for {@code shard}. */
     public void addReplica(int shard, ShardStore store) {
-        replicas.add(new Replica(context, shard, store, approvals));
+        replicas.add(new Replica(context, shard, store, endpoints));
     }
 
     /** Stops a replica. Its waiting calls fail over to other replicas. */
@@ -73,39 +75,35 @@ public final class ShardHost implements ConsensusListener {
     }
 
     /** Executes {@code request} wherever its shard is served, and calls {@code callback} exactly once. */
-    public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
-        if (request instanceof Request.GetStatus) {
-            collectSiteStatus(callback);
-        } else if (request instanceof Request.GetAudit && !principal.isOperator()) {
-            callback.accept(new Response.Problem(ErrorCode.FORBIDDEN, "Only the operator may audit."));
-        } else if (request instanceof Request.GetAudit || request instanceof Request.GetAccounts) {
-            new CutCoordinator(context, router, principal, request, callback).startCut();
+    public void submitRequest(Principal principal, MachineRequest request, Consumer<MachineResponse> callback) {
+        if (request instanceof CutRequest query) {
+            new CutCoordinator(context, router, principal, query, callback).startCut();
         } else {
             routeRequest(principal, request, callback);
         }
     }
 
-    private void routeRequest(Principal principal, Request request, Consumer<Response> callback) {
-        int shard = context.getTopology().getShard(request);
-        if (shard < 0 || shard >= context.getTopology().sharding().getGroupCount()) {
-            callback.accept(new Response.Problem(
-                    ErrorCode.TRANSFER_NOT_FOUND, "id names shard=%d, which does not exist.".formatted(shard)));
+    private void routeRequest(Principal principal, MachineRequest request, Consumer<MachineResponse> callback) {
+        MachineProtocol protocol = context.getProtocol();
+        Sharding sharding = context.getTopology().sharding();
+        int shard = request.getShard(sharding);
+        if (shard < 0 || shard >= sharding.getGroupCount()) {
+            callback.accept(protocol.createProblem(new Refusal(
+                    Refusal.Kind.SHARD_NOT_FOUND, "id names shard=%d, which does not exist.".formatted(shard))));
         } else {
             router.callShard(
-                    shard,
-                    new Call.Execute(principal, request),
-                    reply -> callback.accept(((Reply.Executed) reply).response()));
+                    shard, new Call.Execute(principal, request), reply -> callback.accept(reply.toResponse(protocol)));
         }
     }
 
-    private void collectSiteStatus(Consumer<Response> callback) {
+    /** Passes the statuses of this site's reachable replicas, except the control shard's, to {@code callback}. Needs no quorum. */
+    public void collectSiteStatuses(Consumer<List<ShardStatus>> callback) {
         Topology topology = context.getTopology();
         Set<Integer> shards = new TreeSet<>(
                 IntStream.range(0, topology.sharding().shardCount()).boxed().toList());
         BiConsumer<Integer, Consumer<Reply>> sender = (shard, onReply) ->
                 router.callNode(topology.getNode(shard, context.getSite()), shard, new Call.GetStatus(), onReply);
-        ReplyCollector.collectReplies(
-                shards, sender, replies -> callback.accept(new Response.SiteStatus(extractStatuses(replies))));
+        ReplyCollector.collectReplies(shards, sender, replies -> callback.accept(extractStatuses(replies)));
     }
 
     /** Passes the statuses of the reachable replicas of {@code shard}, in all sites, to {@code callback}. */
@@ -121,8 +119,8 @@ public final class ShardHost implements ConsensusListener {
     private static List<ShardStatus> extractStatuses(Map<Integer, Reply> replies) {
         List<ShardStatus> statuses = new ArrayList<>();
         for (Reply reply : replies.values()) {
-            if (reply instanceof Reply.Executed(Response.SiteStatus status)) {
-                statuses.addAll(status.shards());
+            if (reply instanceof Reply.Status(ShardStatus status)) {
+                statuses.add(status);
             }
         }
         return statuses;
@@ -144,7 +142,7 @@ public final class ShardHost implements ConsensusListener {
         while (reader.hasRemaining()) {
             int length = reader.readInt();
             ByteReader message = new ByteReader(frame, reader.skipBytes(length), length);
-            dispatchMessage(link, message.readEnum(MESSAGE_TYPES), message.readVarInt(), message);
+            dispatchMessage(link, MessageType.readFrom(message), message.readVarInt(), message);
         }
     }
 
@@ -169,7 +167,7 @@ public final class ShardHost implements ConsensusListener {
             nextTickNanos = context.getNowNanos() + TICK_INTERVAL_NANOS;
             onTick();
         }
-        long deadlineNanos = Math.min(nextTickNanos, approvals.flushCalls());
+        long deadlineNanos = Math.min(nextTickNanos, endpoints.flushCalls());
         for (Replica replica : replicas.getAll()) {
             deadlineNanos = Math.min(deadlineNanos, replica.flushOutput());
         }

@@ -3,6 +3,7 @@ package io.sagaledger.replica;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.replica.machine.FeatureLevel;
 import java.util.Map;
 import java.util.TreeMap;
 import org.slf4j.Logger;
@@ -25,7 +26,9 @@ final class StateHashComparator {
 
     void onEntryApplied(LogPosition previous, ShardState state) {
         LogPosition position = state.getPosition();
-        if (position.timeMillis() / INTERVAL_MILLIS == previous.timeMillis() / INTERVAL_MILLIS) {
+        // At level 1 a hash depends on whether the first release or this one applied each entry.
+        if (position.timeMillis() / INTERVAL_MILLIS == previous.timeMillis() / INTERVAL_MILLIS
+                || state.getMachine().getFeatureLevel() < FeatureLevel.LEVEL_2) {
             return;
         }
         long hash = state.computeHash();

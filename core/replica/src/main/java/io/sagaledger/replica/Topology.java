@@ -1,8 +1,7 @@
 package io.sagaledger.replica;
 
 import io.sagaledger.consensus.NodeIds;
-import io.sagaledger.model.Request;
-import io.sagaledger.model.Sharding;
+import io.sagaledger.replica.machine.Sharding;
 import java.util.Arrays;
 
 /**
@@ -37,15 +36,5 @@ public record Topology(Sharding sharding, int initialNodesPerSite, int workerCou
         int runIndex = shard / (NodeIds.SITE_COUNT * initialNodesPerSite);
         int indexOnNode = runIndex * NodeIds.SITE_COUNT + shard % NodeIds.SITE_COUNT;
         return indexOnNode % workerCount;
-    }
-
-    /** Returns the shard that executes {@code request}; the control shard for settings and for requests that span shards. */
-    public int getShard(Request request) {
-        return switch (request) {
-            case Request.ForAccount forAccount -> sharding.getShard(forAccount.account());
-            case Request.ForTransfer forTransfer -> forTransfer.id().shard();
-            case Request.ForShard forShard -> forShard.shard();
-            default -> sharding.getControlShard();
-        };
     }
 }

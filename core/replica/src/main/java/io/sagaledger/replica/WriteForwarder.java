@@ -4,11 +4,11 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.NodeIds;
-import io.sagaledger.engine.Answer;
-import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Principal;
-import io.sagaledger.model.Request;
-import io.sagaledger.model.Response;
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.Refusal;
+import io.sagaledger.replica.machine.WorkClass;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -17,13 +17,13 @@ import org.jspecify.annotations.Nullable;
 /** Forwards a replica's client writes to the owner and recognizes them in the replica's own log. */
 final class WriteForwarder {
     private static final long COMMIT_TIMEOUT_NANOS = 8_000_000_000L;
-    private static final Refusal[] REFUSALS = Refusal.values();
+
     static final Reply OVERLOADED =
-            Reply.createProblem(ErrorCode.OVERLOADED, "The shard is at its capacity. The request had no effect.");
+            Reply.createRefusal(Refusal.Kind.OVERLOADED, "The shard is at its capacity. The request had no effect.");
 
     private final HostContext context;
     private final Replica replica;
-    private final OutcomeWaiters waiters;
+
     private final IdMap<PendingWrite> forwardedWrites = new IdMap<>();
     /** Writes that are certainly not in the log. */
     private final ArrayDeque<PendingWrite> unsentWrites = new ArrayDeque<>();
@@ -35,18 +35,18 @@ final class WriteForwarder {
     private int interruptionCount;
     private long lastRequestId;
 
-    WriteForwarder(HostContext context, Replica replica, OutcomeWaiters waiters) {
+    WriteForwarder(HostContext context, Replica replica) {
         this.context = context;
         this.replica = replica;
-        this.waiters = waiters;
+
         this.window = new WriteWindow(context.getConfig().minWriteWindow());
         this.lastRequestId = context.createIdOrigin();
     }
 
-    /** Decisions finish admitted sagas and settings come from the operator, so only writes to accounts wait for the window. */
-    void submitWrite(Principal principal, Request.Write write, Consumer<Reply> callback) {
+    /** Decisions finish admitted work and control writes come from the operator, so only new writes wait for the window. */
+    void submitWrite(Principal principal, MachineRequest write, Consumer<Reply> callback) {
         var pending = new PendingWrite(principal, write, callback, context.getNowNanos());
-        if (write instanceof Request.ForAccount && (waitingWrites.size() > 0 || isWindowFull())) {
+        if (write.getWorkClass() == WorkClass.NEW_WRITE && (waitingWrites.size() > 0 || isWindowFull())) {
             waitingWrites.addOrRefuse(pending, context.getNowNanos());
         } else {
             forwardWrite(pending);
@@ -92,21 +92,21 @@ final class WriteForwarder {
     }
 
     /** Tells the origin of {@code forwarded}, which may be this replica, that it was not appended. */
-    void sendRefusal(ForwardedWrite forwarded, Refusal refusal) {
+    void sendRefusal(ForwardedWrite forwarded, ForwardRefusal refusal) {
         if (forwarded.originNode() == context.getConfig().node()) {
             handleRefusal(forwarded.requestId(), refusal);
             return;
         }
         ByteWriter message = context.beginMessage(forwarded.originNode(), MessageType.REFUSAL, replica.getShard());
         message.writeLong(forwarded.requestId());
-        message.writeEnum(refusal);
+        message.writeCode(refusal);
     }
 
     void onRefusal(ByteReader message) {
-        handleRefusal(message.readLong(), message.readEnum(REFUSALS));
+        handleRefusal(message.readLong(), ForwardRefusal.readFrom(message));
     }
 
-    private void handleRefusal(long requestId, Refusal refusal) {
+    private void handleRefusal(long requestId, ForwardRefusal refusal) {
         PendingWrite pending = forwardedWrites.remove(requestId);
         if (pending != null) {
             switch (refusal) {
@@ -122,29 +122,28 @@ final class WriteForwarder {
         forwardUnsentWrites();
     }
 
-    void onWriteApplied(long requestId, Answer answer) {
+    void onWriteApplied(long requestId, ApplyResult result) {
         PendingWrite pending = removeAppliedWrite(requestId);
-        if (pending == null) {
-            return;
-        }
-        if (answer instanceof Answer.Retry) {
-            unsentWrites.add(pending);
-        } else {
-            replica.getAnswers()
-                    .resolveAnswer(
-                            answer,
-                            response -> waiters.replyWhenFinal(pending.write, response, pending.callback),
-                            pending.callback);
+        if (pending != null) {
+            resolveResult(pending, result);
         }
     }
 
     void onRetryApplied(long requestId) {
         PendingWrite pending = removeAppliedWrite(requestId);
-        if (pending == null) {
-            return;
+        if (pending != null) {
+            resolveResult(pending, replica.getMachine().resolveRetry(pending.principal, pending.write));
         }
-        Answer answer = replica.getMachine().resolveRetry(pending.principal, (Request.KeyedWrite) pending.write);
-        replica.getAnswers().resolveAnswer(answer, response -> onOriginalRead(pending, response), pending.callback);
+    }
+
+    private void resolveResult(PendingWrite pending, ApplyResult result) {
+        replica.getResults().resolveResult(result, pending.callback, resubmit -> {
+            if (resubmit.delayed()) {
+                unsentWrites.add(pending);
+            } else {
+                forwardWrite(pending);
+            }
+        });
     }
 
     private @Nullable PendingWrite removeAppliedWrite(long requestId) {
@@ -154,15 +153,6 @@ final class WriteForwarder {
                     context.getNowNanos() - pending.forwardedNanos, getOutstandingCount() + waitingWrites.size());
         }
         return pending;
-    }
-
-    private void onOriginalRead(PendingWrite pending, Response response) {
-        if (response instanceof Response.Problem problem && problem.code() == ErrorCode.TRANSFER_NOT_FOUND) {
-            // The write that reserved the key stored nothing, or only had the same hash.
-            forwardWrite(pending);
-        } else {
-            waiters.replyWhenFinal(pending.write, response, pending.callback);
-        }
     }
 
     void onTick() {

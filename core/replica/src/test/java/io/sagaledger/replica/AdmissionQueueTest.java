@@ -2,8 +2,7 @@ package io.sagaledger.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sagaledger.model.Principal;
-import io.sagaledger.model.Request;
+import io.sagaledger.replica.machine.Principal;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -53,8 +52,6 @@ class AdmissionQueueTest {
     }
 
     private void addWrite(long nowNanos) {
-        queue.addOrRefuse(
-                new PendingWrite(Principal.OPERATOR, new Request.Deposit(1, "key", 1), replies::add, nowNanos),
-                nowNanos);
+        queue.addOrRefuse(new PendingWrite(Principal.OPERATOR, new TestRequest(1), replies::add, nowNanos), nowNanos);
     }
 }

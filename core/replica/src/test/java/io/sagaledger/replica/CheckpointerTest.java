@@ -20,7 +20,8 @@ class CheckpointerTest {
 
     @BeforeEach
     void applyOneEntryPerShard() {
-        host = new ShardHost(Stubs.CONFIG, Topology.createUniform(3, 1, 1), Stubs.createEnvironment(() -> nowNanos));
+        host = new ShardHost(
+                Stubs.CONFIG, Topology.createUniform(3, 1, 1), Stubs.PROTOCOL, Stubs.createEnvironment(() -> nowNanos));
         for (int shard = 0; shard < SHARDS_BY_LOG_AGE.size(); shard++) {
             host.addReplica(shard, createStore(shard));
         }

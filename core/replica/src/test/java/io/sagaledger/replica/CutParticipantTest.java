@@ -2,8 +2,7 @@ package io.sagaledger.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sagaledger.model.Principal;
-import io.sagaledger.model.Request;
+import io.sagaledger.replica.machine.Principal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,15 +13,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class CutParticipantTest {
     private long nowNanos;
-    private final HostContext context =
-            new HostContext(Stubs.CONFIG, Topology.createUniform(1, 1, 1), Stubs.createEnvironment(() -> nowNanos));
-    private final Replica replica = new Replica(context, 0, Stubs.createStore(_ -> {}), new ApprovalScheduler(context));
+    private final HostContext context = new HostContext(
+            Stubs.CONFIG, Topology.createUniform(1, 1, 1), Stubs.PROTOCOL, Stubs.createEnvironment(() -> nowNanos));
+    private final Replica replica = new Replica(context, 0, Stubs.createStore(_ -> {}), new EndpointScheduler(context));
     private final CutParticipant cuts = new CutParticipant(context, replica);
     private final List<Reply> replies = new ArrayList<>();
 
     @Test
-    void capturesDeepAuditOnlyAtCutsThatItsCoordinatorMayName() {
-        var query = new CutQuery(1, createAudit(true), 0);
+    void capturesSnapshotOnlyAtCutsThatItsCoordinatorMayName() {
+        var query = new CutQuery(1, createQuery(true), 0);
 
         assertThat(LongStream.rangeClosed(1, 130).filter(cutNumber -> query.needsCapture(cutNumber, cutNumber)))
                 .containsExactly(64L, 128L);
@@ -32,8 +31,8 @@ class CutParticipantTest {
     @ParameterizedTest
     @CsvSource({"true, 64, 400, true", "true, 64, 600, false", "true, 1, 0, false", "false, 1, 600, true"})
     void answersPassedCutOnlyFromCaptureOfThatCut(
-            boolean deep, long cutNumber, long delayMillis, boolean expectedCaptured) {
-        var opened = (Reply.CutOpened) cuts.openCut(createAudit(deep));
+            boolean capturesSnapshot, long cutNumber, long delayMillis, boolean expectedCaptured) {
+        var opened = (Reply.CutOpened) cuts.openCut(createQuery(capturesSnapshot));
         advanceCut(1);
         advanceCut(70);
         nowNanos += Duration.ofMillis(delayMillis).toNanos();
@@ -50,7 +49,7 @@ class CutParticipantTest {
 
     @Test
     void waitsForNamedCut() {
-        var opened = (Reply.CutOpened) cuts.openCut(createAudit(true));
+        var opened = (Reply.CutOpened) cuts.openCut(createQuery(true));
         advanceCut(64);
         cuts.captureCut(new Call.CaptureCut(opened.queryId(), 192), replies::add);
         advanceCut(128);
@@ -61,8 +60,8 @@ class CutParticipantTest {
         assertThat(replies).singleElement().isInstanceOf(Reply.CutCaptured.class);
     }
 
-    private static Call.OpenCut createAudit(boolean deep) {
-        return new Call.OpenCut(Principal.OPERATOR, new Request.GetAudit(deep));
+    private static Call.OpenCut createQuery(boolean capturesSnapshot) {
+        return new Call.OpenCut(Principal.OPERATOR, new TestRequest(0, capturesSnapshot));
     }
 
     private void advanceCut(long cutNumber) {

@@ -3,12 +3,7 @@ package io.sagaledger.replica;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sagaledger.consensus.ConsensusCommands;
-import io.sagaledger.model.Settings;
-import io.sagaledger.model.TransferId;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** The simulator cannot reach these paths, because its replicas never diverge. The local site is 0. */
@@ -18,7 +13,7 @@ class StateHashComparatorTest {
 
     private final StateHashComparator comparator = new StateHashComparator(
             new HostContext(
-                    new HostConfig(0, 0, 1, 1, 1, 1, 1, 1), Topology.createUniform(5, 1, 1), new IdleEnvironment()),
+                    Stubs.CONFIG, Topology.createUniform(5, 1, 1), Stubs.PROTOCOL, Stubs.createEnvironment(() -> 0)),
             SHARD);
 
     @Test
@@ -45,27 +40,5 @@ class StateHashComparatorTest {
         List.of(1, 2).forEach(site -> comparator.recordHash(site, INDEX, 0xBAD));
 
         assertThatCode(() -> comparator.recordHash(0, INDEX, 1)).doesNotThrowAnyException();
-    }
-
-    private static final class IdleEnvironment implements HostEnvironment {
-        @Override
-        public long getNanoTime() {
-            return 0;
-        }
-
-        @Override
-        public ConsensusCommands getConsensus() {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public void sendFrame(int node, int worker, byte[] frame) {}
-
-        @Override
-        public void postApprovals(
-                ApprovalBatch batch, Consumer<Map<TransferId, ApprovalBatch.Verdict>> onVerdicts, Runnable onFailure) {}
-
-        @Override
-        public void onSettings(Settings settings) {}
     }
 }

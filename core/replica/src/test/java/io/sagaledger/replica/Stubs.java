@@ -1,10 +1,20 @@
 package io.sagaledger.replica;
 
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.Snapshot;
 import io.sagaledger.consensus.ConsensusCommands;
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.FeatureLevel;
+import io.sagaledger.replica.machine.MachineProtocol;
+import io.sagaledger.replica.machine.MachineSettings;
+import io.sagaledger.replica.machine.MachineStatistics;
+import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import java.lang.reflect.Proxy;
+import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /** The collaborators of a worker on node 0. They ignore its output. */
@@ -16,14 +26,58 @@ final class Stubs {
             1,
             HostConfig.DEFAULT_ENTRY_INTERVAL_NANOS,
             HostConfig.DEFAULT_CHECKPOINT_LOG_BYTES,
-            HostConfig.DEFAULT_MAX_IN_FLIGHT_SAGAS,
-            HostConfig.DEFAULT_MIN_WRITE_WINDOW);
+            HostConfig.DEFAULT_MAX_IN_FLIGHT_COUNT,
+            HostConfig.DEFAULT_MIN_WRITE_WINDOW,
+            FeatureLevelConfig.DEFAULT);
+
+    static final MachineProtocol PROTOCOL = createProtocol(() -> 0);
 
     private Stubs() {}
 
+    /** Returns a protocol whose machines have no state but their feature level. */
+    static MachineProtocol createProtocol(IntSupplier finalizedLevel) {
+        return createStub(MachineProtocol.class, (method, arguments) -> switch (method) {
+            case "createMachine", "restoreMachine" -> createMachine(finalizedLevel);
+            case "readRequest" -> TestRequest.readFrom((ByteReader) arguments[0]);
+            case "readResponse" -> TestResponse.readFrom((ByteReader) arguments[0]);
+            default -> null;
+        });
+    }
+
+    private static ReplicatedStateMachine createMachine(IntSupplier finalizedLevel) {
+        int[] featureLevel = {FeatureLevel.LEVEL_1};
+        return createStub(ReplicatedStateMachine.class, (method, arguments) -> switch (method) {
+            case "getFeatureLevel" -> featureLevel[0];
+            case "getFinalizedFeatureLevel" -> finalizedLevel.getAsInt();
+            case "activateFeatureLevel" -> featureLevel[0] = (int) arguments[0];
+            case "getSettings" -> (MachineSettings) () -> 0;
+            case "getStatistics" -> createStub(MachineStatistics.class, (_, _) -> null);
+            case "getStateHash", "getKeyCutoffMillis", "getHistoryCutoffMillis" -> 0L;
+            case "listEndpointCalls" -> List.of();
+            case "getNextTimerMillis" -> Long.MAX_VALUE;
+            case "captureCut" -> new ApplyResult.Deferred(_ -> new ApplyResult.Ready(new TestResponse(0)));
+            case "takeSnapshot" -> (Snapshot) _ -> {};
+            default -> null;
+        });
+    }
+
     static HostEnvironment createEnvironment(LongSupplier nanoClock) {
-        ConsensusCommands consensus = createStub(ConsensusCommands.class, (_, _) -> null);
-        return createStub(HostEnvironment.class, (method, _) -> switch (method) {
+        return createEnvironment(nanoClock, _ -> {}, _ -> {});
+    }
+
+    static HostEnvironment createEnvironment(
+            LongSupplier nanoClock, Consumer<byte[]> onProposal, Consumer<byte[]> onFrame) {
+        ConsensusCommands consensus = createStub(ConsensusCommands.class, (method, arguments) -> {
+            if (method.equals("proposeEntry")) {
+                onProposal.accept((byte[]) arguments[2]);
+            }
+            return null;
+        });
+        return createStub(HostEnvironment.class, (method, arguments) -> switch (method) {
+            case "sendFrame" -> {
+                onFrame.accept((byte[]) arguments[2]);
+                yield null;
+            }
             case "getNanoTime" -> nanoClock.getAsLong();
             case "getConsensus" -> consensus;
             default -> null;
@@ -52,7 +106,7 @@ final class Stubs {
         ((Consumer<Object>) arguments[1]).accept(((Function<Object, Object>) arguments[0]).apply(null));
     }
 
-    private static <T> T createStub(Class<T> type, BiFunction<String, Object[], Object> handler) {
+    static <T> T createStub(Class<T> type, BiFunction<String, Object[], Object> handler) {
         return type.cast(Proxy.newProxyInstance(
                 type.getClassLoader(),
                 new Class<?>[] {type},

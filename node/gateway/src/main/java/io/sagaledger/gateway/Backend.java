@@ -2,10 +2,10 @@ package io.sagaledger.gateway;
 
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Principal;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.replica.machine.Principal;
 import java.util.List;
 import java.util.function.Consumer;
 

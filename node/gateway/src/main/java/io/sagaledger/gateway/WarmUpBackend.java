@@ -5,7 +5,6 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.Limits;
-import io.sagaledger.model.Principal;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.RequestCodec;
 import io.sagaledger.model.Response;
@@ -15,6 +14,7 @@ import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.replica.machine.Principal;
 import java.util.List;
 import java.util.function.Consumer;
 

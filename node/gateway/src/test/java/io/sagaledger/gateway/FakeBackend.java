@@ -6,17 +6,17 @@ import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Limits;
-import io.sagaledger.model.Principal;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.Settings;
-import io.sagaledger.model.ShardStatus;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.replica.ShardStatus;
+import io.sagaledger.replica.machine.Principal;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -164,7 +164,7 @@ class FakeBackend implements Backend {
 
     private static ShardStatus createShardStatus(int shard, int ownerSite) {
         return new ShardStatus(
-                shard, 0, ownerSite, 4, true, 0, false, true, new SagaStatistics(1, 2, 3, 4, 5, 6, 7, 8, 0, 0));
+                shard, 0, ownerSite, 4, true, 0, false, true, 2, 2, new SagaStatistics(1, 2, 3, 4, 5, 6, 7, 8, 0, 0));
     }
 
     @Override

@@ -1,12 +1,13 @@
 package io.sagaledger.placement;
 
+import io.sagaledger.engine.runtime.PaymentRequests;
 import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Principal;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
-import io.sagaledger.model.ShardStatus;
 import io.sagaledger.replica.ShardHost;
+import io.sagaledger.replica.ShardStatus;
+import io.sagaledger.replica.machine.Principal;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -61,9 +62,10 @@ final class ControlClient {
     }
 
     private CompletableFuture<Response> executeRequest(Request request) {
-        int shard = currentMap.get().topology().getShard(request);
+        int shard = request.getShard(currentMap.get().topology().sharding());
         return this.<Response>callWorker(
-                        shard, (host, callback) -> host.submitRequest(Principal.OPERATOR, request, callback))
+                        shard,
+                        (host, callback) -> PaymentRequests.submitRequest(host, Principal.OPERATOR, request, callback))
                 .thenApply(ControlClient::checkResponse);
     }
 

@@ -1,7 +1,7 @@
 package io.sagaledger.placement;
 
 import io.sagaledger.consensus.NodeIds;
-import io.sagaledger.model.ShardStatus;
+import io.sagaledger.replica.ShardStatus;
 import java.util.List;
 import java.util.stream.IntStream;
 

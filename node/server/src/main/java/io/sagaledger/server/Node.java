@@ -9,11 +9,13 @@ import io.sagaledger.consensus.ConsensusPorts;
 import io.sagaledger.consensus.DiskState;
 import io.sagaledger.consensus.FrameSender;
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.engine.runtime.PaymentProtocol;
 import io.sagaledger.gateway.Gateway;
 import io.sagaledger.gateway.GatewayConfig;
 import io.sagaledger.gateway.HistoryOrigin;
 import io.sagaledger.model.Settings;
 import io.sagaledger.placement.PlacementAgent;
+import io.sagaledger.replica.FeatureLevelConfig;
 import io.sagaledger.replica.HostConfig;
 import io.sagaledger.replica.ShardHost;
 import io.sagaledger.replica.Topology;
@@ -265,9 +267,14 @@ public final class Node implements AutoCloseable {
                     tuning.entryIntervalNanos(),
                     tuning.checkpointLogBytes(),
                     tuning.maxInFlightSagas(),
-                    HostConfig.DEFAULT_MIN_WRITE_WINDOW);
+                    HostConfig.DEFAULT_MIN_WRITE_WINDOW,
+                    FeatureLevelConfig.DEFAULT);
             worker.startThread(
-                    new ShardHost(hostConfig, membership.getMap().topology(), new WorkerEnvironment(worker, outputs)),
+                    new ShardHost(
+                            hostConfig,
+                            membership.getMap().topology(),
+                            PaymentProtocol.INSTANCE,
+                            new WorkerEnvironment(worker, outputs)),
                     (host, queueDelayNanos) -> {
                         recordWorkerDelay(hostConfig.worker(), queueDelayNanos, host.takeApplyLagNanos());
                         threads.storageReads.flushTasks();

@@ -1,7 +1,7 @@
 package io.sagaledger.storage;
 
 import io.sagaledger.codec.ByteReader;
-import io.sagaledger.model.HistoryReader;
+import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.storage.history.HistoryView;
 import io.sagaledger.storage.history.Pages;
 import io.sagaledger.storage.history.RecordCursor;

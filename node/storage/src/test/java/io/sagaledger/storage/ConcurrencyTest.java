@@ -3,8 +3,8 @@ package io.sagaledger.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.codec.ByteWriter;
-import io.sagaledger.model.HistoryReader;
 import io.sagaledger.replica.ShardStore;
+import io.sagaledger.replica.machine.HistoryReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
-import io.sagaledger.model.HistoryReader;
+import io.sagaledger.replica.machine.HistoryReader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package io.sagaledger.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sagaledger.model.HistoryReader;
+import io.sagaledger.replica.machine.HistoryReader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

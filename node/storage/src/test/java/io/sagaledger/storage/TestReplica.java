@@ -6,7 +6,7 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.Snapshot;
 import io.sagaledger.consensus.LogPosition;
-import io.sagaledger.model.HistoryReader;
+import io.sagaledger.replica.machine.HistoryReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

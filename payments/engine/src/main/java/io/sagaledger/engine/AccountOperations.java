@@ -8,7 +8,6 @@ import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Limits;
-import io.sagaledger.model.Principal;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -16,6 +15,7 @@ import io.sagaledger.model.Settings;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.replica.machine.Principal;
 import org.jspecify.annotations.Nullable;
 
 /** Applies authorized writes that create or update an account, or change the total issued. */

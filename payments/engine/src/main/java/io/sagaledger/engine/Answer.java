@@ -1,7 +1,7 @@
 package io.sagaledger.engine;
 
-import io.sagaledger.model.HistoryReader;
 import io.sagaledger.model.Response;
+import io.sagaledger.replica.machine.HistoryReader;
 import java.util.function.Function;
 
 /** A response, or the work that produces it. */

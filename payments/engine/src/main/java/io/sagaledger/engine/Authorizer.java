@@ -3,10 +3,10 @@ package io.sagaledger.engine;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.Ledger;
 import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Principal;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.replica.machine.Principal;
 import org.jspecify.annotations.Nullable;
 
 /** Decides, against the shard's own settings and accounts, whether a principal may make a request. */

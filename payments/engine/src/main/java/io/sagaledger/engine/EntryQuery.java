@@ -2,9 +2,9 @@ package io.sagaledger.engine;
 
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.model.AccountEntry;
-import io.sagaledger.model.HistoryReader;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.replica.machine.HistoryReader;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

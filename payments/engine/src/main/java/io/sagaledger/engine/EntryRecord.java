@@ -5,9 +5,9 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.model.AccountEntry;
-import io.sagaledger.model.HistoryReader;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.replica.machine.HistoryReader;
 import org.jspecify.annotations.Nullable;
 
 /**

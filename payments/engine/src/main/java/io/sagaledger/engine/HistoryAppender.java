@@ -3,8 +3,8 @@ package io.sagaledger.engine;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.model.AccountEntry;
-import io.sagaledger.model.HistoryWriter;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.replica.machine.HistoryWriter;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

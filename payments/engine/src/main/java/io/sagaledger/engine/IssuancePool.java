@@ -3,7 +3,7 @@ package io.sagaledger.engine;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.ledger.Money;
-import io.sagaledger.model.Sharding;
+import io.sagaledger.replica.machine.Sharding;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.sagaledger.engine;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
-import io.sagaledger.model.Sharding;
+import io.sagaledger.replica.machine.Sharding;
 
 /** What all parts of one state machine share: configuration, outputs, the current log entry and the state hash. */
 final class MachineContext {

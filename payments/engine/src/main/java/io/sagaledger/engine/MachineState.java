@@ -8,12 +8,13 @@ import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.codec.Snapshot;
 import io.sagaledger.codec.SnapshotPart;
 import io.sagaledger.ledger.Ledger;
+import io.sagaledger.replica.machine.FeatureLevel;
 import java.util.HashMap;
 import java.util.Map;
 
 /** All replicated state of one shard, and the order of its parts in a snapshot. */
 final class MachineState {
-    private static final int FORMAT_VERSION = 1;
+    int featureLevel = FeatureLevel.LEVEL_1;
 
     final MachineContext context;
     final Ledger ledger = new Ledger();
@@ -75,18 +76,14 @@ final class MachineState {
     }
 
     private void writeHeader(ByteWriter writer) {
-        writer.writeVarLong(FORMAT_VERSION);
+        writer.writeVarLong(featureLevel);
         context.writeTo(writer);
         allowance.writeTo(writer);
         writer.writeMap(poolsByCurrency, IssuancePool::writeTo);
     }
 
     private void readHeader(ByteReader reader) {
-        int formatVersion = reader.readVarInt();
-        if (formatVersion != FORMAT_VERSION) {
-            throw new MalformedDataException(
-                    "snapshot has formatVersion=%d, expected %d".formatted(formatVersion, FORMAT_VERSION));
-        }
+        featureLevel = reader.readVarInt();
         context.restore(reader);
         allowance.restore(reader);
         poolsByCurrency.putAll(reader.readMap(source -> IssuancePool.readFrom(context, source)));

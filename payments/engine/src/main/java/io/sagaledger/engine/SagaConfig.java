@@ -1,6 +1,6 @@
 package io.sagaledger.engine;
 
-import io.sagaledger.model.Sharding;
+import io.sagaledger.replica.machine.Sharding;
 
 /**
  * Parameters that are equal on all replicas of a shard for its whole life.

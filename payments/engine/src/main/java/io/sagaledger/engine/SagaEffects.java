@@ -2,6 +2,7 @@ package io.sagaledger.engine;
 
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.Response;
+import java.util.function.Supplier;
 
 /** The outputs of a {@link SagaMachine}. Implementations do not call back into the machine. */
 public interface SagaEffects {
@@ -13,6 +14,12 @@ public interface SagaEffects {
 
     /** Reports a state change of a watched saga. */
     void onTransferChanged(Response.Transfer transfer);
+
+    default void notifyWaiters(long sequence, Supplier<Response.Transfer> transfer) {
+        if (isWatched(sequence)) {
+            onTransferChanged(transfer.get());
+        }
+    }
 
     /** Returns whether this replica calls approval endpoints. */
     boolean isOwner();

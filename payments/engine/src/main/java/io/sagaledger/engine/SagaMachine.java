@@ -2,12 +2,12 @@ package io.sagaledger.engine;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.Snapshot;
-import io.sagaledger.model.HistoryReader;
-import io.sagaledger.model.Principal;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.replica.machine.HistoryReader;
+import io.sagaledger.replica.machine.Principal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -2,7 +2,7 @@ package io.sagaledger.engine;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ChunkReader;
-import io.sagaledger.model.HistoryWriter;
+import io.sagaledger.replica.machine.HistoryWriter;
 import java.util.function.Supplier;
 
 /** Creates {@link SagaMachine} instances. */

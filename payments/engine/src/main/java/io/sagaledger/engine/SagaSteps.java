@@ -163,9 +163,7 @@ final class SagaSteps {
     private void enterState(Saga saga, TransferState newState) {
         saga.state = newState;
         state.sagas.storeSaga(saga);
-        if (context.getEffects().isWatched(saga.id.sequence())) {
-            context.getEffects().onTransferChanged(saga.toResponse());
-        }
+        context.getEffects().notifyWaiters(saga.id.sequence(), saga::toResponse);
     }
 
     private void reportTask(ApprovalTask task) {

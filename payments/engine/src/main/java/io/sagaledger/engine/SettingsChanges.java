@@ -2,10 +2,10 @@ package io.sagaledger.engine;
 
 import io.sagaledger.ledger.Money;
 import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Principal;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.replica.machine.Principal;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;

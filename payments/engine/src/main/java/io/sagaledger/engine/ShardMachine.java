@@ -2,15 +2,15 @@ package io.sagaledger.engine;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.Snapshot;
-import io.sagaledger.model.HistoryReader;
-import io.sagaledger.model.HistoryWriter;
-import io.sagaledger.model.Principal;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.replica.machine.HistoryReader;
+import io.sagaledger.replica.machine.HistoryWriter;
+import io.sagaledger.replica.machine.Principal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -193,6 +193,10 @@ final class ShardMachine implements SagaMachine {
             case Request.AcceptHold request -> decisions.acceptHold(request);
             case Request.RejectHold request -> decisions.rejectHold(request);
             case Request.SubmitVerdict request -> decisions.applyVerdict(principal, request);
+            case Request.RecordCancelDelivered request -> {
+                applyCancelDelivered(request.epoch(), request.id());
+                yield null;
+            }
             case Request.CreateAccount request -> accounts.createAccount(principal, request);
             case Request.UpdateAccount request -> new Answer.Ready(accounts.updateAccount(principal, request));
             case Request.Deposit request -> accounts.applyDeposit(request);

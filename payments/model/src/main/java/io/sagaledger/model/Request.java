@@ -1,15 +1,62 @@
 package io.sagaledger.model;
 
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.replica.machine.CutRequest;
+import io.sagaledger.replica.machine.Idempotency;
+import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.Sharding;
+import io.sagaledger.replica.machine.WorkClass;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An operation that a gateway has parsed and validated. */
-public sealed interface Request {
+public sealed interface Request extends MachineRequest {
+    @Override
+    default WorkClass getWorkClass() {
+        return switch (this) {
+            case SettingsWrite _ -> WorkClass.CONTROL_WRITE;
+            case Write write -> write instanceof ForTransfer ? WorkClass.DECISION : WorkClass.NEW_WRITE;
+            case Read _ -> WorkClass.READ;
+            case GetAccounts _ -> WorkClass.CUT;
+            case GetAudit _ -> WorkClass.CONTROL_CUT;
+            case GetStatus _ -> WorkClass.CONTROL_READ;
+        };
+    }
+
+    @Override
+    default Idempotency getIdempotency() {
+        return switch (this) {
+            case KeyedWrite _ -> Idempotency.KEYED;
+            case UpdateAccount _, SettingsWrite _ -> Idempotency.NONE;
+            default -> Idempotency.NATURAL;
+        };
+    }
+
+    @Override
+    default int getShard(Sharding sharding) {
+        return switch (this) {
+            case ForAccount forAccount -> sharding.getShard(forAccount.account());
+            case ForTransfer forTransfer -> forTransfer.id().shard();
+            case ForShard forShard -> forShard.shard();
+            default -> sharding.getControlShard();
+        };
+    }
+
+    @Override
+    default void writeTo(ByteWriter writer) {
+        RequestCodec.writeRequest(this, writer);
+    }
+
     /** A request that goes through the log. */
     sealed interface Write extends Request {}
 
     /** A request that changes no account or transfer. */
     sealed interface Read extends Request {
         /** Returns whether the read must reflect every previously acknowledged write. */
+        @Override
         boolean confirmed();
     }
 
@@ -86,6 +133,9 @@ public sealed interface Request {
 
     record SubmitVerdict(TransferId id, boolean approved, long epoch) implements Write, ForTransfer {}
 
+    /** Records that an endpoint received a cancel notice, unless {@code epoch} is stale. Only an owner logs it. */
+    record RecordCancelDelivered(TransferId id, long epoch) implements Write, ForTransfer {}
+
     /** Creates or updates a participant. An existing participant keeps its signing secret. */
     record PutParticipant(String name, @Nullable String approvalUrl, String signingSecret) implements SettingsWrite {
         /** Omits the signing secret, and the URL, which can contain a credential. */
@@ -131,10 +181,25 @@ public sealed interface Request {
     record GetSettings(boolean confirmed) implements Read {}
 
     /** Reads accounts of any shards at one consistent cut. */
-    record GetAccounts(long[] accounts) implements Request {}
+    record GetAccounts(long[] accounts) implements Request, CutRequest {
+        @Override
+        public Set<Integer> getShards(Sharding sharding) {
+            return Arrays.stream(accounts).mapToObj(sharding::getShard).collect(Collectors.toSet());
+        }
+    }
 
     /** Sums all shards at one consistent cut. */
-    record GetAudit(boolean deep) implements Request {}
+    record GetAudit(boolean deep) implements Request, CutRequest {
+        @Override
+        public Set<Integer> getShards(Sharding sharding) {
+            return IntStream.range(0, sharding.shardCount()).boxed().collect(Collectors.toSet());
+        }
+
+        @Override
+        public boolean capturesSnapshot() {
+            return deep;
+        }
+    }
 
     /** Collects the status of this site's replicas. Needs no quorum. */
     record GetStatus() implements Request {}

@@ -30,6 +30,7 @@ public final class RequestCodec {
     private static final int GET_AUDIT = 22;
     private static final int GET_STATUS = 23;
     private static final int FIND_REFUND_PAYER = 24;
+    private static final int RECORD_CANCEL_DELIVERED = 25;
 
     private static final AccountStatus[] ACCOUNT_STATUSES = AccountStatus.values();
 
@@ -91,6 +92,8 @@ public final class RequestCodec {
             case REJECT_HOLD -> new Request.RejectHold(TransferId.readFrom(reader));
             case SUBMIT_VERDICT ->
                 new Request.SubmitVerdict(TransferId.readFrom(reader), reader.readBoolean(), reader.readVarLong());
+            case RECORD_CANCEL_DELIVERED ->
+                new Request.RecordCancelDelivered(TransferId.readFrom(reader), reader.readVarLong());
             case PUT_PARTICIPANT ->
                 new Request.PutParticipant(reader.readString(), reader.readNullableString(), reader.readString());
             case CREATE_TOKEN -> new Request.CreateToken(reader.readString(), reader.readString());
@@ -144,6 +147,11 @@ public final class RequestCodec {
             case Request.RejectHold value -> {
                 writer.writeByte(REJECT_HOLD);
                 value.id().writeTo(writer);
+            }
+            case Request.RecordCancelDelivered value -> {
+                writer.writeByte(RECORD_CANCEL_DELIVERED);
+                value.id().writeTo(writer);
+                writer.writeVarLong(value.epoch());
             }
             case Request.SubmitVerdict value -> {
                 writer.writeByte(SUBMIT_VERDICT);

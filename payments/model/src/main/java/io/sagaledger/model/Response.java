@@ -1,11 +1,24 @@
 package io.sagaledger.model;
 
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.replica.ShardStatus;
+import io.sagaledger.replica.machine.MachineResponse;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The result of a {@link Request}. */
-public sealed interface Response {
+public sealed interface Response extends MachineResponse {
+    @Override
+    default boolean isProblem() {
+        return this instanceof Problem;
+    }
+
+    @Override
+    default void writeTo(ByteWriter writer) {
+        ResponseCodec.writeResponse(this, writer);
+    }
+
     /** A refusal; {@code field} names the invalid field of the public request. */
     record Problem(ErrorCode code, String detail, @Nullable String field) implements Response {
         public Problem(ErrorCode code, String detail) {

@@ -3,6 +3,7 @@ package io.sagaledger.model;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.replica.ShardStatus;
 
 /** The binary form of a {@link Response} in frames: a type tag, then the components in order. */
 public final class ResponseCodec {
@@ -67,7 +68,7 @@ public final class ResponseCodec {
             }
             case Response.SiteStatus value -> {
                 writer.writeByte(SITE_STATUS);
-                writer.writeList(value.shards(), ResponseCodec::writeShardStatus);
+                writer.writeList(value.shards(), ShardStatus::writeTo);
             }
         }
     }
@@ -85,7 +86,9 @@ public final class ResponseCodec {
             case CURRENT_SETTINGS -> new Response.CurrentSettings(Settings.readFrom(reader));
             case ACCOUNTS -> new Response.Accounts(reader.readList(ResponseCodec::readAccount));
             case AUDIT -> new Response.Audit(reader.readMap(ResponseCodec::readTotals), reader.readVarLong());
-            case SITE_STATUS -> new Response.SiteStatus(reader.readList(ResponseCodec::readShardStatus));
+            case SITE_STATUS ->
+                new Response.SiteStatus(
+                        reader.readList(source -> ShardStatus.readFrom(source, SagaStatistics::readFrom)));
             default -> throw new MalformedDataException("unknown response tag=" + tag);
         };
     }
@@ -199,57 +202,5 @@ public final class ResponseCodec {
     private static Response.Audit.Totals readTotals(ByteReader reader) {
         return new Response.Audit.Totals(
                 reader.readSignedVarLong(), reader.readSignedVarLong(), reader.readSignedVarLong());
-    }
-
-    private static void writeShardStatus(ShardStatus status, ByteWriter writer) {
-        writer.writeVarLong(status.shard());
-        writer.writeSignedVarLong(status.node());
-        writer.writeSignedVarLong(status.ownerSite());
-        writer.writeVarLong(status.epoch());
-        writer.writeBoolean(status.lease());
-        writer.writeVarLong(status.lag());
-        writer.writeBoolean(status.recovering());
-        writer.writeBoolean(status.serving());
-        writeStatistics(status.sagas(), writer);
-    }
-
-    private static ShardStatus readShardStatus(ByteReader reader) {
-        return new ShardStatus(
-                reader.readVarInt(),
-                (int) reader.readSignedVarLong(),
-                (int) reader.readSignedVarLong(),
-                reader.readVarLong(),
-                reader.readBoolean(),
-                reader.readVarLong(),
-                reader.readBoolean(),
-                reader.readBoolean(),
-                readStatistics(reader));
-    }
-
-    private static void writeStatistics(SagaStatistics statistics, ByteWriter writer) {
-        writer.writeVarLong(statistics.accounts());
-        writer.writeVarLong(statistics.inFlight());
-        writer.writeVarLong(statistics.approving());
-        writer.writeVarLong(statistics.held());
-        writer.writeVarLong(statistics.inherited());
-        writer.writeVarLong(statistics.completed());
-        writer.writeVarLong(statistics.compensated());
-        writer.writeVarLong(statistics.fencedDecisions());
-        writer.writeVarLong(statistics.oldestActiveMillis());
-        writer.writeVarLong(statistics.nextDeadlineMillis());
-    }
-
-    private static SagaStatistics readStatistics(ByteReader reader) {
-        return new SagaStatistics(
-                reader.readVarLong(),
-                reader.readVarLong(),
-                reader.readVarLong(),
-                reader.readVarLong(),
-                reader.readVarLong(),
-                reader.readVarLong(),
-                reader.readVarLong(),
-                reader.readVarLong(),
-                reader.readVarLong(),
-                reader.readVarLong());
     }
 }

@@ -1,5 +1,10 @@
 package io.sagaledger.model;
 
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.replica.ShardStatus;
+import io.sagaledger.replica.machine.MachineStatistics;
+
 /**
  * Replicated counters of one shard.
  *
@@ -17,4 +22,43 @@ public record SagaStatistics(
         long compensated,
         long fencedDecisions,
         long oldestActiveMillis,
-        long nextDeadlineMillis) {}
+        long nextDeadlineMillis)
+        implements MachineStatistics {
+
+    public static SagaStatistics of(ShardStatus status) {
+        return (SagaStatistics) status.statistics();
+    }
+
+    @Override
+    public String describeInheritedWork() {
+        return "resuming %d mid-step sagas, %d holds wait for a decision".formatted(inherited, held);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.writeVarLong(accounts);
+        writer.writeVarLong(inFlight);
+        writer.writeVarLong(approving);
+        writer.writeVarLong(held);
+        writer.writeVarLong(inherited);
+        writer.writeVarLong(completed);
+        writer.writeVarLong(compensated);
+        writer.writeVarLong(fencedDecisions);
+        writer.writeVarLong(oldestActiveMillis);
+        writer.writeVarLong(nextDeadlineMillis);
+    }
+
+    public static SagaStatistics readFrom(ByteReader reader) {
+        return new SagaStatistics(
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong());
+    }
+}

@@ -2,6 +2,8 @@ package io.sagaledger.model;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.replica.machine.MachineSettings;
+import io.sagaledger.replica.machine.Principal;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +20,8 @@ public record Settings(
         Map<String, Participant> participants,
         Map<String, Principal> tokens,
         Map<String, FeeSchedule> fees,
-        Map<String, String> properties) {
+        Map<String, String> properties)
+        implements MachineSettings {
     public static final Settings EMPTY = new Settings(0, Map.of(), Map.of(), Map.of(), Map.of());
 
     /** A member bank. Ids start at 1. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.replica.machine.MachineStatistics;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -94,6 +95,9 @@ class ProtocolCodecTest {
     private static Object generateInstance(Class<?> type, Random random) throws ReflectiveOperationException {
         if (type.isEnum()) {
             return type.getEnumConstants()[random.nextInt(type.getEnumConstants().length)];
+        }
+        if (type == MachineStatistics.class) {
+            return generateInstance(SagaStatistics.class, random);
         }
         if (type.isSealed()) {
             return generateInstance(

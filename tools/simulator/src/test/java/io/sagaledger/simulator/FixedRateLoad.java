@@ -3,10 +3,10 @@ package io.sagaledger.simulator;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sagaledger.model.Principal;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.runtime.Scheduler;
 import java.util.ArrayList;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.history.Operation;
@@ -29,7 +30,7 @@ class IdempotencyScenarioTest {
     @Test
     void appliesTransferOnceWhenClientRetriesAfterOwnerCrash() {
         Operation lost = scenario.submitRequest("s1n1", transfer);
-        scenario.runUntil(() -> scenario.getStatus("s2n1", 0).sagas().inFlight() == 1, SECOND);
+        scenario.runUntil(() -> SagaStatistics.of(scenario.getStatus("s2n1", 0)).inFlight() == 1, SECOND);
         scenario.getNode("s1n1").crashProcess();
 
         Response.Transfer retried = scenario.executeTransfer("s4n1", transfer);

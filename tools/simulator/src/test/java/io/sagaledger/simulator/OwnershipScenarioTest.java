@@ -4,13 +4,14 @@ import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
-import io.sagaledger.replica.ApprovalBatch;
 import io.sagaledger.simulator.cluster.ApprovalEndpoint;
 import io.sagaledger.simulator.history.Operation;
 import java.util.HashSet;
@@ -74,7 +75,8 @@ class OwnershipScenarioTest {
                         id, true, endpoint.getCalls().getLast().epoch()));
 
         assertThat(scenario.awaitResponse(attempt)).extracting("state").isEqualTo(TransferState.COMPLETED);
-        assertThat(scenario.getStatus("s3n1", 0).sagas().fencedDecisions()).isEqualTo(1);
+        assertThat(SagaStatistics.of(scenario.getStatus("s3n1", 0)).fencedDecisions())
+                .isEqualTo(1);
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.history.HistoryChecker;
 import io.sagaledger.simulator.runtime.TraceEvent;
@@ -75,12 +76,12 @@ class RecoveryScenarioTest {
     void returnsShardToSiteOnlyAfterCatchUpWithoutStallingTraffic() {
         scenario.getNode("s1n1").crashProcess();
         scenario.runFor(15 * SECOND);
-        long completedCount = scenario.getStatus("s3n1", 0).sagas().completed();
+        long completedCount = SagaStatistics.of(scenario.getStatus("s3n1", 0)).completed();
         load.takeMaxLatencyNanos();
 
         scenario.getNode("s1n1").startProcess();
         scenario.runUntil(() -> scenario.cluster.getLastLeader(0).getSite() == 0, Scenario.TIMEOUT_NANOS);
-        assertThat(scenario.getStatus("s1n1", 0).sagas().completed()).isGreaterThanOrEqualTo(completedCount);
+        assertThat(SagaStatistics.of(scenario.getStatus("s1n1", 0)).completed()).isGreaterThanOrEqualTo(completedCount);
         scenario.runFor(2 * SECOND);
         load.awaitAllCompleted();
 

@@ -7,7 +7,7 @@ import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Limits;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
-import io.sagaledger.model.ShardStatus;
+import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.simulator.cluster.ClusterConfig;
 import io.sagaledger.simulator.cluster.SimulatedCluster;
 import io.sagaledger.simulator.cluster.SimulatedNode;

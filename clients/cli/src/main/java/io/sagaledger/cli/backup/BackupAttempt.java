@@ -2,8 +2,8 @@ package io.sagaledger.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sagaledger.client.ClientConfig;
-import io.sagaledger.model.Sharding;
 import io.sagaledger.replica.BackupSource;
+import io.sagaledger.replica.machine.Sharding;
 import io.sagaledger.server.backup.BackupManifest;
 import java.io.IOException;
 import java.net.URI;

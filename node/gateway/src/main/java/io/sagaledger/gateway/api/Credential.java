@@ -2,8 +2,8 @@ package io.sagaledger.gateway.api;
 
 import io.sagaledger.gateway.operation.SettingsCache;
 import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Principal;
 import io.sagaledger.model.Response;
+import io.sagaledger.replica.machine.Principal;
 
 /** An authenticated caller, with the token hash by which a long-lived stream detects revocation. */
 record Credential(Principal principal, String tokenHash) {

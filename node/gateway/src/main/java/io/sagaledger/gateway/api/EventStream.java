@@ -10,9 +10,9 @@ import io.sagaledger.gateway.json.JsonOutput;
 import io.sagaledger.gateway.json.LedgerJson;
 import io.sagaledger.gateway.operation.Admission;
 import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Principal;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.replica.machine.Principal;
 import java.util.List;
 import java.util.stream.IntStream;
 

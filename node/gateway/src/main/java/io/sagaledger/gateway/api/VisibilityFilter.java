@@ -1,8 +1,8 @@
 package io.sagaledger.gateway.api;
 
 import io.sagaledger.gateway.operation.TransferAuthorizer;
-import io.sagaledger.model.Principal;
 import io.sagaledger.model.Response;
+import io.sagaledger.replica.machine.Principal;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;

@@ -1,10 +1,10 @@
 package io.sagaledger.gateway.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.sagaledger.model.Principal;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.replica.machine.Principal;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;

@@ -6,7 +6,7 @@ import io.sagaledger.gateway.BuildVersion;
 import io.sagaledger.gateway.ClusterView;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.SagaStatistics;
-import io.sagaledger.model.ShardStatus;
+import io.sagaledger.replica.ShardStatus;
 import java.io.IOException;
 import java.util.Comparator;
 
@@ -68,7 +68,7 @@ public final class StatusJson {
     }
 
     private static void writeShard(JsonGenerator json, ShardStatus shard) throws IOException {
-        SagaStatistics sagas = shard.sagas();
+        SagaStatistics sagas = SagaStatistics.of(shard);
         json.writeStartObject();
         json.writeNumberField("id", shard.shard());
         json.writeStringField("replica", NodeIds.format(shard.node()));

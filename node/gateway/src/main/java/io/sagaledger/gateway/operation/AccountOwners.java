@@ -1,9 +1,9 @@
 package io.sagaledger.gateway.operation;
 
 import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Principal;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.replica.machine.Principal;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 

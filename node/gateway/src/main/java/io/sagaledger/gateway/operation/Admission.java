@@ -3,7 +3,7 @@ package io.sagaledger.gateway.operation;
 import io.sagaledger.gateway.GatewayLimits;
 import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Principal;
+import io.sagaledger.replica.machine.Principal;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;

@@ -10,9 +10,9 @@ import io.sagaledger.gateway.json.OperatorJson;
 import io.sagaledger.gateway.json.Result;
 import io.sagaledger.gateway.json.StatusJson;
 import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Principal;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.replica.machine.Principal;
 import java.util.function.Consumer;
 
 /** Authorizes, admits and executes operations, for single requests and batch lines alike. Confined to one event loop. */

@@ -1,13 +1,13 @@
 package io.sagaledger.gateway.operation;
 
 import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Principal;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.replica.machine.Principal;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Predicate;

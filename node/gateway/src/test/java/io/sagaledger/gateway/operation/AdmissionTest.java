@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.gateway.GatewayLimits;
 import io.sagaledger.gateway.json.ApiException;
-import io.sagaledger.model.Principal;
+import io.sagaledger.replica.machine.Principal;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 

@@ -1,10 +1,10 @@
 package io.sagaledger.server.adapter;
 
 import io.sagaledger.consensus.ConsensusCommands;
+import io.sagaledger.engine.runtime.ApprovalBatch;
+import io.sagaledger.engine.runtime.PaymentEnvironment;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
-import io.sagaledger.replica.ApprovalBatch;
-import io.sagaledger.replica.HostEnvironment;
 import io.sagaledger.replica.ShardHost;
 import io.sagaledger.server.approval.ApprovalPoster;
 import io.sagaledger.server.thread.Mailbox;
@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** Connects one shard worker to the node's clock, threads and sockets. */
-public record WorkerEnvironment(Mailbox<ShardHost> mailbox, Outputs outputs) implements HostEnvironment {
+public record WorkerEnvironment(Mailbox<ShardHost> mailbox, Outputs outputs) implements PaymentEnvironment {
     /** The destinations that all workers of {@code node} share. */
     public record Outputs(
             int node,

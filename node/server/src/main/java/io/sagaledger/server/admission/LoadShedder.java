@@ -101,7 +101,8 @@ public final class LoadShedder {
         if (current == null || !isNewWork(request)) {
             return false;
         }
-        double fraction = current.getFraction(current.topology().getShard(request));
+        double fraction =
+                current.getFraction(request.getShard(current.topology().sharding()));
         if (request instanceof Request.CreateTransfer transfer) {
             int payeeShard = current.topology().sharding().getShard(transfer.payee());
             fraction = Math.max(fraction, current.getFraction(payeeShard));

@@ -1,12 +1,13 @@
 package io.sagaledger.server.admission;
 
+import io.sagaledger.engine.runtime.PaymentRequests;
 import io.sagaledger.gateway.Backend;
-import io.sagaledger.model.Principal;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.replica.ShardHost;
 import io.sagaledger.replica.Topology;
+import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.server.thread.Actor;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,11 +31,11 @@ public final class RequestDispatcher {
 
     /** Queues {@code request}. Follow a burst of calls with {@link #wakeWorkers}. */
     public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
-        int worker = topology.getWorker(topology.getShard(request));
+        int worker = topology.getWorker(request.getShard(topology.sharding()));
         if (shedder.shouldRefuse(request)
                 || !workers.get(worker)
                         .offerTask(
-                                host -> host.submitRequest(principal, request, callback),
+                                host -> PaymentRequests.submitRequest(host, principal, request, callback),
                                 ESTIMATED_REQUEST_BYTES,
                                 MAX_QUEUED_BYTES)) {
             callback.accept(Backend.OVERLOADED);

@@ -1,7 +1,7 @@
 package io.sagaledger.server.approval;
 
+import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.model.TransferId;
-import io.sagaledger.replica.ApprovalBatch;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

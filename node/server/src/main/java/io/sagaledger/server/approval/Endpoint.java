@@ -18,7 +18,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.Future;
-import io.sagaledger.replica.ApprovalBatch;
+import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.transport.BackgroundResolver;
 import io.sagaledger.transport.EventLoops;
 import java.net.InetSocketAddress;

@@ -3,6 +3,7 @@ package io.sagaledger.server.backup;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sagaledger.engine.runtime.PaymentProtocol;
 import io.sagaledger.gateway.Access;
 import io.sagaledger.gateway.ExtraRoute;
 import io.sagaledger.gateway.HttpReply;
@@ -139,7 +140,8 @@ public final class BackupRoutes {
         source.registerBackup(
                 request.cutNumber(),
                 () -> reply.accept(createReply(JsonNodeFactory.instance.objectNode())),
-                problem -> reply.accept(HttpReply.ofProblem(problem.code(), problem.detail())));
+                refusal -> reply.accept(HttpReply.ofProblem(
+                        PaymentProtocol.INSTANCE.createProblem(refusal).code(), refusal.detail())));
     }
 
     private static void captureCut(BackupSource source, BackupRequest request, Consumer<HttpReply> reply) {

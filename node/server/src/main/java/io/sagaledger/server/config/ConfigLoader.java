@@ -228,7 +228,7 @@ public final class ConfigLoader {
                 TimeUnit.MICROSECONDS.toNanos(
                         tuning.getInt("entry_interval_us", 0, MAX_INTERVAL_MICROS, defaultEntryIntervalMicros)),
                 tuning.getPositiveInt("checkpoint_log_bytes", HostConfig.DEFAULT_CHECKPOINT_LOG_BYTES),
-                tuning.getPositiveInt("max_in_flight_sagas_per_shard", HostConfig.DEFAULT_MAX_IN_FLIGHT_SAGAS),
+                tuning.getPositiveInt("max_in_flight_sagas_per_shard", HostConfig.DEFAULT_MAX_IN_FLIGHT_COUNT),
                 TimeUnit.SECONDS.toNanos(tuning.getPositiveInt("audit_interval_s", DEFAULT_AUDIT_INTERVAL_SECONDS)));
     }
 }

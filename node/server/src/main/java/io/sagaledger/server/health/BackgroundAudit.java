@@ -1,10 +1,10 @@
 package io.sagaledger.server.health;
 
 import io.sagaledger.consensus.NodeIds;
-import io.sagaledger.model.Principal;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
-import io.sagaledger.model.ShardStatus;
+import io.sagaledger.replica.ShardStatus;
+import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.server.admission.RequestDispatcher;
 import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;

@@ -3,7 +3,7 @@ package io.sagaledger.server.health;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.gateway.ClusterView;
 import io.sagaledger.model.SagaStatistics;
-import io.sagaledger.model.ShardStatus;
+import io.sagaledger.replica.ShardStatus;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +55,7 @@ public final class ChangeLogger {
 
     private static void logReplicaChanges(ShardStatus previous, ShardStatus current) {
         int shard = current.shard();
-        SagaStatistics sagas = current.sagas();
+        SagaStatistics sagas = SagaStatistics.of(current);
         if (current.recovering() != previous.recovering()) {
             LOG.info("shard={} {}", shard, current.recovering() ? "is recovering from its peers" : "has recovered");
         }
@@ -76,7 +76,7 @@ public final class ChangeLogger {
                     sagas.inFlight(),
                     sagas.inherited());
         }
-        if (previous.sagas().inherited() > 0 && sagas.inherited() == 0) {
+        if (SagaStatistics.of(previous).inherited() > 0 && sagas.inherited() == 0) {
             LOG.info(
                     "shard={} finished its inherited sagas, epoch={} fenced_decisions={}",
                     shard,

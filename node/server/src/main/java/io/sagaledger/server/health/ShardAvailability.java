@@ -4,7 +4,7 @@ import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
-import io.sagaledger.model.ShardStatus;
+import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.server.admission.RequestDispatcher;
 import java.time.Duration;
 import java.util.BitSet;

@@ -10,7 +10,8 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.prometheus.metrics.model.snapshots.Unit;
 import io.sagaledger.consensus.NodeIds;
-import io.sagaledger.model.ShardStatus;
+import io.sagaledger.model.SagaStatistics;
+import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.server.adapter.FrameDispatcher;
 import io.sagaledger.server.approval.ApprovalPoster;
 import io.sagaledger.server.health.BackgroundAudit;
@@ -63,41 +64,44 @@ public final class NodeMetrics {
     }
 
     private static void registerSagas(ReplicaMetrics replicas) {
-        replicas.addGauge("accounts", "Accounts", status -> status.sagas().accounts());
+        replicas.addGauge(
+                "accounts", "Accounts", status -> SagaStatistics.of(status).accounts());
         replicas.addGauge(
                 "sagas_in_flight",
                 "Sagas that are not terminal",
-                status -> status.sagas().inFlight());
+                status -> SagaStatistics.of(status).inFlight());
         replicas.addGauge(
                 "sagas_approving",
                 "Sagas that await a verdict",
-                status -> status.sagas().approving());
+                status -> SagaStatistics.of(status).approving());
         replicas.addGauge(
                 "sagas_held",
                 "Holds that await a decision",
-                status -> status.sagas().held());
+                status -> SagaStatistics.of(status).held());
         replicas.addGauge(
                 "sagas_inherited",
                 "Active sagas begun under an earlier epoch",
-                status -> status.sagas().inherited());
+                status -> SagaStatistics.of(status).inherited());
         replicas.addGauge(
                 "oldest_active_saga_seconds",
                 "Age of the oldest approving or crediting saga",
-                status -> getSecondsSince(status.sagas().oldestActiveMillis()));
+                status -> getSecondsSince(SagaStatistics.of(status).oldestActiveMillis()));
         replicas.addGauge(
                 "hold_overdue_seconds",
                 "Time since the earliest deadline of an open hold",
-                status -> getSecondsSince(status.sagas().nextDeadlineMillis()));
+                status -> getSecondsSince(SagaStatistics.of(status).nextDeadlineMillis()));
         replicas.addCounter(
-                "sagas_completed", "Completed sagas", status -> status.sagas().completed());
+                "sagas_completed",
+                "Completed sagas",
+                status -> SagaStatistics.of(status).completed());
         replicas.addCounter(
                 "sagas_compensated",
                 "Compensated sagas",
-                status -> status.sagas().compensated());
+                status -> SagaStatistics.of(status).compensated());
         replicas.addCounter(
                 "fenced_decisions",
                 "Decisions rejected for a stale epoch",
-                status -> status.sagas().fencedDecisions());
+                status -> SagaStatistics.of(status).fencedDecisions());
     }
 
     public void registerStorage(Supplier<StorageMetrics> storage) {

@@ -3,12 +3,12 @@ package io.sagaledger.server.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Principal;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.replica.ShardHost;
 import io.sagaledger.replica.Topology;
+import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.server.thread.Actor;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +22,7 @@ class RequestDispatcherTest {
 
     private static final Request TRANSFER = new Request.CreateTransfer(1, "key", 2, 5, 10_000, null, false, true);
     private static final Topology TOPOLOGY = Topology.createUniform(10, 1, 2);
-    private static final int SHARD = TOPOLOGY.getShard(TRANSFER);
+    private static final int SHARD = TRANSFER.getShard(TOPOLOGY.sharding());
     private static final int WORKER = TOPOLOGY.getWorker(SHARD);
 
     private final LoadShedder shedder = new LoadShedder(0, TOPOLOGY.workerCount(), 0);

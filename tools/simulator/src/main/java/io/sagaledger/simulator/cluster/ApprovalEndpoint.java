@@ -2,9 +2,9 @@ package io.sagaledger.simulator.cluster;
 
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 
+import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.TransferId;
-import io.sagaledger.replica.ApprovalBatch;
 import io.sagaledger.simulator.runtime.TaskGroup;
 import io.sagaledger.simulator.runtime.Trace;
 import io.sagaledger.simulator.runtime.TraceEvent;

@@ -9,20 +9,22 @@ import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.consensus.ConsensusPorts;
 import io.sagaledger.consensus.DiskState;
 import io.sagaledger.consensus.FrameSender;
-import io.sagaledger.model.Principal;
+import io.sagaledger.engine.runtime.ApprovalBatch;
+import io.sagaledger.engine.runtime.PaymentEnvironment;
+import io.sagaledger.engine.runtime.PaymentProtocol;
+import io.sagaledger.engine.runtime.PaymentRequests;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
-import io.sagaledger.model.ShardStatus;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.placement.ClusterMap;
 import io.sagaledger.placement.PlacementAgent;
 import io.sagaledger.placement.PlacementEnvironment;
 import io.sagaledger.placement.PlacementException;
-import io.sagaledger.replica.ApprovalBatch;
 import io.sagaledger.replica.HostConfig;
-import io.sagaledger.replica.HostEnvironment;
 import io.sagaledger.replica.ShardHost;
+import io.sagaledger.replica.ShardStatus;
+import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.simulator.runtime.EventLoop;
 import io.sagaledger.simulator.runtime.TaskGroup;
 import io.sagaledger.simulator.runtime.TraceEvent;
@@ -124,8 +126,8 @@ public final class NodeProcess {
 
     /** Does what the gateway does with a parsed request. */
     public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
-        getWorker(context.topology().getShard(request))
-                .enqueueInput(host -> host.submitRequest(principal, request, callback));
+        getWorker(request.getShard(context.topology().sharding()))
+                .enqueueInput(host -> PaymentRequests.submitRequest(host, principal, request, callback));
     }
 
     public ClusterMap getClusterMap() {
@@ -217,10 +219,16 @@ public final class NodeProcess {
                 config.delays().batchNanos(),
                 config.capacities().checkpointLogBytes(),
                 config.capacities().maxInFlightSagas(),
-                config.capacities().minWriteWindow());
+                config.capacities().minWriteWindow(),
+                node.getFeatureLevels());
         EventLoop loop = createLoop("worker-" + worker);
         return new ShardWorker(
-                new ShardHost(hostConfig, placement.getMap().topology(), new WorkerEnvironment(loop)), loop);
+                new ShardHost(
+                        hostConfig,
+                        placement.getMap().topology(),
+                        PaymentProtocol.INSTANCE,
+                        new WorkerEnvironment(loop)),
+                loop);
     }
 
     private PlacementAgent createPlacement() throws IOException {
@@ -347,7 +355,7 @@ public final class NodeProcess {
         }
     }
 
-    private final class WorkerEnvironment implements HostEnvironment {
+    private final class WorkerEnvironment implements PaymentEnvironment {
         private final EventLoop loop;
         private final ConsensusCommands commands =
                 new QueuedConsensusCommands(consensus, consensusLoop, context.trace(), node);

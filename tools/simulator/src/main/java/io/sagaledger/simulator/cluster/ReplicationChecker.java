@@ -5,7 +5,7 @@ import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.NodeIds;
-import io.sagaledger.replica.ApprovalBatch;
+import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.simulator.network.SimulatedNetwork;
 import io.sagaledger.simulator.runtime.Invariant;
 import io.sagaledger.simulator.runtime.Scheduler;

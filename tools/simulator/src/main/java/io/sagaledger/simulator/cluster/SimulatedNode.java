@@ -5,6 +5,7 @@ import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.consensus.DiskState;
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.replica.FeatureLevelConfig;
 import io.sagaledger.simulator.disk.InjectedIoException;
 import io.sagaledger.simulator.disk.SimulatedDisk;
 import io.sagaledger.simulator.disk.SimulatedWitness;
@@ -34,6 +35,7 @@ public final class SimulatedNode {
     private final NodeClock clock;
     private SimulatedWitness witness = new SimulatedWitness();
     private @Nullable TaskGroup tasks;
+    private FeatureLevelConfig featureLevels = FeatureLevelConfig.DEFAULT;
     private @Nullable NodeProcess process;
     private Runnable transitionListener = () -> {};
     private boolean recovered = true;
@@ -52,6 +54,15 @@ public final class SimulatedNode {
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
+    }
+
+    public FeatureLevelConfig getFeatureLevels() {
+        return featureLevels;
+    }
+
+    /** Installs a release that supports {@code featureLevels}, which runs from the node's next start. */
+    public void setFeatureLevels(FeatureLevelConfig featureLevels) {
+        this.featureLevels = featureLevels;
     }
 
     public int getId() {

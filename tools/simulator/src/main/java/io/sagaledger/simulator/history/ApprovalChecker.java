@@ -1,11 +1,11 @@
 package io.sagaledger.simulator.history;
 
+import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferState;
-import io.sagaledger.replica.ApprovalBatch;
 import io.sagaledger.simulator.cluster.ApprovalEndpoint;
 import io.sagaledger.simulator.cluster.SimulatedCluster;
 import io.sagaledger.simulator.runtime.Invariant;

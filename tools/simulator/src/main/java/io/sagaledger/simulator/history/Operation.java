@@ -1,9 +1,9 @@
 package io.sagaledger.simulator.history;
 
 import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Principal;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.simulator.cluster.NodeProcess;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.runtime.Invariant;

@@ -4,15 +4,15 @@ import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.model.AccountStatus;
-import io.sagaledger.model.Principal;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
-import io.sagaledger.replica.ApprovalBatch;
+import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.simulator.cluster.SimulatedCluster;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.history.Operation;

@@ -3,10 +3,10 @@ package io.sagaledger.simulator.workload;
 import static java.util.Objects.requireNonNull;
 
 import io.sagaledger.model.Limits;
-import io.sagaledger.model.Principal;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.simulator.cluster.ApprovalEndpoint;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.history.RecordingClient;

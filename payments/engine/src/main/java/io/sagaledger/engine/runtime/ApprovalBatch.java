@@ -1,4 +1,4 @@
-package io.sagaledger.replica;
+package io.sagaledger.engine.runtime;
 
 import io.sagaledger.engine.ApprovalTask;
 import io.sagaledger.model.Settings;

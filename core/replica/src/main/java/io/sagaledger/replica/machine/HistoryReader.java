@@ -1,4 +1,4 @@
-package io.sagaledger.model;
+package io.sagaledger.replica.machine;
 
 import io.sagaledger.codec.ByteReader;
 import java.util.List;

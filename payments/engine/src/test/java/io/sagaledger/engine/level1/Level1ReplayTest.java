@@ -1,4 +1,4 @@
-package io.sagaledger.replica;
+package io.sagaledger.engine.level1;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,14 +6,19 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.LogPosition;
-import io.sagaledger.engine.Answer;
-import io.sagaledger.engine.ApprovalTask;
-import io.sagaledger.engine.SagaConfig;
-import io.sagaledger.engine.SagaMachines;
-import io.sagaledger.model.HistoryWriter;
-import io.sagaledger.model.Request;
-import io.sagaledger.model.Response;
-import io.sagaledger.model.Sharding;
+import io.sagaledger.engine.runtime.PaymentProtocol;
+import io.sagaledger.replica.ApplyObserver;
+import io.sagaledger.replica.ChannelState;
+import io.sagaledger.replica.EntryApplier;
+import io.sagaledger.replica.FeatureLevelConfig;
+import io.sagaledger.replica.RuntimeState;
+import io.sagaledger.replica.ShardState;
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.Effect;
+import io.sagaledger.replica.machine.HistoryWriter;
+import io.sagaledger.replica.machine.MachineConfig;
+import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.Sharding;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -31,7 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * records and channel messages that it gave then. docs/storage-format.md describes the fixture.
  */
 class Level1ReplayTest {
-    private static final Path ARCHIVE = Path.of("../../payments/engine/src/test/resources/level1-replay.zip");
+    private static final Path ARCHIVE = Path.of("src/test/resources/level1-replay.zip");
     private static final HexFormat HEX = HexFormat.of();
     private static final String EMPTY_FIELD = "-";
 
@@ -40,7 +45,7 @@ class Level1ReplayTest {
 
     private record RecordedSnapshot(LogPosition position, long nextOffset, List<byte[]> chunks) {}
 
-    private record Transcript(SagaConfig config, List<RecordedEntry> entries, List<RecordedSnapshot> snapshots) {}
+    private record Transcript(MachineConfig config, List<RecordedEntry> entries, List<RecordedSnapshot> snapshots) {}
 
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 3})
@@ -75,8 +80,8 @@ class Level1ReplayTest {
             lines = Files.readAllLines(archive.getPath("shard-" + shard + ".txt"));
         }
         List<String> header = List.of(lines.getFirst().split(" "));
-        SagaConfig config =
-                new SagaConfig(shard, new Sharding(Integer.parseInt(header.get(2))), Long.parseLong(header.get(3)));
+        MachineConfig config =
+                new MachineConfig(shard, new Sharding(Integer.parseInt(header.get(2))), Long.parseLong(header.get(3)));
         List<RecordedEntry> entries = new ArrayList<>();
         List<RecordedSnapshot> snapshots = new ArrayList<>();
         for (String line : lines.subList(1, lines.size())) {
@@ -117,26 +122,35 @@ class Level1ReplayTest {
     /** A shard's state, whose outputs become lines in the format of the transcript. */
     private static final class ReplayedShard implements ApplyObserver, HistoryWriter {
         private final ShardState state;
+        private final EntryApplier applier;
         private final List<String> records = new ArrayList<>();
         private final List<String> messages = new ArrayList<>();
         private long nextOffset = 1;
 
-        ReplayedShard(SagaConfig config) {
+        ReplayedShard(MachineConfig config) {
             state = new ShardState(
                     LogPosition.INITIAL,
                     new ChannelState(config.sharding().getGroupCount()),
-                    SagaMachines.create(config, this, this));
+                    PaymentProtocol.INSTANCE.createMachine(config, this, this::handleEffect));
+            applier = createApplier(config);
         }
 
-        ReplayedShard(SagaConfig config, RecordedSnapshot snapshot) {
+        ReplayedShard(MachineConfig config, RecordedSnapshot snapshot) {
             ArrayDeque<ByteReader> chunks = new ArrayDeque<>(
                     snapshot.chunks().stream().map(ByteReader::new).toList());
             state = new ShardState(
                     snapshot.position(),
-                    ChannelState.restore(chunks::remove),
-                    SagaMachines.restore(config, this, this, chunks::remove));
+                    RuntimeState.restore(config.shard(), FeatureLevelConfig.DEFAULT, chunks::remove)
+                            .getChannels(),
+                    PaymentProtocol.INSTANCE.restoreMachine(config, this, this::handleEffect, chunks::remove));
+            applier = createApplier(config);
             nextOffset = snapshot.nextOffset();
             assertThat(chunks).as("unread chunks").isEmpty();
+        }
+
+        private EntryApplier createApplier(MachineConfig config) {
+            return new EntryApplier(
+                    PaymentProtocol.INSTANCE, FeatureLevelConfig.DEFAULT, config.shard(), 0, state, this);
         }
 
         /** Applies the entries after the current position, and compares the outputs of each. */
@@ -145,7 +159,7 @@ class Level1ReplayTest {
             for (RecordedEntry expected : entries.subList(startIndex, entries.size())) {
                 records.clear();
                 messages.clear();
-                state.applyEntry(expected.entry(), 0, this);
+                applier.applyEntry(expected.entry());
                 String description = "entry index=" + expected.entry().index() + " from startIndex=" + startIndex;
                 assertThat(records).as(description).isEqualTo(expected.records());
                 assertThat(messages).as(description).isEqualTo(expected.messages());
@@ -176,8 +190,13 @@ class Level1ReplayTest {
             return nextOffset;
         }
 
-        @Override
-        public void sendMessage(int destination, ByteWriter payload) {
+        private void handleEffect(Effect effect) {
+            if (effect instanceof Effect.SendMessage(int destination, ByteWriter payload)) {
+                sendMessage(destination, payload);
+            }
+        }
+
+        private void sendMessage(int destination, ByteWriter payload) {
             ChannelState channels = state.getChannels();
             ChannelState.Header header = ChannelState.Header.readFrom(
                     new ByteReader(channels.appendMessage(destination, payload).toByteArray()));
@@ -191,23 +210,7 @@ class Level1ReplayTest {
         }
 
         @Override
-        public boolean isWatched(long sequence) {
-            return false;
-        }
-
-        @Override
-        public boolean isOwner() {
-            return false;
-        }
-
-        @Override
-        public void onTransferChanged(Response.Transfer transfer) {}
-
-        @Override
-        public void onApprovalTask(ApprovalTask task) {}
-
-        @Override
-        public void onWriteApplied(long requestId, Request.Write write, Answer answer) {}
+        public void onWriteApplied(long requestId, MachineRequest write, ApplyResult answer) {}
 
         @Override
         public void onRetryApplied(long requestId) {}

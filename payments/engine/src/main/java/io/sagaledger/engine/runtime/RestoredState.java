@@ -1,18 +1,20 @@
-package io.sagaledger.replica;
+package io.sagaledger.engine.runtime;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.Snapshot;
 import io.sagaledger.engine.DetachedState;
 import io.sagaledger.engine.SagaConfig;
+import io.sagaledger.replica.FeatureLevelConfig;
+import io.sagaledger.replica.RuntimeState;
 import java.util.function.Supplier;
 
 /** The state of a shard from a backup, on its way into a new cluster. */
 public final class RestoredState {
-    private final ChannelState channels;
+    private final RuntimeState runtime;
     private final DetachedState machine;
 
     public RestoredState(SagaConfig config, Supplier<ByteReader> chunks) {
-        channels = ChannelState.restore(chunks);
+        runtime = RuntimeState.restore(config.shard(), FeatureLevelConfig.DEFAULT, chunks);
         machine = new DetachedState(config, chunks);
     }
 
@@ -21,6 +23,6 @@ public final class RestoredState {
     }
 
     public Snapshot takeSnapshot() {
-        return ShardState.joinSnapshots(channels.takeSnapshot(), machine.takeSnapshot());
+        return runtime.takeSnapshot(machine.takeSnapshot());
     }
 }

@@ -1,14 +1,13 @@
 package io.sagaledger.replica;
 
-import io.sagaledger.model.Settings;
-import io.sagaledger.model.TransferId;
+import io.sagaledger.replica.machine.MachineSettings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Function;
 
-/** Batches, paces and retries the calls to one participant's approval endpoint. */
-final class ApprovalQueue {
+/** Batches, paces and retries the calls to one participant's endpoint. */
+final class EndpointQueue {
     private static final long POST_INTERVAL_NANOS = 10_000_000;
 
     /** A post costs both sides as much CPU as dozens of its lines, so a short queue waits longer after the previous post. */
@@ -23,23 +22,23 @@ final class ApprovalQueue {
 
     private final HostContext context;
     private final int participantId;
-    private final ArrayDeque<ApprovalCall> newCalls = new ArrayDeque<>();
-    private final ArrayDeque<ApprovalCall> resumedCalls = new ArrayDeque<>();
+    private final ArrayDeque<ScheduledCall> newCalls = new ArrayDeque<>();
+    private final ArrayDeque<ScheduledCall> resumedCalls = new ArrayDeque<>();
     private int openPostCount;
     private long nextPostNanos = Long.MIN_VALUE;
     private long backoffNanos = MIN_BACKOFF_NANOS;
     private int purgeSize = MIN_PURGE_SIZE;
 
-    ApprovalQueue(HostContext context, int participantId) {
+    EndpointQueue(HostContext context, int participantId) {
         this.context = context;
         this.participantId = participantId;
     }
 
-    void addNewCall(ApprovalCall call) {
+    void addNewCall(ScheduledCall call) {
         newCalls.add(call);
     }
 
-    void addResumedCall(ApprovalCall call) {
+    void addResumedCall(ScheduledCall call) {
         resumedCalls.add(call);
     }
 
@@ -49,10 +48,10 @@ final class ApprovalQueue {
 
     /** Posts a batch if one is due, and returns when to call again. */
     long flushCalls(int maxResumedCalls) {
-        // Behind a dead endpoint the queues stay within twice the number of pending tasks.
+        // Behind a dead endpoint the queues stay within twice the number of pending calls.
         if (getQueuedCount() > purgeSize) {
-            newCalls.removeIf(ApprovalCall::isObsolete);
-            resumedCalls.removeIf(ApprovalCall::isObsolete);
+            newCalls.removeIf(ScheduledCall::isObsolete);
+            resumedCalls.removeIf(ScheduledCall::isObsolete);
             purgeSize = Math.max(MIN_PURGE_SIZE, 2 * getQueuedCount());
         }
         if (getQueuedCount() == 0 || openPostCount >= MAX_CONCURRENT_POSTS) {
@@ -60,7 +59,7 @@ final class ApprovalQueue {
         }
         if (context.getNowNanos() >= getPostDueNanos()) {
             nextPostNanos = context.getNowNanos() + POST_INTERVAL_NANOS;
-            List<ApprovalCall> calls = new ArrayList<>();
+            List<ScheduledCall> calls = new ArrayList<>();
             takeCalls(resumedCalls, maxResumedCalls, calls);
             takeCalls(newCalls, MAX_NEW_CALLS_PER_POST, calls);
             if (!calls.isEmpty()) {
@@ -78,9 +77,9 @@ final class ApprovalQueue {
         return newCalls.size() + resumedCalls.size();
     }
 
-    private static void takeCalls(ArrayDeque<ApprovalCall> queue, int maxCount, List<ApprovalCall> calls) {
+    private static void takeCalls(ArrayDeque<ScheduledCall> queue, int maxCount, List<ScheduledCall> calls) {
         for (int remaining = Math.min(maxCount, queue.size()); remaining > 0; remaining--) {
-            ApprovalCall call = queue.remove();
+            ScheduledCall call = queue.remove();
             Owner owner = call.findOwner();
             if (owner != null && !call.isObsolete()) {
                 (owner.hasLease() ? calls : queue).add(call);
@@ -88,45 +87,31 @@ final class ApprovalQueue {
         }
     }
 
-    private void postCalls(List<ApprovalCall> calls) {
-        Settings.Participant participant =
-                calls.getFirst().replica().getMachine().getSettings().participants().values().stream()
-                        .filter(candidate -> candidate.id() == participantId)
-                        .findFirst()
-                        .orElseThrow();
-        if (participant.approvalUrl() == null) {
-            // The endpoint was removed: nobody is left to notify, and undecided sagas wait for a verdict or their
-            // deadline.
-            completeCalls(calls, Map.of());
-            return;
-        }
+    private void postCalls(List<ScheduledCall> calls) {
         long leaseExpiryNanos = Long.MAX_VALUE;
-        List<ApprovalBatch.Line> lines = new ArrayList<>(calls.size());
-        for (ApprovalCall call : calls) {
+        List<EndpointBatch.Line> lines = new ArrayList<>(calls.size());
+        for (ScheduledCall call : calls) {
             leaseExpiryNanos =
                     Math.min(leaseExpiryNanos, call.replica().getGroupStatus().leaseExpiryNanos());
-            lines.add(new ApprovalBatch.Line(call.task(), call.epoch()));
+            lines.add(call.line());
         }
         openPostCount++;
-        var batch = new ApprovalBatch(participant, context.getSite(), leaseExpiryNanos, lines);
-        context.getEnvironment().postApprovals(batch, verdicts -> onResponse(calls, verdicts), () -> onFailure(calls));
+        MachineSettings settings = calls.getFirst().replica().getMachine().getSettings();
+        var batch = new EndpointBatch(participantId, settings, context.getSite(), leaseExpiryNanos, lines);
+        context.getEnvironment().postCalls(batch, outcomes -> onResponse(calls, outcomes), () -> onFailure(calls));
     }
 
-    private void onResponse(List<ApprovalCall> calls, Map<TransferId, ApprovalBatch.Verdict> verdicts) {
+    private void onResponse(List<ScheduledCall> calls, Function<EndpointBatch.Line, EndpointBatch.Outcome> outcomes) {
         openPostCount--;
         backoffNanos = MIN_BACKOFF_NANOS;
-        completeCalls(calls, verdicts);
-    }
-
-    private void completeCalls(List<ApprovalCall> calls, Map<TransferId, ApprovalBatch.Verdict> verdicts) {
-        for (ApprovalCall call : calls) {
-            if (!call.recordVerdict(verdicts.get(call.task().id()))) {
+        for (ScheduledCall call : calls) {
+            if (!call.recordOutcome(outcomes.apply(call.line()))) {
                 resumedCalls.add(call);
             }
         }
     }
 
-    private void onFailure(List<ApprovalCall> calls) {
+    private void onFailure(List<ScheduledCall> calls) {
         openPostCount--;
         resumedCalls.addAll(calls);
         // Concurrent posts that fail together count as one failure.

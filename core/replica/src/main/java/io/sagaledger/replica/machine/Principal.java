@@ -1,11 +1,11 @@
-package io.sagaledger.model;
+package io.sagaledger.replica.machine;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 
 /** The authenticated caller. Shards check that {@code tokenId} is still valid when they apply a request. */
 public record Principal(int participantId, int tokenId) {
-    /** Participant id 0 also owns the accounts that were created without a participant. */
+    /** Participant id 0 also owns whatever was created without a participant. */
     public static final Principal OPERATOR = new Principal(0, 0);
 
     public boolean isOperator() {

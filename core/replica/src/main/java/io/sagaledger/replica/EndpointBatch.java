@@ -1,0 +1,28 @@
+package io.sagaledger.replica;
+
+import io.sagaledger.replica.machine.EndpointCall;
+import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.MachineSettings;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One post to a participant's endpoint.
+ *
+ * @param leaseExpiryNanos the monotonic time after which the post must not be sent
+ */
+public record EndpointBatch(
+        int participantId, MachineSettings settings, int site, long leaseExpiryNanos, List<Line> lines) {
+    /** A call with the epoch that fences it. */
+    public record Line(EndpointCall call, long epoch) {}
+
+    /**
+     * What a successful post means for one of its lines.
+     *
+     * @param answered false if the call must be repeated
+     * @param write what the owner logs, with the operator's rights, if its epoch has not ended. It has no idempotency key.
+     */
+    public record Outcome(boolean answered, @Nullable MachineRequest write) {
+        public static final Outcome UNANSWERED = new Outcome(false, null);
+    }
+}

@@ -1,0 +1,10 @@
+package io.sagaledger.replica;
+
+/** Stops a node whose release cannot apply a shard's data. The data is intact, so the node must not discard or rebuild it. */
+public final class UnsupportedFeatureLevelException extends IllegalStateException {
+    private static final long serialVersionUID = 1;
+
+    UnsupportedFeatureLevelException(String message) {
+        super(message);
+    }
+}

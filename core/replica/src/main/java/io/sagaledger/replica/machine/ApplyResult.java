@@ -1,0 +1,19 @@
+package io.sagaledger.replica.machine;
+
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A response, or what produces it. */
+public sealed interface ApplyResult {
+    record Ready(MachineResponse response) implements ApplyResult {}
+
+    /** Runs off the apply thread, so {@code task} uses only the history and immutable values. Its result is not {@link Pending}. */
+    record Deferred(Function<HistoryReader, ApplyResult> task) implements ApplyResult {}
+
+    /** Waits for the first {@link Effect.NotifyWaiter} of {@code waitKey} from which {@code resolver} derives a response. */
+    record Pending(long waitKey, Function<MachineResponse, @Nullable MachineResponse> resolver)
+            implements ApplyResult {}
+
+    /** The write had no effect and used no key. The replica submits it again: at once, or at its next tick if {@code delayed}. */
+    record Resubmit(boolean delayed) implements ApplyResult {}
+}

@@ -1,0 +1,13 @@
+package io.sagaledger.replica.machine;
+
+import java.util.Set;
+
+/** A query that several shards answer at one consistent cut. */
+public interface CutRequest extends MachineRequest {
+    Set<Integer> getShards(Sharding sharding);
+
+    /** Returns whether a capture is a snapshot of the shard's tables, which keeps a copy of every page that changes. */
+    default boolean capturesSnapshot() {
+        return false;
+    }
+}

@@ -1,0 +1,19 @@
+package io.sagaledger.replica.machine;
+
+import io.sagaledger.codec.ByteWriter;
+import java.util.function.Supplier;
+
+/** An output of a {@link ReplicatedStateMachine}. The consumer does not call back into the machine. */
+public sealed interface Effect {
+    /** A message for the exactly-once FIFO channel to another shard. {@code message} is valid until the consumer returns. */
+    record SendMessage(int destinationShard, ByteWriter message) implements Effect {}
+
+    /** A call that the shard's owner must make. Other replicas ignore it. */
+    record CallEndpoint(EndpointCall call) implements Effect {}
+
+    /**
+     * A change for the results that are {@link ApplyResult.Pending} on {@code waitKey}. {@code response} is valid until the consumer
+     * returns, and is lazy because most replicas have no waiter.
+     */
+    record NotifyWaiter(long waitKey, Supplier<? extends MachineResponse> response) implements Effect {}
+}

@@ -1,0 +1,8 @@
+package io.sagaledger.replica.machine;
+
+/**
+ * Parameters that are equal on all replicas of a shard for its whole life.
+ *
+ * @param keyHashSeed a cluster secret, so that clients cannot choose colliding keys
+ */
+public record MachineConfig(int shard, Sharding sharding, long keyHashSeed) {}

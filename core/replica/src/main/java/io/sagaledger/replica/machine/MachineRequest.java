@@ -1,0 +1,21 @@
+package io.sagaledger.replica.machine;
+
+import io.sagaledger.codec.ByteWriter;
+
+/** A request to the state machine, as far as routing, admission and deduplication must know it. */
+public interface MachineRequest {
+    WorkClass getWorkClass();
+
+    Idempotency getIdempotency();
+
+    /** Returns whether a read must reflect every previously acknowledged write. */
+    default boolean confirmed() {
+        return true;
+    }
+
+    /** Returns the shard that executes this request, which may not exist if the client named it. */
+    int getShard(Sharding sharding);
+
+    /** Writes the type code, the length and the fields. */
+    void writeTo(ByteWriter writer);
+}

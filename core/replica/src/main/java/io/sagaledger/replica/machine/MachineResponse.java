@@ -1,0 +1,12 @@
+package io.sagaledger.replica.machine;
+
+import io.sagaledger.codec.ByteWriter;
+
+/** The result of a {@link MachineRequest}. */
+public interface MachineResponse {
+    /** Returns whether the request was refused, so that this attempt had no effect. */
+    boolean isProblem();
+
+    /** Writes the type code, the length and the fields. */
+    void writeTo(ByteWriter writer);
+}

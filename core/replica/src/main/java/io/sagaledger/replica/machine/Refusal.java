@@ -1,0 +1,45 @@
+package io.sagaledger.replica.machine;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.CodeTable;
+import io.sagaledger.codec.Coded;
+
+/** Why the runtime, and not the state machine, ended a request. */
+public record Refusal(Kind kind, String detail) {
+    public enum Kind implements Coded {
+        /** The attempt has no effect, ever. */
+        OVERLOADED(1),
+        /** The attempt has no effect, ever. */
+        NO_QUORUM(2),
+        OUTCOME_UNKNOWN(3),
+        SHARD_NOT_FOUND(4),
+        CONFLICT(5);
+
+        private static final CodeTable<Kind> CODES = CodeTable.of(Kind.class);
+
+        private final int code;
+
+        Kind(int code) {
+            this.code = code;
+        }
+
+        @Override
+        public int getCode() {
+            return code;
+        }
+
+        static Kind readFrom(ByteReader reader) {
+            return reader.readCode(CODES);
+        }
+    }
+
+    public void writeTo(ByteWriter writer) {
+        writer.writeCode(kind);
+        writer.writeString(detail);
+    }
+
+    public static Refusal readFrom(ByteReader reader) {
+        return new Refusal(Kind.readFrom(reader), reader.readString());
+    }
+}

@@ -1,0 +1,94 @@
+package io.sagaledger.replica.machine;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.Snapshot;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deterministic state machine of one shard. Only {@code beginEntry}, {@code activateFeatureLevel} and the {@code apply} methods change
+ * replicated state, and that state never depends on {@code respond} or on reads. Its outputs are {@link Effect} values.
+ */
+public interface ReplicatedStateMachine {
+    /** Starts a log entry. A greater {@code epoch} than before transfers ownership to {@code ownerSite}. */
+    void beginEntry(long timeMillis, int ownerSite, long epoch);
+
+    /** Returns the level whose rules apply. An empty state has level 1, because a log of that level may follow. */
+    int getFeatureLevel();
+
+    /** Returns the level that the control shard has finalized, as far as this shard knows, or 0. The owner activates it. */
+    int getFinalizedFeatureLevel();
+
+    /** Applies the rules of {@code level}, which exceeds the present level, from the next command on. */
+    void activateFeatureLevel(int level);
+
+    /**
+     * Loads into the CPU cache what executing about a hundred requests and messages will access, with overlapping cache misses. It is
+     * optional, changes no state and does not advance the readers.
+     */
+    void prefetchCommands(List<? extends MachineRequest> requests, List<ByteReader> messages);
+
+    /** Applies a write, and returns its result if {@code respond}. The owner has checked that the key of a keyed write is unused. */
+    @Nullable
+    ApplyResult applyWrite(Principal principal, MachineRequest write, boolean respond);
+
+    /** Applies the next message of the channel from {@code sourceShard}. */
+    void applyMessage(int sourceShard, ByteReader message);
+
+    /** Fires up to {@code maxCount} due timers in deadline order, unless {@code epoch} is stale. */
+    void applyTimers(long epoch, int maxCount);
+
+    /** Returns the log time at which the next timer is due, or {@link Long#MAX_VALUE}, in constant time. */
+    long getNextTimerMillis();
+
+    ApplyResult executeRead(Principal principal, MachineRequest read);
+
+    /** Captures this shard's part of a query at a consistent cut. */
+    ApplyResult captureCut(Principal principal, CutRequest query);
+
+    /** Returns whether {@code message}, from an outbox, changes the result of {@code query} if it is in its channel at the cut. */
+    boolean affectsCut(CutRequest query, ByteReader message);
+
+    /** Returns the hash under which the owner reserves the key of a keyed write until it is applied. */
+    long hashKey(MachineRequest write);
+
+    /** Returns what memory tells of the key of a keyed write. {@code mightContain} tests a hash against the history's filters. */
+    KeyUsage checkKey(long keyHash, MachineRequest write, LongPredicate mightContain);
+
+    /** Answers a write whose key was in use with the original's result. {@link ApplyResult.Resubmit} means that there is none. */
+    ApplyResult resolveRetry(Principal principal, MachineRequest write);
+
+    /** Returns the shard to which applying {@code write} starts a message exchange, or -1. */
+    int getDestinationShard(MachineRequest write);
+
+    /** Returns the calls that a new owner must make, the most urgent first. */
+    List<EndpointCall> listEndpointCalls();
+
+    /** Returns whether {@code call} still needs an answer. */
+    boolean isPending(EndpointCall call);
+
+    /** Returns how many operations are in flight. The owner limits it by refusing the writes that have a destination shard. */
+    long getInFlightCount();
+
+    /** Returns the approximate heap size of the tables, which is the most that a snapshot can copy. */
+    long estimateTableBytes();
+
+    /** Returns the present settings, in constant time. */
+    MachineSettings getSettings();
+
+    /** Returns the counters without scanning a table. */
+    MachineStatistics getStatistics();
+
+    /** Returns the log time before which keys are forgotten. */
+    long getKeyCutoffMillis();
+
+    /** Returns the log time before which history may be deleted, or {@link Long#MIN_VALUE}. */
+    long getHistoryCutoffMillis();
+
+    /** Returns, in constant time, a running hash of every state change since level 2 was activated. A snapshot preserves it. */
+    long getStateHash();
+
+    /** Captures the state in a time that is short enough for the apply thread. */
+    Snapshot takeSnapshot();
+}

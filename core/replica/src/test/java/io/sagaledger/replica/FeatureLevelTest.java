@@ -1,0 +1,132 @@
+package io.sagaledger.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.consensus.GroupStatus;
+import io.sagaledger.consensus.LogEntry;
+import io.sagaledger.consensus.NodeIds;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FeatureLevelTest {
+    private final List<String> proposals = new ArrayList<>();
+    private final List<byte[]> frames = new ArrayList<>();
+    private long nowNanos;
+    private long lastIndex;
+    private int finalizedLevel;
+
+    @Test
+    void activatesLevel2OnceOnIdleShard() {
+        ShardHost host = startOwner(FeatureLevelConfig.DEFAULT);
+        applyEntry(host, "");
+        applyEntry(host, "100102");
+
+        assertThat(proposals).containsExactly("100102");
+        assertThat(host.getReplicaStatuses().getFirst().featureLevel()).isEqualTo(2);
+    }
+
+    @Test
+    void activatesInitialLevelOfNewCluster() {
+        startOwner(new FeatureLevelConfig(1, 3, 3));
+
+        assertThat(proposals).containsExactly("100103");
+    }
+
+    @Test
+    void activatesSupportedLevelOnlyOnceItIsFinalized() {
+        ShardHost host = startOwner(new FeatureLevelConfig(1, 3, 2));
+        applyEntry(host, "100102");
+        assertThat(proposals).containsExactly("100102");
+
+        finalizedLevel = 3;
+        applyEntry(host, "");
+
+        assertThat(proposals).containsExactly("100102", "100103");
+    }
+
+    @Test
+    void stopsAtUnsupportedLevelInLogBeforeDecodingItsCommands() {
+        ShardHost host = startReplica(FeatureLevelConfig.DEFAULT);
+
+        assertThatThrownBy(() -> applyEntry(host, "100103" + "7f00"))
+                .isInstanceOf(UnsupportedFeatureLevelException.class)
+                .hasMessageContaining("log of shard=0 has featureLevel=3, but this node supports levels 1 to 2");
+    }
+
+    @Test
+    void stopsAtLevel1EntryIfItNoLongerSupportsThatLevel() {
+        ShardHost host = startReplica(new FeatureLevelConfig(2, 3, 2));
+
+        assertThatThrownBy(() -> applyEntry(host, "0501")).hasMessageContaining("has featureLevel=1");
+    }
+
+    @Test
+    void stopsAtUnsupportedLevelInCheckpoint() {
+        assertThatThrownBy(() -> restoreChunks("000003"))
+                .isInstanceOf(UnsupportedFeatureLevelException.class)
+                .hasMessageContaining("checkpoint of shard=0 has featureLevel=3");
+    }
+
+    @Test
+    void opensChannelsOfLevel1CheckpointAndWritesThemAfterLevelChunk() {
+        String[] channelChunks = {"00" + "02" + "0506", "0000", "0401" + "03aabbcc"};
+        List<String> written = new ArrayList<>();
+
+        restoreChunks(channelChunks)
+                .takeSnapshot(_ -> {})
+                .writeChunks(chunk -> written.add(HexFormat.of().formatHex(chunk.toByteArray())));
+
+        assertThat(written).startsWith("000001").endsWith(channelChunks).hasSize(4);
+    }
+
+    @Test
+    void sendsStateHashesOnlyFromLevel2() {
+        ShardHost host = startReplica(FeatureLevelConfig.DEFAULT);
+        applyEntry(host, "");
+        assertThat(frames).isEmpty();
+
+        applyEntry(host, "100102");
+
+        assertThat(frames).hasSize(NodeIds.SITE_COUNT - 1);
+    }
+
+    private static RuntimeState restoreChunks(String... chunks) {
+        var iterator = List.of(chunks).iterator();
+        return RuntimeState.restore(
+                0,
+                FeatureLevelConfig.DEFAULT,
+                () -> new ByteReader(HexFormat.of().parseHex(iterator.next())));
+    }
+
+    private ShardHost startReplica(FeatureLevelConfig levels) {
+        var host = new ShardHost(
+                new HostConfig(0, 0, 1, 1, 1, 1 << 20, 1, 1, levels),
+                Topology.createUniform(1, 1, 1),
+                Stubs.createProtocol(() -> finalizedLevel),
+                Stubs.createEnvironment(
+                        () -> nowNanos, payload -> proposals.add(HexFormat.of().formatHex(payload)), frames::add));
+        host.addReplica(0, Stubs.createStore(_ -> {}));
+        return host;
+    }
+
+    private ShardHost startOwner(FeatureLevelConfig levels) {
+        ShardHost host = startReplica(levels);
+        host.onStatusChanged(0, new GroupStatus(1, 0, Long.MAX_VALUE, true, false, 0, false));
+        applyEntry(host, "");
+        return host;
+    }
+
+    private void applyEntry(ShardHost host, String payload) {
+        lastIndex++;
+        nowNanos += Duration.ofSeconds(1).toNanos();
+        host.onCommitted(
+                0,
+                new LogEntry(1, lastIndex, lastIndex * 1000, 0, HexFormat.of().parseHex(payload)));
+        host.flushOutput();
+    }
+}

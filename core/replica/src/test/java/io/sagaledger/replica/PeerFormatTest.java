@@ -1,0 +1,98 @@
+package io.sagaledger.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.Coded;
+import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.Refusal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** Pins the bytes of the messages between workers. */
+class PeerFormatTest {
+    @Test
+    void pinsEnumCodes() {
+        assertThat(describeCodes(MessageType.values()))
+                .isEqualTo(
+                        "PING=1 PONG=2 CALL=3 REPLY=4 FORWARD=5 REFUSAL=6 PROPOSE_CUT=7 STATE_HASH=8 CHANNEL_MESSAGE=9 "
+                                + "CHANNEL_PROBE=10 CHANNEL_POSITION=11 RELAY_OFFER=12 RELAY_REQUEST=13 RELAYED_MESSAGE=14");
+        assertThat(describeCodes(ForwardRefusal.values())).isEqualTo("UNAVAILABLE=1 OVERLOADED=2");
+        assertThat(describeCodes(Refusal.Kind.values()))
+                .isEqualTo("OVERLOADED=1 NO_QUORUM=2 OUTCOME_UNKNOWN=3 SHARD_NOT_FOUND=4 CONFLICT=5");
+    }
+
+    @Test
+    void pinsFrame() {
+        List<byte[]> frames = new ArrayList<>();
+        var context = new HostContext(
+                Stubs.CONFIG,
+                Topology.createUniform(5, 1, 1),
+                Stubs.PROTOCOL,
+                Stubs.createEnvironment(() -> 0, _ -> {}, frames::add));
+
+        new ForwardedWrite(0, 9, 4, new Principal(1, 2), new TestRequest(3))
+                .writeTo(context.beginMessage(1, MessageType.FORWARD, 2));
+        new ChannelMessage(1, 300, new ByteReader(new byte[] {7}))
+                .writeTo(context.beginMessage(1, MessageType.CHANNEL_MESSAGE, 3));
+        context.sendFrames();
+
+        assertThat(frames.stream().map(HexFormat.of()::formatHex))
+                .containsExactly("00" + "0100000000000000" + "01"
+                        + "10000000" + "0502" + "0900000000000000" + "04" + "0102" + "010103"
+                        + "07000000" + "0903" + "01" + "ac02" + "0107");
+    }
+
+    @Test
+    void pinsCalls() {
+        assertCall(new Call.Execute(new Principal(1, 2), new TestRequest(3)), "00" + "0102" + "010103");
+        assertCall(new Call.OpenCut(new Principal(1, 2), new TestRequest(3)), "01" + "0102" + "010103");
+        assertCall(new Call.CaptureCut(1, 2), "02" + "0100000000000000" + "02");
+        assertCall(new Call.AwaitMessages(new long[] {5, 6}), "03" + "020506");
+        assertCall(new Call.GetStatus(), "04");
+    }
+
+    @Test
+    void pinsReplies() {
+        assertReply(new Reply.Executed(new TestResponse(3)), "00" + "020103");
+        assertReply(Reply.Failed.INTERRUPTED, "01" + "01");
+        assertReply(new Reply.CutOpened(1, 2, 3), "02" + "01" + "0200000000000000" + "03");
+        assertReply(
+                new Reply.CutCaptured(
+                        new TestResponse(3), new long[] {5}, List.of(new Reply.OutboxMessage(1, 2, new byte[] {7}))),
+                "03" + "020103" + "0105" + "01" + "01020107");
+        assertReply(new Reply.MessagesApplied(), "04");
+        assertReply(Reply.createRefusal(Refusal.Kind.NO_QUORUM, "x"), "05" + "02" + "0178");
+    }
+
+    private static void assertCall(Call call, String expectedHex) {
+        assertThat(encode(call::writeTo)).isEqualTo(expectedHex);
+        assertThat(encode(Call.readFrom(new ByteReader(HexFormat.of().parseHex(expectedHex)), Stubs.PROTOCOL)::writeTo))
+                .isEqualTo(expectedHex);
+    }
+
+    private static void assertReply(Reply reply, String expectedHex) {
+        assertThat(encode(reply::writeTo)).isEqualTo(expectedHex);
+        assertThat(encode(
+                        Reply.readFrom(new ByteReader(HexFormat.of().parseHex(expectedHex)), Stubs.PROTOCOL)::writeTo))
+                .isEqualTo(expectedHex);
+    }
+
+    private static String encode(Consumer<ByteWriter> encoder) {
+        ByteWriter writer = new ByteWriter();
+        encoder.accept(writer);
+        return HexFormat.of().formatHex(writer.toByteArray());
+    }
+
+    private static String describeCodes(Coded[] constants) {
+        return Arrays.stream(constants)
+                .map(constant -> constant + "=" + constant.getCode())
+                .collect(Collectors.joining(" "));
+    }
+}

@@ -1,0 +1,47 @@
+package io.sagaledger.replica;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.replica.machine.CutRequest;
+import io.sagaledger.replica.machine.Idempotency;
+import io.sagaledger.replica.machine.Sharding;
+import io.sagaledger.replica.machine.WorkClass;
+import java.util.Set;
+
+/** A request of the test application, encoded as the code 1, the length 1 and {@code value}. */
+record TestRequest(int value, boolean capturesSnapshot) implements CutRequest {
+    TestRequest(int value) {
+        this(value, false);
+    }
+
+    static TestRequest readFrom(ByteReader reader) {
+        reader.skipBytes(1);
+        return new TestRequest(reader.readSlice().readByte());
+    }
+
+    @Override
+    public WorkClass getWorkClass() {
+        return WorkClass.NEW_WRITE;
+    }
+
+    @Override
+    public Idempotency getIdempotency() {
+        return Idempotency.NATURAL;
+    }
+
+    @Override
+    public int getShard(Sharding sharding) {
+        return 0;
+    }
+
+    @Override
+    public Set<Integer> getShards(Sharding sharding) {
+        return Set.of(0);
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.writeByte(1);
+        writer.writeBytes(new byte[] {(byte) value});
+    }
+}

@@ -1,0 +1,24 @@
+package io.sagaledger.replica;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.replica.machine.MachineResponse;
+
+/** A response of the test application, encoded as the code 2, the length 1 and {@code value}. */
+record TestResponse(int value) implements MachineResponse {
+    static TestResponse readFrom(ByteReader reader) {
+        reader.skipBytes(1);
+        return new TestResponse(reader.readSlice().readByte());
+    }
+
+    @Override
+    public boolean isProblem() {
+        return false;
+    }
+
+    @Override
+    public void writeTo(ByteWriter writer) {
+        writer.writeByte(2);
+        writer.writeBytes(new byte[] {(byte) value});
+    }
+}

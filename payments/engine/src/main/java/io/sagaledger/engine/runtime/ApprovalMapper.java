@@ -1,0 +1,42 @@
+package io.sagaledger.engine.runtime;
+
+import io.sagaledger.engine.ApprovalTask;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.replica.EndpointBatch;
+import java.util.List;
+import java.util.Map;
+
+/** Maps the runtime's endpoint calls to approval batches, and verdicts to the writes that the owner logs. */
+final class ApprovalMapper {
+    private ApprovalMapper() {}
+
+    static ApprovalBatch createBatch(EndpointBatch calls) {
+        Settings.Participant participant = ((Settings) calls.settings())
+                .participants().values().stream()
+                        .filter(candidate -> candidate.id() == calls.participantId())
+                        .findFirst()
+                        .orElseThrow();
+        List<ApprovalBatch.Line> lines = calls.lines().stream()
+                .map(line -> new ApprovalBatch.Line((ApprovalTask) line.call(), line.epoch()))
+                .toList();
+        return new ApprovalBatch(participant, calls.site(), calls.leaseExpiryNanos(), lines);
+    }
+
+    static EndpointBatch.Outcome mapVerdict(EndpointBatch.Line line, Map<TransferId, ApprovalBatch.Verdict> verdicts) {
+        ApprovalTask task = (ApprovalTask) line.call();
+        if (task.cancel()) {
+            return new EndpointBatch.Outcome(true, new Request.RecordCancelDelivered(task.id(), line.epoch()));
+        }
+        ApprovalBatch.Verdict verdict = verdicts.get(task.id());
+        return switch (verdict) {
+            case null -> EndpointBatch.Outcome.UNANSWERED;
+            case PENDING -> new EndpointBatch.Outcome(true, null);
+            case APPROVED, DECLINED ->
+                new EndpointBatch.Outcome(
+                        true,
+                        new Request.SubmitVerdict(task.id(), verdict == ApprovalBatch.Verdict.APPROVED, line.epoch()));
+        };
+    }
+}
