@@ -87,10 +87,10 @@ class ClientCommandsTest {
         assertThat(transfer.get("fee").asInt()).isEqualTo(7);
         assertThat(runJson(SUCCESS, "transfer get " + id)).isEqualTo(transfer);
         assertThat(runCommand(SUCCESS, "transfer get order --payer 2010")).contains(id, "settle");
-        assertThat(runJson(SUCCESS, "transfer refund --amount 5 --key refund " + id)
-                        .get("payee")
-                        .asInt())
-                .isEqualTo(2010);
+        JsonNode refund = runJson(SUCCESS, "transfer refund --amount 5 --key refund " + id);
+        assertThat(refund.get("payee").asInt()).isEqualTo(2010);
+        assertThat(refund.path("kind").asText()).isEqualTo("refund");
+        assertThat(refund.path("refund_of").asText()).isEqualTo(id);
         assertThat(runJson(REFUSED, create + "--amount 501 --key order")
                         .get("code")
                         .asText())

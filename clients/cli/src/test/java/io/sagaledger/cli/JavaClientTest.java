@@ -3,6 +3,7 @@ package io.sagaledger.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.client.Account;
+import io.sagaledger.client.EventPage;
 import io.sagaledger.client.NewAccount;
 import io.sagaledger.client.NewTransfer;
 import io.sagaledger.client.SagaledgerClient;
@@ -11,6 +12,8 @@ import io.sagaledger.devcluster.LocalCluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,6 +22,43 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(300)
 class JavaClientTest {
     private static final int TRANSFER_COUNT = 2000;
+
+    @Test
+    void pagesThroughEventsAndReadsLocally() throws Exception {
+        SharedCluster.getReadyCluster();
+        try (SagaledgerClient client = SharedCluster.createClient()) {
+            client.createAccount(new NewAccount(1030, "PLN", 0)).join();
+            String cursor = client.listEvents("now", 1).join().cursor();
+            List<String> expectedIds = Stream.of("first", "second", "third")
+                    .map(key -> client.deposit(1030, key, 5).join().id())
+                    .toList();
+
+            List<Transfer> events = new ArrayList<>();
+            for (EventPage page = client.listEvents(cursor, 1).join();
+                    !page.transfers().isEmpty();
+                    page = client.listEvents(page.cursor(), 1).join()) {
+                events.addAll(page.transfers());
+            }
+
+            assertThat(events)
+                    .filteredOn(event -> event.payee() == 1030)
+                    .extracting(Transfer::id)
+                    .isEqualTo(expectedIds);
+            assertThat(client.withLocalReads().getAccount(1030).join().balance())
+                    .isEqualTo(15);
+            assertThat(client.withLocalReads().getAccounts(List.of(1030L)).join())
+                    .hasSize(1);
+        }
+    }
+
+    @Test
+    void addressesParticipantWhoseNameIsARelativePath() throws Exception {
+        SharedCluster.getReadyCluster();
+        try (SagaledgerClient client = SharedCluster.createClient()) {
+            assertThat(client.putParticipant("..", null).join().name()).isEqualTo("..");
+            assertThat(client.createToken("..").join().token()).isNotEmpty();
+        }
+    }
 
     @ParameterizedTest
     @CsvSource({"kill, 1000", "pause, 1010", "partition, 1020"})

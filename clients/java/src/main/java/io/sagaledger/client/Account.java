@@ -1,10 +1,12 @@
 package io.sagaledger.client;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An account. Amounts are in minor units.
  *
+ * @param status null only if a newer node reports a status that this client does not know
  * @param balance the available balance, which excludes {@code held}
  * @param sequence the sequence of the newest entry, or null in a multi-account read
  */
@@ -18,8 +20,11 @@ public record Account(
         @Nullable Limits limits) {
     /** A frozen account can be credited but not debited. */
     public enum Status {
+        @JsonProperty("open")
         OPEN,
+        @JsonProperty("frozen")
         FROZEN,
+        @JsonProperty("closed")
         CLOSED
     }
 

@@ -6,14 +6,14 @@ import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The settings of a {@link SagaledgerClient}.
  *
- * @param nodes base URLs in order of preference; include several sites for failover
+ * @param nodes base URLs, which may have a path, in order of preference; include several sites for failover
  * @param retryTimeout how long an operation is retried before it fails
  * @param maxOutstanding further operations block their caller until one finishes
  */
@@ -23,20 +23,12 @@ public record ClientConfig(
         Duration retryTimeout,
         int maxOutstanding,
         @Nullable SSLContext sslContext) {
-    private static final int MAX_PORT = 65_535;
-
     public ClientConfig {
         if (nodes.isEmpty()) {
             throw new IllegalArgumentException("nodes must contain at least one URL");
         }
-        for (URI node : nodes) {
-            if (node.getHost() == null || !Set.of("http", "https").contains(String.valueOf(node.getScheme()))) {
-                throw new IllegalArgumentException("node=%s is not an http or https URL".formatted(node));
-            }
-            if (node.getPort() > MAX_PORT) {
-                throw new IllegalArgumentException("node=%s has a port above %d".formatted(node, MAX_PORT));
-            }
-        }
+        nodes.forEach(ApiUrls::checkBaseUrl);
+        Objects.requireNonNull(retryTimeout, "retryTimeout");
         if (maxOutstanding < 1) {
             throw new IllegalArgumentException("maxOutstanding=%d must be at least 1".formatted(maxOutstanding));
         }
@@ -56,12 +48,15 @@ public record ClientConfig(
 
     /** Trusts only the certificates in a PEM file, such as the authority that {@code sagaledger init} made. */
     public ClientConfig withCaCertificate(Path pemFile) throws IOException {
-        return new ClientConfig(
-                nodes,
-                token,
-                retryTimeout,
-                maxOutstanding,
-                TlsTrust.loadAuthorities(pemFile).sslContext());
+        return withSslContext(TlsTrust.loadAuthorities(pemFile).sslContext());
+    }
+
+    public ClientConfig withSslContext(SSLContext context) {
+        return new ClientConfig(nodes, token, retryTimeout, maxOutstanding, context);
+    }
+
+    public ClientConfig withMaxOutstanding(int operationCount) {
+        return new ClientConfig(nodes, token, retryTimeout, operationCount, sslContext);
     }
 
     /** Returns the builder of an HTTP/1.1 client that trusts the configured certificates. */

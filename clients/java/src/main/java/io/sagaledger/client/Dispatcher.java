@@ -1,14 +1,9 @@
 package io.sagaledger.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
-import java.io.IOException;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +13,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 
 /** Sends operations in batches to the first ready node, each batch on its own virtual thread, and retries them. */
 final class Dispatcher implements AutoCloseable {
@@ -38,11 +32,7 @@ final class Dispatcher implements AutoCloseable {
 
     Dispatcher(ClientConfig config) {
         this.config = config;
-        boolean tls = config.nodes().getFirst().getScheme().equals("https");
-        HttpClient.Builder builder = config.createHttpClientBuilder()
-                .connectTimeout(CONNECT_TIMEOUT)
-                .version(tls ? HttpClient.Version.HTTP_2 : HttpClient.Version.HTTP_1_1);
-        http = builder.build();
+        http = config.createHttpClientBuilder().connectTimeout(CONNECT_TIMEOUT).build();
         nodes = config.nodes().stream()
                 .map(url -> new NodeConnection(http, url, config.token()))
                 .toList();
@@ -54,33 +44,47 @@ final class Dispatcher implements AutoCloseable {
                 TimeUnit.MILLISECONDS);
     }
 
-    <T> CompletableFuture<T> submitLine(String line, Operation.Kind kind, Class<T> resultType) {
-        Operation<T> operation = startOperation(line, kind, resultType);
+    <T> CompletableFuture<T> submitLine(byte[] json, Operation.Kind kind, Operation.ResultReader<T> reader) {
+        Operation<T> operation = startOperation(json, kind, reader);
         enqueueOperation(operation);
         return operation.getResult();
     }
 
     /** Sends a request for which no batch operation exists. {@code json} may be empty. */
     <T> CompletableFuture<T> submitRequest(
-            String method, String path, String json, Operation.Kind kind, Class<T> resultType) {
-        Operation<T> operation = startOperation(json, kind, resultType);
-        var request = new NodeConnection.Request(method, path, "application/json", json.getBytes(UTF_8));
+            String method, String path, byte[] json, Operation.Kind kind, Operation.ResultReader<T> reader) {
+        Operation<T> operation = startOperation(json, kind, reader);
+        var request = new NodeConnection.Request(method, path, "application/json", BodyPublishers.ofByteArray(json));
         scheduleTask(0, () -> sendRequest(request, operation));
         return operation.getResult();
     }
 
-    private <T> Operation<T> startOperation(String line, Operation.Kind kind, Class<T> resultType) {
-        permits.acquireUninterruptibly();
-        Operation<T> operation = new Operation<>(line, kind, resultType, config.retryTimeout());
-        outstanding.add(operation);
-        var unused = operation.getResult().whenComplete((result, failure) -> {
-            outstanding.remove(operation);
-            permits.release();
-        });
+    /** The operation has already failed if the client is closed, or if the thread was interrupted while it waited. */
+    private <T> Operation<T> startOperation(byte[] json, Operation.Kind kind, Operation.ResultReader<T> reader) {
+        Operation<T> operation = new Operation<>(json, kind, reader, config.retryTimeout(), this::releasePermit);
+        try {
+            // Only a call that would block responds to an interrupt.
+            if (!permits.tryAcquire()) {
+                permits.acquire();
+            }
+            outstanding.add(operation);
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            operation.failOperation(SagaledgerException.createNotSent(
+                    "interrupted",
+                    "The thread was interrupted while it waited for maxOutstanding=" + config.maxOutstanding(),
+                    exception));
+        }
         if (timer.isShutdown()) {
-            operation.getResult().completeExceptionally(new IllegalStateException("The client is closed."));
+            operation.failOperation(new IllegalStateException("The client is closed."));
         }
         return operation;
+    }
+
+    private void releasePermit(Operation<?> operation) {
+        if (outstanding.remove(operation)) {
+            permits.release();
+        }
     }
 
     private synchronized void enqueueOperation(Operation<?> operation) {
@@ -99,53 +103,10 @@ final class Dispatcher implements AutoCloseable {
         return batch;
     }
 
-    private void sendBatch(List<Operation<?>> batch) {
-        if (batch.isEmpty()) {
-            return;
-        }
-        BitSet unanswered = new BitSet();
-        unanswered.set(0, batch.size());
-        try {
-            String ndjson = batch.stream().map(Operation::getLine).collect(Collectors.joining("\n", "", "\n"));
-            var request = new NodeConnection.Request(
-                    "POST", "/v1/batch?steps=true", "application/x-ndjson", ndjson.getBytes(UTF_8));
-            selectNode().sendRequest(request, parser -> readResults(parser, batch, unanswered));
-        } catch (SagaledgerException failure) {
-            unanswered.stream().forEach(index -> retryLine(batch.get(index), failure));
-        }
-    }
-
-    private void readResults(JsonParser parser, List<Operation<?>> batch, BitSet unanswered) throws IOException {
-        while (parser.nextToken() == JsonToken.START_OBJECT) {
-            readResult(parser, batch, unanswered);
-        }
-        if (!unanswered.isEmpty()) {
-            throw new IOException("the response lacks %d results".formatted(unanswered.cardinality()));
-        }
-    }
-
-    /** Relies on the API's field order, in which {@code index} and {@code status} precede {@code body}. */
-    private void readResult(JsonParser parser, List<Operation<?>> batch, BitSet unanswered) throws IOException {
-        int index = -1;
-        int status = 0;
-        for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
-            parser.nextToken();
-            switch (field) {
-                case "index" -> index = parser.getIntValue();
-                case "status" -> status = parser.getIntValue();
-                case "body" -> {
-                    if (index < 0 || status == 0 || !unanswered.get(index)) {
-                        throw new IOException("unexpected result with index=%d status=%d".formatted(index, status));
-                    }
-                    if (status == 200) {
-                        batch.get(index).readResult(parser);
-                    } else {
-                        retryLine(batch.get(index), SagaledgerException.fromProblem(status, parser.readValueAsTree()));
-                    }
-                    unanswered.clear(index);
-                }
-                default -> parser.skipChildren();
-            }
+    private void sendBatch(List<Operation<?>> operations) {
+        operations.removeIf(Operation::isFinished);
+        if (!operations.isEmpty()) {
+            new Batch(operations, this::retryLine).sendTo(selectNode());
         }
     }
 
@@ -155,7 +116,9 @@ final class Dispatcher implements AutoCloseable {
 
     private void sendRequest(NodeConnection.Request request, Operation<?> operation) {
         try {
-            selectNode().sendRequest(request, operation::readResult);
+            if (operation.beginAttempt()) {
+                selectNode().sendRequest(request, operation::readResult);
+            }
         } catch (SagaledgerException failure) {
             operation.retryOrFail(
                     failure, delayMillis -> scheduleTask(delayMillis, () -> sendRequest(request, operation)));
@@ -180,9 +143,13 @@ final class Dispatcher implements AutoCloseable {
         synchronized (this) {
             timer.shutdownNow();
         }
+        var failure =
+                SagaledgerException.createOutcomeUnknown("The client was closed before the operation finished.", null);
+        List<Operation<?>> unfinished = List.copyOf(outstanding);
+        unfinished.forEach(operation -> operation.failOperation(failure));
         http.shutdownNow();
-        var failure = new SagaledgerException(
-                504, SagaledgerException.OUTCOME_UNKNOWN, "The client was closed before the operation finished.");
-        outstanding.forEach(operation -> operation.getResult().completeExceptionally(failure));
+        // The newest dependent stage runs first, so this does not wait for the caller's continuations.
+        unfinished.forEach(operation ->
+                operation.getResult().handle((result, thrown) -> true).join());
     }
 }

@@ -1,14 +1,16 @@
 package io.sagaledger.client;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Entries of one account, newest first. {@code nextCursor} is null on the last page. */
-public record EntryPage(List<Entry> entries, @Nullable String nextCursor) {
+public record EntryPage(
+        List<Entry> entries, @JsonInclude @Nullable String nextCursor) {
     /** One change of the account, with the balances after it. */
     public record Entry(
             long sequence,
-            @Nullable String transferId,
+            @JsonInclude @Nullable String transferId,
             String type,
             long amount,
             long balance,

@@ -1,7 +1,6 @@
 package io.sagaledger.client;
 
 import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
@@ -17,11 +16,12 @@ import javax.net.ssl.SSLHandshakeException;
 
 /** The HTTP requests to one node. Probes the node while requests wait, because a dead site resets no connection. */
 final class NodeConnection {
+    private static final int MAX_PROBLEM_BYTES = 64 * 1024;
     private static final Duration PROBE_TIMEOUT = Duration.ofMillis(1500);
     /** Exceeds the longest time for which a node waits for a saga. */
     private static final Duration EXCHANGE_TIMEOUT = Duration.ofSeconds(75);
 
-    record Request(String method, String path, String contentType, byte[] body) {}
+    record Request(String method, String path, String contentType, HttpRequest.BodyPublisher body) {}
 
     @FunctionalInterface
     interface BodyReader {
@@ -48,10 +48,10 @@ final class NodeConnection {
 
     /** Sends a request and blocks until {@code reader} has consumed the response. */
     void sendRequest(Request content, BodyReader reader) {
-        HttpRequest.Builder request =
-                HttpRequest.newBuilder(baseUrl.resolve(content.path())).header("Authorization", authorization);
-        request.method(content.method(), HttpRequest.BodyPublishers.ofByteArray(content.body()));
-        if (content.body().length > 0) {
+        HttpRequest.Builder request = createRequest(content.path())
+                .header("Authorization", authorization)
+                .method(content.method(), content.body());
+        if (content.body().contentLength() > 0) {
             request.header("Content-Type", content.contentType());
         }
         openExchanges.put(Thread.currentThread(), System.nanoTime());
@@ -67,23 +67,32 @@ final class NodeConnection {
             }
         } catch (ConnectException | HttpConnectTimeoutException | SSLHandshakeException exception) {
             ready = false;
-            throw new SagaledgerException(503, "unreachable", "Cannot connect to %s: %s".formatted(baseUrl, exception));
-        } catch (IOException | InterruptedException exception) {
+            throw SagaledgerException.createNotSent(
+                    "unreachable", "Cannot connect to %s: %s".formatted(baseUrl, exception), exception);
+        } catch (SagaledgerException problem) {
+            throw problem;
+        } catch (IOException | InterruptedException | RuntimeException exception) {
             ready = false;
-            throw new SagaledgerException(
-                    504, SagaledgerException.OUTCOME_UNKNOWN, "No response from %s: %s".formatted(baseUrl, exception));
+            throw SagaledgerException.createOutcomeUnknown(
+                    "No response from %s: %s".formatted(baseUrl, exception), exception);
         } finally {
             openExchanges.remove(Thread.currentThread());
         }
     }
 
     private static SagaledgerException readProblem(int status, InputStream body) throws IOException {
-        JsonNode problem = ApiJson.MAPPER.readTree(body);
+        SagaledgerException problem = SagaledgerException.fromResponse(status, body.readNBytes(MAX_PROBLEM_BYTES));
         // A proxy can answer 503 after it has forwarded the request, so only a node's own 503 rules out an effect.
-        if (status == 503 && !problem.path("code").asText().equals("no_quorum")) {
+        if (status == 503 && !problem.getCode().equals("no_quorum")) {
             throw new IOException("status=503 without code=no_quorum");
         }
-        return SagaledgerException.fromProblem(status, problem);
+        return problem;
+    }
+
+    /** Without TLS, HTTP/2 would need an upgrade request, which proxies refuse. */
+    private HttpRequest.Builder createRequest(String path) {
+        return HttpRequest.newBuilder(ApiUrls.appendPath(baseUrl, path))
+                .version(ApiUrls.usesTls(baseUrl) ? HttpClient.Version.HTTP_2 : HttpClient.Version.HTTP_1_1);
     }
 
     void probeReadiness() {
@@ -92,9 +101,7 @@ final class NodeConnection {
         }
         long probeNanos = System.nanoTime();
         abortExchanges(probeNanos - EXCHANGE_TIMEOUT.toNanos());
-        HttpRequest request = HttpRequest.newBuilder(baseUrl.resolve("/readyz"))
-                .timeout(PROBE_TIMEOUT)
-                .build();
+        HttpRequest request = createRequest("/readyz").timeout(PROBE_TIMEOUT).build();
         var unused = http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
                 .whenComplete((response, failure) -> {
                     ready = failure == null && response.statusCode() == 200;

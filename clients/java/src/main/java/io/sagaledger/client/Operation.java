@@ -3,12 +3,16 @@ package io.sagaledger.client;
 import com.fasterxml.jackson.core.JsonParser;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
-/** One batch line or request body across its attempts. One thread at a time uses it. */
-final class Operation<T> {
+/** One batch line or request body across its attempts. Thread-safe; no code of the caller runs under its lock. */
+final class Operation<T> implements CancellableWork {
     private static final long MIN_BACKOFF_MILLIS = 50;
     private static final long MAX_BACKOFF_MILLIS = 2000;
 
@@ -19,52 +23,168 @@ final class Operation<T> {
         NON_IDEMPOTENT_WRITE
     }
 
-    private final String line;
+    @FunctionalInterface
+    interface ResultReader<T> {
+        T readResult(JsonParser parser) throws IOException;
+    }
+
+    private enum Phase {
+        /** No node has an attempt that is still unanswered. */
+        WAITING,
+        SENT,
+        /** Sent, and then cancelled too late: the answer to this attempt ends the operation. */
+        SENT_LAST_ATTEMPT,
+        CANCELLED,
+        FINISHED
+    }
+
+    /** Ends the operation if the caller completes the future, as {@link CompletableFuture#orTimeout} does. */
+    private final class ResultFuture extends OperationFuture<T> {
+        ResultFuture() {
+            super(Operation.this);
+        }
+
+        @Override
+        public boolean complete(T value) {
+            finishOperation(Phase.FINISHED);
+            return super.complete(value);
+        }
+
+        @Override
+        public boolean completeExceptionally(Throwable failure) {
+            finishOperation(Phase.FINISHED);
+            return super.completeExceptionally(failure);
+        }
+    }
+
+    private final byte[] json;
     private final Kind kind;
-    private final Class<T> resultType;
-    private final long deadlineNanos;
-    private final CompletableFuture<T> result = new CompletableFuture<>();
+    private final ResultReader<T> reader;
+    private final long startNanos = System.nanoTime();
+    private final long retryTimeoutNanos;
+    private final Consumer<Operation<?>> onFinished;
+    private final CompletableFuture<T> result = new ResultFuture();
+    private Phase phase = Phase.WAITING;
     private long backoffMillis = MIN_BACKOFF_MILLIS;
     private boolean mayHaveApplied;
 
-    Operation(String line, Kind kind, Class<T> resultType, Duration retryTimeout) {
-        this.line = line;
+    /** Calls {@code onFinished} once, before the future completes. */
+    Operation(
+            byte[] json, Kind kind, ResultReader<T> reader, Duration retryTimeout, Consumer<Operation<?>> onFinished) {
+        this.json = json;
         this.kind = kind;
-        this.resultType = resultType;
-        this.deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
+        this.reader = reader;
+        this.retryTimeoutNanos = TimeUnit.NANOSECONDS.convert(retryTimeout);
+        this.onFinished = onFinished;
     }
 
-    String getLine() {
-        return line;
+    byte[] getJson() {
+        return json;
     }
 
     CompletableFuture<T> getResult() {
         return result;
     }
 
+    synchronized boolean isFinished() {
+        return phase == Phase.CANCELLED || phase == Phase.FINISHED;
+    }
+
+    /** Returns whether the operation may be sent now. */
+    synchronized boolean beginAttempt() {
+        if (result.isDone()) {
+            finishOperation(Phase.FINISHED);
+        }
+        if (isFinished()) {
+            return false;
+        }
+        phase = Phase.SENT;
+        return true;
+    }
+
     /** Binds the parser's next value directly to the result type, and completes the operation with it. */
     void readResult(JsonParser parser) throws IOException {
-        result.complete(parser.readValueAs(resultType));
+        T value = reader.readResult(parser);
+        if (finishOperation(Phase.FINISHED)) {
+            Thread.startVirtualThread(() -> result.complete(value));
+        }
     }
 
     /** Records a failed attempt. Passes a delay in milliseconds to {@code retry}, or fails the operation. */
     void retryOrFail(SagaledgerException failure, LongConsumer retry) {
-        mayHaveApplied |= kind != Kind.READ && failure.isOutcomeUnknown();
-        if (!failure.isRetryable()
-                || System.nanoTime() - deadlineNanos > 0
-                || (mayHaveApplied && kind == Kind.NON_IDEMPOTENT_WRITE)) {
-            // A later refusal does not resolve an earlier attempt whose outcome is unknown.
-            result.completeExceptionally(
-                    mayHaveApplied
-                            ? new SagaledgerException(
-                                    504,
-                                    SagaledgerException.OUTCOME_UNKNOWN,
-                                    "An attempt may have taken effect. The last one ended with " + failure.getMessage())
-                            : failure);
-            return;
+        long delayMillis;
+        synchronized (this) {
+            if (isFinished()) {
+                return;
+            }
+            mayHaveApplied |= isWriteInFlight() && failure.isOutcomeUnknown();
+            boolean lastAttempt = phase == Phase.SENT_LAST_ATTEMPT;
+            phase = Phase.WAITING;
+            if (lastAttempt
+                    || !failure.isRetryable()
+                    || System.nanoTime() - startNanos > retryTimeoutNanos
+                    || (mayHaveApplied && kind == Kind.NON_IDEMPOTENT_WRITE)) {
+                // A later refusal does not resolve an earlier attempt whose outcome is unknown.
+                failOperation(
+                        mayHaveApplied
+                                ? SagaledgerException.createOutcomeUnknown(
+                                        "An attempt may have taken effect. The last one ended with "
+                                                + failure.getMessage(),
+                                        failure)
+                                : failure);
+                return;
+            }
+            delayMillis = ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis);
+            backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
         }
-        long delayMillis = ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis);
-        backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
         retry.accept(delayMillis);
+    }
+
+    /** Completes the future on its own virtual thread, so that a continuation that blocks delays no other operation. */
+    void failOperation(RuntimeException failure) {
+        if (finishOperation(Phase.FINISHED)) {
+            // With the wrapper, callbacks get the same exception from this future and from its dependent stages.
+            Thread.startVirtualThread(() -> result.completeExceptionally(new CompletionException(failure)));
+        }
+    }
+
+    @Override
+    public synchronized boolean stopAttempts() {
+        if (isWriteInFlight()) {
+            phase = Phase.SENT_LAST_ATTEMPT;
+            return false;
+        }
+        if (mayHaveApplied) {
+            failOperation(SagaledgerException.createOutcomeUnknown(
+                    "The operation was cancelled after an attempt that may have taken effect.", null));
+            return false;
+        }
+        finishOperation(Phase.CANCELLED);
+        return true;
+    }
+
+    @Override
+    public void cancelFutures() {
+        synchronized (this) {
+            if (phase != Phase.CANCELLED) {
+                return;
+            }
+        }
+        result.completeExceptionally(new CancellationException());
+    }
+
+    private boolean isWriteInFlight() {
+        return kind != Kind.READ && (phase == Phase.SENT || phase == Phase.SENT_LAST_ATTEMPT);
+    }
+
+    /** Returns false if the operation had already finished. */
+    private synchronized boolean finishOperation(Phase finalPhase) {
+        if (isFinished()) {
+            return false;
+        }
+        mayHaveApplied |= isWriteInFlight();
+        phase = finalPhase;
+        onFinished.accept(this);
+        return true;
     }
 }

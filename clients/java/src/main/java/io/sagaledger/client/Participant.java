@@ -1,5 +1,6 @@
 package io.sagaledger.client;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -8,9 +9,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param signingSecret the HMAC key of the requests to {@code approvalUrl}
  */
-public record Participant(String name, @Nullable String approvalUrl, String signingSecret) {
+public record Participant(
+        String name, @JsonInclude @Nullable String approvalUrl, String signingSecret) {
     /** A participant in a listing, with the ids of its valid tokens. */
-    public record Summary(String name, @Nullable String approvalUrl, List<Integer> tokenIds) {}
+    public record Summary(
+            String name, @JsonInclude @Nullable String approvalUrl, List<Integer> tokenIds) {}
 
     /** A new bearer token. The cluster stores only its hash. */
     public record Token(int id, String token) {

@@ -4,8 +4,6 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.net.URLEncoder;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A thread-safe client. It batches concurrent operations, retries them with backoff under the same key, and fails over between
  * nodes. A future fails with {@link SagaledgerException}; a declined transfer is a result, not a failure.
+ *
+ * <p>Cancelling a future, or a stage that depends on it, ends the retries, and returns true only if the operation has no
+ * effect. Completing it, as {@link CompletableFuture#orTimeout} does, also ends the retries, but leaves the outcome unknown.
  */
 public final class SagaledgerClient implements AutoCloseable {
     /** A batch line that is serialized from the caller's record, without an intermediate tree. */
@@ -23,10 +24,23 @@ public final class SagaledgerClient implements AutoCloseable {
             @JsonUnwrapped Record fields,
             @JsonProperty("wait") @Nullable String waitMode) {}
 
+    private static final byte[] NO_BODY = {};
+
     private final Dispatcher dispatcher;
+    private final boolean readsLocally;
 
     public SagaledgerClient(ClientConfig config) {
-        dispatcher = new Dispatcher(config);
+        this(new Dispatcher(config), false);
+    }
+
+    private SagaledgerClient(Dispatcher dispatcher, boolean readsLocally) {
+        this.dispatcher = dispatcher;
+        this.readsLocally = readsLocally;
+    }
+
+    /** Returns a view of this client whose reads need no quorum and may be stale. Closing either closes both. */
+    public SagaledgerClient withLocalReads() {
+        return new SagaledgerClient(dispatcher, true);
     }
 
     public CompletableFuture<Account> createAccount(NewAccount account) {
@@ -82,6 +96,11 @@ public final class SagaledgerClient implements AutoCloseable {
         return submitWrite(new CreationLine("create_hold", hold, null), Transfer.class);
     }
 
+    /** Completes after the hold's first commit. */
+    public CompletableFuture<Transfer> startHold(NewTransfer hold) {
+        return submitWrite(new CreationLine("create_hold", hold, "accepted"), Transfer.class);
+    }
+
     public CompletableFuture<Transfer> acceptHold(String id) {
         return submitWrite(createLine("accept_transfer").put("id", id), Transfer.class);
     }
@@ -117,6 +136,21 @@ public final class SagaledgerClient implements AutoCloseable {
         return submitRead(createLine("get_transfer").put("payer", payer).put("key", key), Transfer.class);
     }
 
+    /**
+     * Reads terminal transfers from the event stream, without waiting for new ones.
+     *
+     * @param cursor that of the previous page, {@code now}, or null for the oldest retained transfer
+     * @param targetCount the page ends at the first cursor after this many transfers, so it can have more
+     */
+    public CompletableFuture<EventPage> listEvents(@Nullable String cursor, int targetCount) {
+        if (targetCount < 1) {
+            throw new IllegalArgumentException("targetCount=%s must be at least 1".formatted(targetCount));
+        }
+        String path = "/v1/events?follow=false" + (cursor == null ? "" : "&cursor=" + ApiUrls.encodeComponent(cursor));
+        return dispatcher.submitRequest(
+                "GET", path, NO_BODY, Operation.Kind.READ, parser -> EventPage.readPage(parser, targetCount));
+    }
+
     /** Sums all currencies at one consistent cut; if {@code deep}, from the account and hold records themselves. */
     public CompletableFuture<Audit> getAudit(boolean deep) {
         return submitGet("/v1/audit?deep=" + deep, Audit.class);
@@ -138,24 +172,24 @@ public final class SagaledgerClient implements AutoCloseable {
 
     public CompletableFuture<Participant.Token> createToken(String participant) {
         String path = getParticipantPath(participant) + "/tokens";
-        return submitRequest("POST", path, "", Operation.Kind.NON_IDEMPOTENT_WRITE, Participant.Token.class);
+        return submitRequest("POST", path, NO_BODY, Operation.Kind.NON_IDEMPOTENT_WRITE, Participant.Token.class);
     }
 
     public CompletableFuture<Participant.Revocation> revokeToken(String participant, int tokenId) {
         String path = getParticipantPath(participant) + "/tokens/" + tokenId;
-        return submitRequest("DELETE", path, "", Operation.Kind.IDEMPOTENT_WRITE, Participant.Revocation.class);
+        return submitRequest("DELETE", path, NO_BODY, Operation.Kind.IDEMPOTENT_WRITE, Participant.Revocation.class);
     }
 
     public CompletableFuture<FeeSchedule> putFee(FeeSchedule fee) {
         Map<String, Number> fields = Map.of("fixed", fee.fixed(), "basis_points", fee.basisPoints());
-        return submitPut("/v1/fees/" + encodeSegment(fee.currency()), fields, FeeSchedule.class);
+        return submitPut("/v1/fees/" + ApiUrls.encodeComponent(fee.currency()), fields, FeeSchedule.class);
     }
 
     public CompletableFuture<List<FeeSchedule>> listFees() {
         return readList("/v1/fees", "fees", FeeSchedule[].class);
     }
 
-    /** Fails unfinished operations with an unknown outcome. */
+    /** Fails unfinished operations with an unknown outcome, without waiting for responses. Repeating it has no effect. */
     @Override
     public void close() {
         dispatcher.close();
@@ -168,8 +202,8 @@ public final class SagaledgerClient implements AutoCloseable {
                 Account.class);
     }
 
-    private <T> CompletableFuture<T> submitRead(Object line, Class<T> type) {
-        return submitLine(line, Operation.Kind.READ, type);
+    private <T> CompletableFuture<T> submitRead(ObjectNode line, Class<T> type) {
+        return submitLine(readsLocally ? line.put("consistency", "local") : line, Operation.Kind.READ, type);
     }
 
     private <T> CompletableFuture<T> submitWrite(Object line, Class<T> type) {
@@ -177,16 +211,19 @@ public final class SagaledgerClient implements AutoCloseable {
     }
 
     private <T> CompletableFuture<T> submitLine(Object line, Operation.Kind kind, Class<T> type) {
-        return completeOnVirtualThread(dispatcher.submitLine(ApiJson.serialize(line), kind, type));
+        return dispatcher.submitLine(ApiJson.serialize(line), kind, parser -> parser.readValueAs(type));
     }
 
     private <T> CompletableFuture<List<T>> readList(String path, String field, Class<T[]> type) {
-        return submitGet(path, JsonNode.class)
-                .thenApply(body -> List.of(ApiJson.MAPPER.convertValue(body.path(field), type)));
+        String suffix = readsLocally ? (path.contains("?") ? "&" : "?") + "consistency=local" : "";
+        return dispatcher.submitRequest("GET", path + suffix, NO_BODY, Operation.Kind.READ, parser -> {
+            JsonNode body = parser.readValueAsTree();
+            return List.of(ApiJson.MAPPER.treeToValue(body.path(field), type));
+        });
     }
 
     private <T> CompletableFuture<T> submitGet(String path, Class<T> type) {
-        return submitRequest("GET", path, "", Operation.Kind.READ, type);
+        return submitRequest("GET", path, NO_BODY, Operation.Kind.READ, type);
     }
 
     private <T> CompletableFuture<T> submitPut(String path, Object fields, Class<T> type) {
@@ -194,21 +231,12 @@ public final class SagaledgerClient implements AutoCloseable {
     }
 
     private <T> CompletableFuture<T> submitRequest(
-            String method, String path, String json, Operation.Kind kind, Class<T> type) {
-        return completeOnVirtualThread(dispatcher.submitRequest(method, path, json, kind, type));
-    }
-
-    /** Lets a caller's continuation block without delaying the rest of its batch. */
-    private static <T> CompletableFuture<T> completeOnVirtualThread(CompletableFuture<T> result) {
-        return result.whenCompleteAsync((value, failure) -> {}, Thread::startVirtualThread);
+            String method, String path, byte[] json, Operation.Kind kind, Class<T> type) {
+        return dispatcher.submitRequest(method, path, json, kind, parser -> parser.readValueAs(type));
     }
 
     private static String getParticipantPath(String name) {
-        return "/v1/participants/" + encodeSegment(name);
-    }
-
-    private static String encodeSegment(String text) {
-        return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
+        return "/v1/participants/" + ApiUrls.encodeComponent(name);
     }
 
     private static ObjectNode createLine(String operation) {

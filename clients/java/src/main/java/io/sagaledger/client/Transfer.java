@@ -1,11 +1,25 @@
 package io.sagaledger.client;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A transfer, hold, refund, deposit or withdrawal. A decline is {@code COMPENSATED} with a {@code reason}. Times are RFC 3339. */
+/**
+ * A transfer, hold, refund, deposit or withdrawal. A decline is {@code COMPENSATED} with a {@code reason}. Times are RFC 3339.
+ *
+ * @param kind {@code transfer}, {@code hold}, {@code refund}, {@code deposit} or {@code withdrawal}
+ * @param payer 0 for a deposit
+ * @param payee 0 for a withdrawal
+ * @param state null only if a newer node reports a state that this client does not know
+ * @param refundOf the id of the transfer that a refund returns
+ * @param steps empty in events
+ */
 public record Transfer(
         String id,
+        String kind,
         String key,
         long payer,
         long payee,
@@ -14,15 +28,21 @@ public record Transfer(
         String currency,
         State state,
         long capturedAmount,
-        @Nullable String reason,
+        @JsonInclude @Nullable String reason,
         @Nullable String deadline,
         @Nullable String reference,
-        List<Step> steps) {
+        @Nullable String refundOf,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Step> steps) {
     public enum State {
+        @JsonProperty("approving")
         APPROVING,
+        @JsonProperty("held")
         HELD,
+        @JsonProperty("crediting")
         CREDITING,
+        @JsonProperty("completed")
         COMPLETED,
+        @JsonProperty("compensated")
         COMPENSATED
     }
 

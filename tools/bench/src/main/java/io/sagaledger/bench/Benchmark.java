@@ -9,12 +9,12 @@ import io.sagaledger.bench.client.ClientContext;
 import io.sagaledger.bench.client.HistoryFile;
 import io.sagaledger.bench.client.Operation;
 import io.sagaledger.bench.client.Result;
-import io.sagaledger.bench.cluster.AdminClient;
 import io.sagaledger.bench.cluster.ClusterAccess;
 import io.sagaledger.bench.cluster.Fault;
 import io.sagaledger.bench.cluster.FaultRunner;
 import io.sagaledger.bench.cluster.Node;
 import io.sagaledger.bench.cluster.NodeHealth;
+import io.sagaledger.bench.cluster.OperatorApi;
 import io.sagaledger.bench.cluster.ResourceMonitor;
 import io.sagaledger.bench.cluster.ShardDirectory;
 import io.sagaledger.bench.cluster.TargetCluster;
@@ -61,7 +61,7 @@ final class Benchmark {
         ClusterAccess access = cluster.getAccess();
         int homeSiteIndex = options.site == null ? Operation.ANY_SITE : access.getSiteIndex(options.site);
         List<Fault> faults = selectFaults();
-        try (var admin = new AdminClient(access);
+        try (var admin = new OperatorApi(access);
                 var health = new NodeHealth(access, admin);
                 var workers = new WorkerPool(
                         options.participantCount,
@@ -96,7 +96,7 @@ final class Benchmark {
         return options.noFaults ? List.of() : cluster.saveLogsOfExitedNodes(options.outputFile);
     }
 
-    private @Nullable ShardDirectory readShardDirectory(AdminClient admin) throws IOException, InterruptedException {
+    private @Nullable ShardDirectory readShardDirectory(OperatorApi admin) throws IOException, InterruptedException {
         return options.routeByShard ? ShardDirectory.readDirectory(cluster.getAccess(), admin) : null;
     }
 

@@ -4,9 +4,9 @@ import io.sagaledger.bench.check.AccountRange;
 import io.sagaledger.bench.check.FeeSchedule;
 import io.sagaledger.bench.check.FinalCheck;
 import io.sagaledger.bench.client.ApiRequest.CreateAccount;
-import io.sagaledger.bench.cluster.AdminClient;
 import io.sagaledger.bench.cluster.ClusterAccess;
 import io.sagaledger.bench.cluster.Fault;
+import io.sagaledger.bench.cluster.OperatorApi;
 import io.sagaledger.bench.cluster.TakeoverTracker;
 import io.sagaledger.bench.load.Activity;
 import io.sagaledger.bench.load.Phase;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** A source of traffic: a generated workload or a recorded trace. */
 public interface Scenario {
     /** What a scenario needs to send traffic. */
-    record Environment(ClusterAccess cluster, AdminClient admin, WorkerPool workers, ViolationLog violationLog) {}
+    record Environment(ClusterAccess cluster, OperatorApi admin, WorkerPool workers, ViolationLog violationLog) {}
 
     /** The state that exists only once the load starts. There is one recorder per worker. */
     record Run(RunClock clock, List<Recorder> recorders, TakeoverTracker takeovers) {}

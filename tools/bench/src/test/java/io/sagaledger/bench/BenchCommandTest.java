@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sagaledger.bench.FakeCluster.SiteBehaviour;
 import io.sagaledger.bench.FakeLedger.Defect;
-import io.sagaledger.bench.cluster.AdminClient;
+import io.sagaledger.bench.cluster.OperatorApi;
 import io.sagaledger.bench.metrics.LatencySummary;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -50,7 +50,7 @@ class BenchCommandTest {
         assertThat(ledger.sumAccounts("held")).isZero();
         assertThat(directory.resolve("report.html")).content().contains("\"workload\":\"peak\"");
         JsonNode firstAttempt =
-                AdminClient.JSON.readTree(Files.readAllLines(historyFile).getFirst());
+                OperatorApi.JSON.readTree(Files.readAllLines(historyFile).getFirst());
         assertThat(firstAttempt.at("/response/balance")).isEqualTo(firstAttempt.at("/request/opening_balance"));
     }
 
@@ -141,7 +141,7 @@ class BenchCommandTest {
                 .execute("--merge", reportFile, reportFile);
 
         assertThat(exitCode).isZero();
-        JsonNode latency = AdminClient.JSON.readTree(output.toString()).at("/0/latency_ms");
+        JsonNode latency = OperatorApi.JSON.readTree(output.toString()).at("/0/latency_ms");
         assertThat(latency.path("count").asInt()).isEqualTo(800);
         assertThat(latency.path("p99").asDouble())
                 .isGreaterThanOrEqualTo(readReport().at("/latency_ms/p99").asDouble());
@@ -231,6 +231,6 @@ class BenchCommandTest {
     }
 
     private JsonNode readReport() throws IOException {
-        return AdminClient.JSON.readTree(directory.resolve("report.json").toFile());
+        return OperatorApi.JSON.readTree(directory.resolve("report.json").toFile());
     }
 }

@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
-import io.sagaledger.bench.cluster.AdminClient;
+import io.sagaledger.bench.cluster.OperatorApi;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -72,7 +72,7 @@ final class FakeCluster implements AutoCloseable {
     }
 
     Path writeClusterFile(Path directory) throws IOException {
-        ObjectNode file = AdminClient.JSON.createObjectNode().put("operator_token", "operator");
+        ObjectNode file = OperatorApi.JSON.createObjectNode().put("operator_token", "operator");
         ArrayNode nodes = file.putArray("nodes");
         for (HttpServer server : servers) {
             String site = "s" + (nodes.size() / nodesPerSite + 1);
@@ -96,7 +96,7 @@ final class FakeCluster implements AutoCloseable {
         var reader = new BufferedReader(new InputStreamReader(exchange.getRequestBody(), StandardCharsets.UTF_8));
         int index = 0;
         for (String line = reader.readLine(); line != null; line = reader.readLine()) {
-            JsonNode operation = AdminClient.JSON.readTree(line);
+            JsonNode operation = OperatorApi.JSON.readTree(line);
             operation.optional("payer").ifPresent(payer -> payers.add(payer.asLong()));
             JsonNode body = behaviour == SiteBehaviour.NO_QUORUM
                     ? FakeLedger.createError(503, "no_quorum")

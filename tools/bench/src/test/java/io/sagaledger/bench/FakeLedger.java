@@ -2,7 +2,7 @@ package io.sagaledger.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sagaledger.bench.cluster.AdminClient;
+import io.sagaledger.bench.cluster.OperatorApi;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -76,12 +76,12 @@ final class FakeLedger {
     }
 
     static ObjectNode createError(int status, String code) {
-        return AdminClient.JSON.createObjectNode().put("status", status).put("code", code);
+        return OperatorApi.JSON.createObjectNode().put("status", status).put("code", code);
     }
 
     private ObjectNode createAccount(JsonNode line) {
         issued += line.path("opening_balance").asLong();
-        return AdminClient.JSON
+        return OperatorApi.JSON
                 .createObjectNode()
                 .put("balance", line.path("opening_balance").asLong())
                 .put("sequence", 1);

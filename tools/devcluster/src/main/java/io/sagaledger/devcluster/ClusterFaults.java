@@ -1,8 +1,8 @@
 package io.sagaledger.devcluster;
 
+import io.sagaledger.client.admin.AdminRequest;
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.util.HashSet;
 import java.util.List;
@@ -83,14 +83,12 @@ public final class ClusterFaults {
 
     /** Replaces the set of directions in which no byte passes. */
     public void setCutLinks(Set<Link> links) throws IOException, InterruptedException {
-        URI url = URI.create(
-                "http://127.0.0.1:%d/cut-links".formatted(cluster.getOptions().getProxyPort()));
+        URI url = URI.create("http://127.0.0.1:" + cluster.getOptions().getProxyPort());
         cluster.createPoller()
                 .repeatUntilSuccess(
                         LocalCluster.PROXY_NAME,
                         cluster.readClusterFile().getLinkProxyPid(),
-                        HttpRequest.newBuilder(url)
-                                .PUT(HttpRequest.BodyPublishers.ofString(
-                                        ClusterFile.MAPPER.writeValueAsString(links))));
+                        url,
+                        new AdminRequest("PUT", "/cut-links", links, StartupPoller.REQUEST_TIMEOUT));
     }
 }

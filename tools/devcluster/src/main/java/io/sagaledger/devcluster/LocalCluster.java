@@ -2,9 +2,9 @@ package io.sagaledger.devcluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import io.sagaledger.client.admin.AdminRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -219,7 +219,8 @@ public final class LocalCluster implements AutoCloseable {
                     .repeatUntilSuccess(
                             node.id(),
                             node.pid(),
-                            HttpRequest.newBuilder(node.url().resolve("/readyz?caught_up=true")));
+                            node.url(),
+                            new AdminRequest("GET", "/readyz?caught_up=true", StartupPoller.REQUEST_TIMEOUT));
         }
     }
 
@@ -296,7 +297,6 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     StartupPoller createPoller() throws IOException {
-        return new StartupPoller(
-                processes, readClusterFile().createClientConfig().createHttpClientBuilder());
+        return new StartupPoller(processes, readClusterFile().createClientConfig());
     }
 }

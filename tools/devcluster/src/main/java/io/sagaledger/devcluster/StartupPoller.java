@@ -1,27 +1,28 @@
 package io.sagaledger.devcluster;
 
+import io.sagaledger.client.ClientConfig;
+import io.sagaledger.client.admin.AdminClient;
+import io.sagaledger.client.admin.AdminRequest;
 import java.io.IOException;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
+import java.net.URI;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 
 /** Repeats an HTTP request to a local process that may still be starting. */
-record StartupPoller(JavaProcesses processes, HttpClient.Builder httpBuilder) {
+record StartupPoller(JavaProcesses processes, ClientConfig config) {
     private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(5);
-    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+    static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
     private static final long POLL_INTERVAL_MILLIS = 100;
     private static final int LOG_TAIL_LINE_COUNT = 20;
 
     /** Throws, with the end of the log of {@code processName}, if that process exits or does not answer 200 in time. */
-    void repeatUntilSuccess(String processName, long pid, HttpRequest.Builder request)
+    void repeatUntilSuccess(String processName, long pid, URI baseUrl, AdminRequest request)
             throws IOException, InterruptedException {
         Instant deadline = Instant.now().plus(STARTUP_TIMEOUT);
-        try (HttpClient http = httpBuilder.build()) {
-            while (!isSuccessful(http, request.timeout(REQUEST_TIMEOUT).build())) {
+        try (AdminClient admin = new AdminClient(config)) {
+            while (!isSuccessful(admin, baseUrl, request)) {
                 Thread.sleep(POLL_INTERVAL_MILLIS);
                 if (processes.findProcess(processName, pid) == null
                         || Instant.now().isAfter(deadline)) {
@@ -38,9 +39,11 @@ record StartupPoller(JavaProcesses processes, HttpClient.Builder httpBuilder) {
         }
     }
 
-    private static boolean isSuccessful(HttpClient http, HttpRequest request) throws InterruptedException {
+    private static boolean isSuccessful(AdminClient admin, URI baseUrl, AdminRequest request)
+            throws InterruptedException {
         try {
-            return http.send(request, HttpResponse.BodyHandlers.discarding()).statusCode() == 200;
+            admin.requestBytes(baseUrl, request);
+            return true;
         } catch (IOException _) {
             return false;
         }

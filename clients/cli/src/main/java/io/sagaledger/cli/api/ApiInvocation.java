@@ -7,12 +7,11 @@ import io.sagaledger.client.SagaledgerException;
 import io.sagaledger.client.Transfer;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -23,6 +22,12 @@ public final class ApiInvocation {
     public static final int EXIT_NEGATIVE_RESULT = 3;
 
     static final int EXIT_OUTCOME_UNKNOWN = 4;
+
+    private record Problem(
+            int status,
+            String code,
+            String detail,
+            @Nullable String field) {}
 
     @Mixin
     private ConnectionOptions connection = new ConnectionOptions();
@@ -45,7 +50,7 @@ public final class ApiInvocation {
             }
             if (json) {
                 System.out.println(ApiJson.format(
-                        new TreeMap<>(Map.of("status", failure.getStatus(), "code", failure.getCode()))));
+                        new Problem(failure.getStatus(), failure.getCode(), failure.getDetail(), failure.getField())));
             }
             System.err.println("error: " + failure.getMessage());
             return failure.isOutcomeUnknown() ? EXIT_OUTCOME_UNKNOWN : EXIT_REFUSED;
@@ -54,7 +59,9 @@ public final class ApiInvocation {
 
     int runTransfer(Function<SagaledgerClient, CompletableFuture<Transfer>> operation) throws IOException {
         return runOperation(
-                operation, ResultTables::formatTransfer, transfer -> transfer.state() != Transfer.State.COMPENSATED);
+                operation,
+                ResultTables::formatTransfer,
+                transfer -> transfer.state() != null && transfer.state() != Transfer.State.COMPENSATED);
     }
 
     int runAccount(Function<SagaledgerClient, CompletableFuture<Account>> operation) throws IOException {

@@ -2,6 +2,9 @@ package io.sagaledger.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sagaledger.client.ClientConfig;
+import io.sagaledger.client.admin.AdminClient;
+import io.sagaledger.client.admin.AdminRequest;
+import io.sagaledger.client.admin.RefusedException;
 import io.sagaledger.replica.BackupSource;
 import io.sagaledger.replica.machine.Sharding;
 import io.sagaledger.server.backup.BackupManifest;
@@ -42,14 +45,14 @@ final class BackupAttempt implements AutoCloseable {
     private final List<URI> nodes;
     private final Path outputDirectory;
     private final RateLimiter limiter;
-    private final BackupApi api;
+    private final AdminClient admin;
     private final List<ShardDownload> downloads = new ArrayList<>();
 
     BackupAttempt(ClientConfig config, Path outputDirectory, RateLimiter limiter) {
         this.nodes = config.nodes();
         this.outputDirectory = outputDirectory;
         this.limiter = limiter;
-        this.api = new BackupApi(config);
+        this.admin = new AdminClient(config);
     }
 
     /** Writes every file of the backup except the returned manifest. */
@@ -59,7 +62,7 @@ final class BackupAttempt implements AutoCloseable {
         selection
                 .nodesByShard()
                 .forEach((shard, node) ->
-                        downloads.add(new ShardDownload(api, node, shard, selection.maxCutNumber() + CUT_ADVANCE)));
+                        downloads.add(new ShardDownload(admin, node, shard, selection.maxCutNumber() + CUT_ADVANCE)));
         // An interrupted registration could succeed unnoticed, and block the next attempt until its idle timeout.
         runOnAllShards(ShardDownload::registerBackup, false);
 
@@ -91,7 +94,7 @@ final class BackupAttempt implements AutoCloseable {
         JsonNode description = null;
         for (URI node : nodes) {
             try {
-                description = api.requestJson("GET", node.resolve("/v1/backup"));
+                description = describeNode(node);
                 selector.addNode(node, description);
                 for (JsonNode replica : description.path("replicas")) {
                     maxCutNumber = Math.max(maxCutNumber, replica.path("cut").asLong());
@@ -110,6 +113,19 @@ final class BackupAttempt implements AutoCloseable {
                             .formatted(nodesByShard.keySet(), failures));
         }
         return new Selection(description, nodesByShard, maxCutNumber);
+    }
+
+    private JsonNode describeNode(URI node) throws IOException, InterruptedException {
+        try {
+            return admin.callNode(
+                    node, new AdminRequest("GET", "/v1/backup", ShardDownload.REQUEST_TIMEOUT), JsonNode.class);
+        } catch (RefusedException refusal) {
+            if (refusal.isTokenRefused()) {
+                throw new IllegalArgumentException(
+                        "a backup needs the operator token: " + refusal.getMessage(), refusal);
+            }
+            throw refusal;
+        }
     }
 
     private static int getGroupCount(JsonNode description) {
@@ -143,6 +159,6 @@ final class BackupAttempt implements AutoCloseable {
     @Override
     public void close() {
         downloads.stream().map(ShardDownload::releaseReplica).toList().forEach(CompletableFuture::join);
-        api.close();
+        admin.close();
     }
 }

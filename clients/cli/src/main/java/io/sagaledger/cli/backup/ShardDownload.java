@@ -1,6 +1,8 @@
 package io.sagaledger.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sagaledger.client.admin.AdminClient;
+import io.sagaledger.client.admin.AdminRequest;
 import io.sagaledger.replica.ShardExport;
 import io.sagaledger.server.backup.BackupManifest;
 import io.sagaledger.storage.backup.ShardArchive;
@@ -17,29 +19,33 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The backup of one shard from one replica. Thread-safe. */
 final class ShardDownload {
+    static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
+
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration CAPTURE_TIMEOUT = Duration.ofMinutes(2);
 
-    private final BackupApi api;
+    private final AdminClient admin;
     private final int shard;
-    private final URI url;
+    private final URI node;
+    private final String path;
     private final AtomicBoolean registered = new AtomicBoolean();
 
-    ShardDownload(BackupApi api, URI node, int shard, long cutNumber) {
-        this.api = api;
+    ShardDownload(AdminClient admin, URI node, int shard, long cutNumber) {
+        this.admin = admin;
         this.shard = shard;
-        this.url = node.resolve("/v1/backup/" + cutNumber + "/" + shard);
+        this.node = node;
+        this.path = "/v1/backup/" + cutNumber + "/" + shard;
     }
 
     void registerBackup() throws IOException, InterruptedException {
-        api.requestBytes("PUT", url);
+        admin.requestBytes(node, createRequest("PUT", ""));
         registered.set(true);
     }
 
     /** Requests the cut, which also restarts the replica's idle timeout. A failure shows in {@link #copyFiles}. */
     void requestCapture() {
         if (registered.get()) {
-            var _ = api.sendRequest("POST", getCaptureUrl());
+            var _ = sendInBackground("POST", "/capture");
         }
     }
 
@@ -63,21 +69,20 @@ final class ShardDownload {
 
     /** The result never fails: a replica that misses the request releases the backup at its idle timeout. */
     CompletableFuture<Boolean> releaseReplica() {
-        return registered.getAndSet(false)
-                ? api.sendRequest("DELETE", url).handle((_, failure) -> failure == null)
-                : CompletableFuture.completedFuture(true);
+        return registered.getAndSet(false) ? sendInBackground("DELETE", "") : CompletableFuture.completedFuture(true);
     }
 
     private JsonNode waitForCapture() throws IOException, InterruptedException {
         Instant deadline = Instant.now().plus(CAPTURE_TIMEOUT);
         while (Instant.now().isBefore(deadline)) {
-            JsonNode capture = api.requestJson("POST", getCaptureUrl());
+            JsonNode capture = admin.callNode(node, createRequest("POST", "/capture"), JsonNode.class);
             if (capture.path("captured").asBoolean()) {
                 return capture;
             }
             Thread.sleep(POLL_INTERVAL);
         }
-        throw new IOException("%s was not captured within %d s".formatted(url, CAPTURE_TIMEOUT.toSeconds()));
+        throw new IOException(
+                "shard=%d was not captured by node=%s within %d s".formatted(shard, node, CAPTURE_TIMEOUT.toSeconds()));
     }
 
     private void copyPart(ShardExport.Part part, long sizeBytes, Path file, RateLimiter limiter)
@@ -86,13 +91,28 @@ final class ShardDownload {
             for (long position = 0; position < sizeBytes; position += ShardExport.BLOCK_BYTES) {
                 limiter.acquireBytes((int) Math.min(ShardExport.BLOCK_BYTES, sizeBytes - position));
                 long blockIndex = position / ShardExport.BLOCK_BYTES;
-                output.write(api.requestBytes("GET", URI.create(url + "/" + part.getFileName() + "/" + blockIndex)));
+                output.write(
+                        admin.requestBytes(node, createRequest("GET", "/" + part.getFileName() + "/" + blockIndex)));
             }
             output.getFD().sync();
         }
     }
 
-    private URI getCaptureUrl() {
-        return URI.create(url + "/capture");
+    /** The result tells whether the request succeeded. */
+    private CompletableFuture<Boolean> sendInBackground(String method, String subpath) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        admin.requestBytes(node, createRequest(method, subpath));
+                        return true;
+                    } catch (IOException | InterruptedException _) {
+                        return false;
+                    }
+                },
+                Thread::startVirtualThread);
+    }
+
+    private AdminRequest createRequest(String method, String subpath) {
+        return new AdminRequest(method, path + subpath, REQUEST_TIMEOUT);
     }
 }

@@ -1,35 +1,21 @@
 package io.sagaledger.cli.cluster;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.sagaledger.client.ApiUrls;
 import io.sagaledger.client.ClientConfig;
+import io.sagaledger.client.admin.AdminClient;
+import io.sagaledger.client.admin.AdminRequest;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.server.config.NodeAddress;
 import java.io.IOException;
 import java.net.URI;
-import java.net.URLEncoder;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
 
-/** A blocking client of the routes under {@code /v1/cluster}. They are idempotent, so it retries them across nodes. */
+/** The routes under {@code /v1/cluster}. They are idempotent, so they are retried across nodes. */
 final class ClusterClient implements AutoCloseable {
-    private static final ObjectMapper JSON = JsonMapper.builder()
-            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-            .build();
-    private static final Set<String> RETRYABLE_CODES = Set.of("conflict", "overloaded", "no_quorum", "outcome_unknown");
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(8);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
@@ -49,22 +35,12 @@ final class ClusterClient implements AutoCloseable {
             List<Integer> recoveringShards,
             List<Integer> blockedShards) {}
 
-    /** A refusal that a retry would not change. */
-    private static final class RefusedException extends IOException {
-        private static final long serialVersionUID = 1;
-
-        RefusedException(String message) {
-            super(message);
-        }
-    }
-
-    private final ClientConfig config;
-    private final HttpClient http;
-    private int nodeIndex;
+    private final AdminClient admin;
+    private final String scheme;
 
     ClusterClient(ClientConfig config) {
-        this.config = config;
-        http = config.createHttpClientBuilder().build();
+        admin = new AdminClient(config);
+        scheme = config.nodes().getFirst().getScheme();
     }
 
     /** Polls until a node has a placement of at least {@code minVersion} that satisfies {@code condition}. */
@@ -93,7 +69,8 @@ final class ClusterClient implements AutoCloseable {
     }
 
     List<Move> planMoves(List<String> excludedNodes) throws IOException, InterruptedException {
-        String query = excludedNodes.isEmpty() ? "" : "?exclude=" + encodeSegment(String.join(",", excludedNodes));
+        String query =
+                excludedNodes.isEmpty() ? "" : "?exclude=" + ApiUrls.encodeComponent(String.join(",", excludedNodes));
         return callAnyNode("GET", "/plan" + query, Map.of(), Plan.class).moves();
     }
 
@@ -110,11 +87,12 @@ final class ClusterClient implements AutoCloseable {
     }
 
     void removeNode(String node) throws IOException, InterruptedException {
-        callAnyNode("DELETE", "/nodes/" + encodeSegment(node), Map.of(), Placement.class);
+        callAnyNode("DELETE", "/nodes/" + ApiUrls.encodeComponent(node), Map.of(), Placement.class);
     }
 
     Placement setDrained(String target, boolean drained) throws IOException, InterruptedException {
-        return callAnyNode(drained ? "PUT" : "DELETE", "/drains/" + encodeSegment(target), Map.of(), Placement.class);
+        return callAnyNode(
+                drained ? "PUT" : "DELETE", "/drains/" + ApiUrls.encodeComponent(target), Map.of(), Placement.class);
     }
 
     /** Returns an empty result if {@code node} does not answer. Thread-safe. */
@@ -135,61 +113,29 @@ final class ClusterClient implements AutoCloseable {
 
     @Override
     public void close() {
-        http.shutdownNow();
+        admin.close();
     }
 
     private <T> T callAnyNode(String method, String path, Map<String, Object> body, Class<T> type)
             throws IOException, InterruptedException {
-        Instant deadline = Instant.now().plus(config.retryTimeout());
-        for (int attemptCount = 1; ; attemptCount++) {
-            try {
-                return callNode(config.nodes().get(nodeIndex), method, path, body, type);
-            } catch (IOException exception) {
-                if (exception instanceof RefusedException
-                        || (attemptCount >= config.nodes().size()
-                                && Instant.now().isAfter(deadline))) {
-                    throw exception;
-                }
-                nodeIndex = (nodeIndex + 1) % config.nodes().size();
-                Thread.sleep(POLL_INTERVAL);
-            }
-        }
+        return admin.callAnyNode(createRequest(method, path, body), type);
     }
 
     private <T> T callNode(URI url, String method, String path, Map<String, Object> body, Class<T> type)
             throws IOException, InterruptedException {
-        HttpRequest request = HttpRequest.newBuilder(url.resolve("/v1/cluster" + path))
-                .timeout(method.equals("GET") ? READ_TIMEOUT : WRITE_TIMEOUT)
-                .header("Authorization", "Bearer " + config.token())
-                .header("Content-Type", "application/json")
-                .method(
-                        method,
-                        HttpRequest.BodyPublishers.ofString(body.isEmpty() ? "" : JSON.writeValueAsString(body)))
-                .build();
-        HttpResponse<String> response = sendRequest(request);
-        if (response.statusCode() == 200) {
-            return JSON.readValue(response.body(), type);
-        }
-        JsonNode problem = JSON.readTree(response.body());
-        String code = problem.path("code").asText();
-        String message = code + ": " + problem.path("detail").asText();
-        throw RETRYABLE_CODES.contains(code) ? new IOException(message) : new RefusedException(message);
+        return admin.callNode(url, createRequest(method, path, body), type);
     }
 
-    private HttpResponse<String> sendRequest(HttpRequest request) throws IOException, InterruptedException {
-        try {
-            return http.send(request, HttpResponse.BodyHandlers.ofString());
-        } catch (IOException exception) {
-            throw new IOException("no response from %s: %s".formatted(request.uri(), exception), exception);
-        }
+    private static AdminRequest createRequest(String method, String path, Map<String, Object> body) {
+        return new AdminRequest(
+                method,
+                "/v1/cluster" + path,
+                body.isEmpty() ? null : body,
+                method.equals("GET") ? READ_TIMEOUT : WRITE_TIMEOUT);
     }
 
     private URI getUrl(Node node) {
         String host = node.host().contains(":") ? "[" + node.host() + "]" : node.host();
-        return URI.create(config.nodes().getFirst().getScheme() + "://" + host + ":" + node.apiPort());
-    }
-
-    private static String encodeSegment(String text) {
-        return URLEncoder.encode(text, StandardCharsets.UTF_8);
+        return URI.create(scheme + "://" + host + ":" + node.apiPort());
     }
 }

@@ -5,10 +5,10 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.core.JsonParser;
 import io.sagaledger.bench.client.Result;
 import io.sagaledger.bench.client.ResultParser;
-import io.sagaledger.bench.cluster.AdminClient;
 import io.sagaledger.bench.cluster.ClusterAccess;
 import io.sagaledger.bench.cluster.Node;
 import io.sagaledger.bench.cluster.NodeHealth;
+import io.sagaledger.bench.cluster.OperatorApi;
 import io.sagaledger.bench.metrics.LatencyKind;
 import io.sagaledger.bench.metrics.LatencySummary;
 import io.sagaledger.bench.metrics.Metrics;
@@ -127,7 +127,7 @@ public final class EventFollower implements AutoCloseable {
     }
 
     void readEvents(InputStream input) throws IOException {
-        try (JsonParser parser = AdminClient.JSON.createParser(input)) {
+        try (JsonParser parser = OperatorApi.JSON.createParser(input)) {
             while (!Thread.currentThread().isInterrupted() && parser.nextToken() != null) {
                 for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
                     parser.nextToken();

@@ -3,7 +3,7 @@ package io.sagaledger.bench.check;
 import io.sagaledger.bench.client.ApiRequest.GetAccount;
 import io.sagaledger.bench.client.ApiRequest.GetTransfer;
 import io.sagaledger.bench.client.Result;
-import io.sagaledger.bench.cluster.AdminClient;
+import io.sagaledger.bench.cluster.OperatorApi;
 import io.sagaledger.bench.load.WorkerPool;
 import java.io.IOException;
 import java.util.concurrent.ThreadLocalRandom;
@@ -22,14 +22,14 @@ public final class FinalCheck {
     }
 
     /** What was read back. {@code fraction} is 1 unless the keys and accounts were sampled. */
-    public record Summary(double fraction, long keyCount, long accountCount, AdminClient.@Nullable Audit audit) {}
+    public record Summary(double fraction, long keyCount, long accountCount, OperatorApi.@Nullable Audit audit) {}
 
     private final WorkerPool workers;
     private final LedgerChecker checker;
     private final double fraction;
     private final LongAdder keyCount = new LongAdder();
     private final LongAdder accountCount = new LongAdder();
-    private AdminClient.@Nullable Audit audit;
+    private OperatorApi.@Nullable Audit audit;
 
     public FinalCheck(WorkerPool workers, LedgerChecker checker, double fraction) {
         this.workers = workers;
@@ -68,7 +68,7 @@ public final class FinalCheck {
         });
     }
 
-    public void checkAudit(AdminClient.Audit finalAudit, boolean exclusive) {
+    public void checkAudit(OperatorApi.Audit finalAudit, boolean exclusive) {
         audit = finalAudit;
         checker.checkAudit(finalAudit, exclusive);
     }

@@ -4,7 +4,7 @@ import io.sagaledger.bench.client.ApiRequest.CreateSaga;
 import io.sagaledger.bench.client.ApiRequest.SagaMode;
 import io.sagaledger.bench.client.Result;
 import io.sagaledger.bench.client.SagaState;
-import io.sagaledger.bench.cluster.AdminClient;
+import io.sagaledger.bench.cluster.OperatorApi;
 import io.sagaledger.bench.metrics.ViolationLog;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +69,7 @@ public final class LedgerChecker {
     }
 
     /** Unless the cluster is {@code exclusive}, other clients add to its totals, so the client's are lower bounds. */
-    void checkAudit(AdminClient.Audit audit, boolean exclusive) {
+    void checkAudit(OperatorApi.Audit audit, boolean exclusive) {
         long issued = balances.getInitialSum();
         ExpectedBalances.HeldRange held = balances.sumHeld();
         if (audit.issued() != audit.balances() + audit.openHolds()) {

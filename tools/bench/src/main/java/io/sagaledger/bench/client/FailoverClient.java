@@ -5,6 +5,7 @@ import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.sagaledger.bench.cluster.Node;
 import io.sagaledger.bench.cluster.NodeHealth;
+import io.sagaledger.client.admin.AdminClient;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.PriorityQueue;
@@ -148,7 +149,8 @@ public final class FailoverClient {
         }
         operation.mayHaveEffect |= status != Result.NO_QUORUM;
         health.markFailed(
-                node, status == Result.NO_RESPONSE ? NodeHealth.State.UNREACHABLE : NodeHealth.State.NOT_READY);
+                node,
+                status == Result.NO_RESPONSE ? AdminClient.Readiness.UNREACHABLE : AdminClient.Readiness.NOT_READY);
         if (canRetry) {
             retries.add(new Retry(operation.attemptStartNanos + MIN_ATTEMPT_INTERVAL_NANOS, operation));
         }

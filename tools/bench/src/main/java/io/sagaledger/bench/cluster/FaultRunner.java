@@ -1,6 +1,7 @@
 package io.sagaledger.bench.cluster;
 
 import io.sagaledger.bench.metrics.RunClock;
+import io.sagaledger.client.admin.AdminClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
@@ -31,14 +32,14 @@ public final class FaultRunner implements AutoCloseable {
             @Nullable Long readyMs) {}
 
     private final TargetCluster cluster;
-    private final AdminClient admin;
+    private final OperatorApi admin;
     private final RunClock clock;
     private final List<InjectedFault> injectedFaults = new CopyOnWriteArrayList<>();
     private final ExecutorService executor = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("bench-fault").factory());
     private final CompletableFuture<@Nullable Void> completion = new CompletableFuture<>();
 
-    public FaultRunner(TargetCluster cluster, AdminClient admin, RunClock clock) {
+    public FaultRunner(TargetCluster cluster, OperatorApi admin, RunClock clock) {
         this.cluster = cluster;
         this.admin = admin;
         this.clock = clock;
@@ -111,7 +112,7 @@ public final class FaultRunner implements AutoCloseable {
         Thread.sleep(READY_POLL_DELAY);
         for (Node node : cluster.getAccess().getNodes()) {
             while ((fault.targets().isEmpty() || node.isTargetOf(fault))
-                    && admin.probeNode(node) != NodeHealth.State.READY) {
+                    && admin.probeNode(node) != AdminClient.Readiness.READY) {
                 Thread.sleep(READY_POLL_INTERVAL);
             }
         }

@@ -1,5 +1,6 @@
 package io.sagaledger.bench.cluster;
 
+import io.sagaledger.client.admin.AdminClient.Readiness;
 import java.time.Duration;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -9,33 +10,26 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 public final class NodeHealth implements AutoCloseable {
     private static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
 
-    /** Ordered from best to worst. */
-    public enum State {
-        READY,
-        NOT_READY,
-        UNREACHABLE
-    }
-
-    private final AdminClient admin;
-    private final AtomicReferenceArray<State> states;
+    private final OperatorApi admin;
+    private final AtomicReferenceArray<Readiness> states;
     private final ExecutorService probes = Executors.newVirtualThreadPerTaskExecutor();
 
-    public NodeHealth(ClusterAccess cluster, AdminClient admin) {
+    public NodeHealth(ClusterAccess cluster, OperatorApi admin) {
         this.admin = admin;
         states = new AtomicReferenceArray<>(
-                cluster.getNodes().stream().map(_ -> State.READY).toArray(State[]::new));
+                cluster.getNodes().stream().map(_ -> Readiness.READY).toArray(Readiness[]::new));
     }
 
     public boolean isReady(Node node) {
-        return states.get(node.index()) == State.READY;
+        return states.get(node.index()) == Readiness.READY;
     }
 
     public boolean isHealthier(Node node, Node other) {
         return states.get(node.index()).compareTo(states.get(other.index())) < 0;
     }
 
-    public void markFailed(Node node, State state) {
-        if (isReady(node) && states.compareAndSet(node.index(), State.READY, state)) {
+    public void markFailed(Node node, Readiness state) {
+        if (isReady(node) && states.compareAndSet(node.index(), Readiness.READY, state)) {
             var _ = probes.submit(() -> {
                 probeUntilReady(node);
                 return null;
@@ -49,11 +43,11 @@ public final class NodeHealth implements AutoCloseable {
     }
 
     private void probeUntilReady(Node node) throws InterruptedException {
-        State state;
+        Readiness state;
         do {
             Thread.sleep(PROBE_INTERVAL);
             state = admin.probeNode(node);
             states.set(node.index(), state);
-        } while (state != State.READY);
+        } while (state != Readiness.READY);
     }
 }

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  * @param replicasBySite the nodes by site index and shard
  */
 public record ShardDirectory(List<List<Node>> replicasBySite) {
-    public static ShardDirectory readDirectory(ClusterAccess cluster, AdminClient admin)
+    public static ShardDirectory readDirectory(ClusterAccess cluster, OperatorApi admin)
             throws IOException, InterruptedException {
         var replicasBySite = new ArrayList<List<Node>>();
         for (List<Node> siteNodes : cluster.getSites()) {
@@ -28,10 +28,10 @@ public record ShardDirectory(List<List<Node>> replicasBySite) {
         return replicas.get((int) Math.unsignedMultiplyHigh(hash, replicas.size()));
     }
 
-    private static List<Node> readReplicas(List<Node> siteNodes, AdminClient admin)
+    private static List<Node> readReplicas(List<Node> siteNodes, OperatorApi admin)
             throws IOException, InterruptedException {
         for (Node siteNode : siteNodes) {
-            ClusterStatus status = admin.getStatus(siteNode, AdminClient.SETUP_TIMEOUT);
+            ClusterStatus status = admin.getStatus(siteNode, OperatorApi.SETUP_TIMEOUT);
             List<ClusterStatus.Shard> shards = status == null ? List.of() : status.shards();
             List<Node> replicas = IntStream.range(0, shards.size())
                     .filter(shard -> shards.get(shard).id() == shard)

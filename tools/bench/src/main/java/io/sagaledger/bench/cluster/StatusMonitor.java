@@ -14,13 +14,13 @@ public final class StatusMonitor implements AutoCloseable {
     /** Sums over all shards. The sum of the epochs grows with every change of owner. */
     public record Totals(long completed, long inFlight, long epochSum, long fencedDecisions) {}
 
-    private final AdminClient admin;
+    private final OperatorApi admin;
     private final RunClock clock;
     private final TakeoverTracker takeovers;
     private final Map<Integer, Totals> totalsBySecond = new ConcurrentHashMap<>();
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
 
-    public StatusMonitor(AdminClient admin, RunClock clock, TakeoverTracker takeovers) {
+    public StatusMonitor(OperatorApi admin, RunClock clock, TakeoverTracker takeovers) {
         this.admin = admin;
         this.clock = clock;
         this.takeovers = takeovers;

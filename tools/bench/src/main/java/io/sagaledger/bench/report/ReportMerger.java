@@ -2,7 +2,7 @@ package io.sagaledger.bench.report;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
-import io.sagaledger.bench.cluster.AdminClient;
+import io.sagaledger.bench.cluster.OperatorApi;
 import io.sagaledger.bench.metrics.LatencyKind;
 import io.sagaledger.bench.metrics.LatencySummary;
 import io.sagaledger.bench.metrics.Metrics;
@@ -65,7 +65,7 @@ public final class ReportMerger {
 
     private static JsonNode readReport(Path file) throws IOException {
         try {
-            JsonNode report = AdminClient.JSON.readTree(Files.readAllBytes(file));
+            JsonNode report = OperatorApi.JSON.readTree(Files.readAllBytes(file));
             if (!report.at("/rates/0/latency_counts_by_ms").isObject()) {
                 throw new IOException(file + " is not a bench report with the field latency_counts_by_ms");
             }

@@ -1,6 +1,6 @@
 package io.sagaledger.bench.report;
 
-import io.sagaledger.bench.cluster.AdminClient;
+import io.sagaledger.bench.cluster.OperatorApi;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -18,12 +18,12 @@ public final class ReportWriter {
     public static Path writeReport(Report report, Path jsonFile) throws IOException {
         Files.writeString(jsonFile, formatJson(report) + "\n");
         Path htmlFile = Path.of(jsonFile.toString().replaceFirst("\\.json$", "") + ".html");
-        Files.writeString(htmlFile, renderHtml(AdminClient.JSON.writeValueAsString(report)));
+        Files.writeString(htmlFile, renderHtml(OperatorApi.JSON.writeValueAsString(report)));
         return htmlFile;
     }
 
     public static String formatJson(Object value) throws IOException {
-        return AdminClient.JSON.writerWithDefaultPrettyPrinter().writeValueAsString(value);
+        return OperatorApi.JSON.writerWithDefaultPrettyPrinter().writeValueAsString(value);
     }
 
     static String renderHtml(String reportJson) throws IOException {

@@ -12,8 +12,8 @@ import io.sagaledger.bench.client.ClientConfig;
 import io.sagaledger.bench.client.FailoverClient;
 import io.sagaledger.bench.client.Result;
 import io.sagaledger.bench.client.SagaState;
-import io.sagaledger.bench.cluster.AdminClient;
 import io.sagaledger.bench.cluster.Fault;
+import io.sagaledger.bench.cluster.OperatorApi;
 import io.sagaledger.bench.load.Activity;
 import io.sagaledger.bench.load.ArrivalSchedule;
 import io.sagaledger.bench.load.BulkJob;
@@ -41,7 +41,7 @@ final class WorkloadDriver implements Scenario.Driver {
     /** A site that is about to be cut off gets its verdicts at once, so that some are uncommitted at the fault. */
     private static final double ZOMBIE_LEAD_SECONDS = 0.5;
 
-    record Participant(String name, AdminClient.Credentials credentials, SagaRegistry sagas) {}
+    record Participant(String name, OperatorApi.Credentials credentials, SagaRegistry sagas) {}
 
     private final WorkloadConfig config;
     private final Scenario.Environment environment;

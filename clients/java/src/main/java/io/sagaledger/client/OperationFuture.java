@@ -1,0 +1,78 @@
+package io.sagaledger.client;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/**
+ * The future of an operation, or a stage that depends on it. As with the futures of {@link java.net.http.HttpClient},
+ * cancelling a dependent stage reaches the operation. {@link #cancel} returns true only if the operation has no effect.
+ */
+class OperationFuture<T> extends CompletableFuture<T> {
+    private volatile CancellableWork work;
+
+    OperationFuture(CancellableWork work) {
+        this.work = work;
+    }
+
+    CancellableWork getWork() {
+        return work;
+    }
+
+    @Override
+    public <U> CompletableFuture<U> newIncompleteFuture() {
+        return new OperationFuture<>(work);
+    }
+
+    @Override
+    public boolean cancel(boolean mayInterruptIfRunning) {
+        if (isDone()) {
+            return isCancelled();
+        }
+        boolean cancelled = work.stopAttempts() && super.cancel(mayInterruptIfRunning);
+        work.cancelFutures();
+        return cancelled;
+    }
+
+    @Override
+    public <U> CompletableFuture<U> thenCompose(Function<? super T, ? extends CompletionStage<U>> function) {
+        var composition = new ComposedWork<T, U>(work, function);
+        return replaceWork(super.thenCompose(composition), composition);
+    }
+
+    @Override
+    public <U> CompletableFuture<U> thenComposeAsync(Function<? super T, ? extends CompletionStage<U>> function) {
+        return thenComposeAsync(function, defaultExecutor());
+    }
+
+    @Override
+    public <U> CompletableFuture<U> thenComposeAsync(
+            Function<? super T, ? extends CompletionStage<U>> function, Executor executor) {
+        var composition = new ComposedWork<T, U>(work, function);
+        return replaceWork(super.thenComposeAsync(composition, executor), composition);
+    }
+
+    @Override
+    public CompletableFuture<T> exceptionallyCompose(Function<Throwable, ? extends CompletionStage<T>> function) {
+        var composition = new ComposedWork<Throwable, T>(work, function);
+        return replaceWork(super.exceptionallyCompose(composition), composition);
+    }
+
+    @Override
+    public CompletableFuture<T> exceptionallyComposeAsync(Function<Throwable, ? extends CompletionStage<T>> function) {
+        return exceptionallyComposeAsync(function, defaultExecutor());
+    }
+
+    @Override
+    public CompletableFuture<T> exceptionallyComposeAsync(
+            Function<Throwable, ? extends CompletionStage<T>> function, Executor executor) {
+        var composition = new ComposedWork<Throwable, T>(work, function);
+        return replaceWork(super.exceptionallyComposeAsync(composition, executor), composition);
+    }
+
+    private static <U> CompletableFuture<U> replaceWork(CompletableFuture<U> newStage, CancellableWork work) {
+        ((OperationFuture<U>) newStage).work = work;
+        return newStage;
+    }
+}

@@ -1,0 +1,144 @@
+package io.sagaledger.client.admin;
+
+import io.sagaledger.client.ApiJson;
+import io.sagaledger.client.ApiUrls;
+import io.sagaledger.client.ClientConfig;
+import io.sagaledger.client.SagaledgerException;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * The blocking client of the operator's tools. Unlike {@link io.sagaledger.client.SagaledgerClient}, it can address one
+ * particular node, and nodes that are not ready. Thread-safe.
+ */
+public final class AdminClient implements AutoCloseable {
+    private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+
+    /** Ordered from best to worst. */
+    public enum Readiness {
+        READY,
+        NOT_READY,
+        UNREACHABLE
+    }
+
+    @FunctionalInterface
+    private interface Attempt<T> {
+        T callNode(URI node) throws IOException, InterruptedException;
+    }
+
+    private final ClientConfig config;
+    private final HttpClient http;
+
+    /** The index of the node that answered last. */
+    private volatile int preferredNodeIndex;
+
+    public AdminClient(ClientConfig config) {
+        this.config = config;
+        http = config.createHttpClientBuilder().build();
+    }
+
+    /** Sends an idempotent request to one node after another, until one gives a final answer or the retry timeout ends. */
+    public <T> T callAnyNode(AdminRequest request, Class<T> resultType) throws IOException, InterruptedException {
+        return retryAcrossNodes(node -> callNode(node, request, resultType));
+    }
+
+    /** Like {@link #callAnyNode}, but probes each node first, so that a paused one does not use up a long timeout. */
+    public <T> T callReadyNode(AdminRequest request, Class<T> resultType) throws IOException, InterruptedException {
+        return retryAcrossNodes(node -> {
+            requestBytes(node, createProbe());
+            return callNode(node, request, resultType);
+        });
+    }
+
+    /** Makes one attempt. Throws {@link RefusedException} unless the status is 200. */
+    public <T> T callNode(URI node, AdminRequest request, Class<T> resultType)
+            throws IOException, InterruptedException {
+        return ApiJson.parse(requestBytes(node, request), resultType);
+    }
+
+    /** Makes one attempt and returns the response body. Throws {@link RefusedException} unless the status is 200. */
+    public byte[] requestBytes(URI node, AdminRequest request) throws IOException, InterruptedException {
+        URI url = ApiUrls.appendPath(node, request.path());
+        HttpResponse<byte[]> response = sendRequest(url, request);
+        if (response.statusCode() != HttpURLConnection.HTTP_OK) {
+            throw new RefusedException(
+                    request.method() + " " + url,
+                    SagaledgerException.fromResponse(response.statusCode(), response.body()));
+        }
+        return response.body();
+    }
+
+    public Readiness probeReadiness(URI node) throws InterruptedException {
+        try {
+            requestBytes(node, createProbe());
+            return Readiness.READY;
+        } catch (IOException exception) {
+            return exception instanceof RefusedException ? Readiness.NOT_READY : Readiness.UNREACHABLE;
+        }
+    }
+
+    @Override
+    public void close() {
+        http.shutdownNow();
+    }
+
+    /** Tries every node at least once. */
+    private <T> T retryAcrossNodes(Attempt<T> attempt) throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        int nodeCount = config.nodes().size();
+        int firstNodeIndex = preferredNodeIndex;
+        for (int attemptIndex = 0; ; attemptIndex++) {
+            int nodeIndex = (firstNodeIndex + attemptIndex) % nodeCount;
+            try {
+                T result = attempt.callNode(config.nodes().get(nodeIndex));
+                preferredNodeIndex = nodeIndex;
+                return result;
+            } catch (IOException exception) {
+                boolean timedOut =
+                        Duration.ofNanos(System.nanoTime() - startNanos).compareTo(config.retryTimeout()) > 0;
+                if ((exception instanceof RefusedException refusal && !refusal.isRetryable())
+                        || (timedOut && attemptIndex + 1 >= nodeCount)) {
+                    throw exception;
+                }
+            }
+            Thread.sleep(RETRY_DELAY);
+        }
+    }
+
+    /** The timeout of an {@link HttpRequest} would end at the response head, but a node can be paused within the body. */
+    private HttpResponse<byte[]> sendRequest(URI url, AdminRequest request) throws IOException, InterruptedException {
+        HttpRequest.Builder builder = HttpRequest.newBuilder(url).header("Authorization", "Bearer " + config.token());
+        Object body = request.body();
+        if (body == null) {
+            builder.method(request.method(), HttpRequest.BodyPublishers.noBody());
+        } else {
+            builder.header("Content-Type", "application/json")
+                    .method(request.method(), HttpRequest.BodyPublishers.ofByteArray(ApiJson.serialize(body)));
+        }
+        CompletableFuture<HttpResponse<byte[]>> response =
+                http.sendAsync(builder.build(), HttpResponse.BodyHandlers.ofByteArray());
+        try {
+            return response.get(request.timeout().toNanos(), TimeUnit.NANOSECONDS);
+        } catch (ExecutionException exception) {
+            throw new IOException("no response from %s: %s".formatted(url, exception.getCause()), exception);
+        } catch (TimeoutException exception) {
+            throw new IOException("no response from %s within timeout=%s".formatted(url, request.timeout()), exception);
+        } finally {
+            response.cancel(true);
+        }
+    }
+
+    private static AdminRequest createProbe() {
+        return new AdminRequest("GET", "/readyz", PROBE_TIMEOUT);
+    }
+}

@@ -1,0 +1,211 @@
+package io.sagaledger.client;
+
+import static io.sagaledger.client.OpenApiDocument.createExample;
+import static io.sagaledger.client.OpenApiDocument.getContentSchema;
+import static io.sagaledger.client.OpenApiDocument.getSchema;
+import static io.sagaledger.client.OpenApiDocument.resolveReference;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sagaledger.client.OpenApiDocument.ApiOperation;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Fails when openapi.yaml has an operation, parameter or field that the client lacks. Results are compared after {@link
+ * ApiJson#format}, which is also the output of the commands with {@code --json}.
+ */
+@Timeout(60)
+class OpenApiCoverageTest {
+    private interface Call extends Function<SagaledgerClient, CompletableFuture<?>> {}
+
+    private static final Map<String, ApiOperation> OPERATIONS = OpenApiDocument.getOperationsById();
+
+    /** The transport, and the routes of the operator's tools and of monitoring. */
+    private static final Pattern PATHS_WITHOUT_METHOD =
+            Pattern.compile("/v1/batch|/v1/(backup|cluster).*|/(metrics|healthz|readyz|openapi.yaml)");
+
+    private static final Account.Limits LIMITS = new Account.Limits(1L, 2L);
+    private static final NewTransfer TRANSFER = new NewTransfer("key", 1, 2, 3, 4L, "reference");
+
+    /** By operationId, calls that together send every parameter and field. */
+    private static final Map<String, List<Call>> CALLS = new TreeMap<>();
+
+    static {
+        addCalls("createAccount", client -> client.createAccount(new NewAccount(1, "EUR", "bank", 2, LIMITS)));
+        addCalls("getAccount", client -> client.withLocalReads().getAccount(1));
+        addCalls("getAccounts", client -> client.withLocalReads().getAccounts(List.of(1L)));
+        addCalls(
+                "updateAccount",
+                client -> client.setAccountStatus(1, Account.Status.OPEN),
+                client -> client.setAccountLimits(1, LIMITS));
+        addCalls("createDeposit", client -> client.deposit(1, "key", 2));
+        addCalls("createWithdrawal", client -> client.withdraw(1, "key", 2));
+        addCalls("listEntries", client -> client.withLocalReads().listEntries(1, 2, "cursor"));
+        addCalls("createTransfer", client -> client.createTransfer(TRANSFER), client -> client.startTransfer(TRANSFER));
+        addCalls("createHold", client -> client.createHold(TRANSFER), client -> client.startHold(TRANSFER));
+        addCalls("findTransfer", client -> client.withLocalReads().getTransferByKey(1, "key"));
+        addCalls("getTransfer", client -> client.withLocalReads().getTransfer("id"));
+        addCalls("acceptTransfer", client -> client.acceptHold("id"), client -> client.acceptHold("id", 1));
+        addCalls("rejectTransfer", client -> client.rejectHold("id"));
+        addCalls("submitVerdict", client -> client.submitVerdict("id", true, 1));
+        addCalls("createRefund", client -> client.createRefund("id", "key", 1));
+        addCalls("streamEvents", client -> client.listEvents("cursor", 1));
+        addCalls("getAudit", client -> client.getAudit(true));
+        addCalls("listParticipants", client -> client.withLocalReads().listParticipants());
+        addCalls("putParticipant", client -> client.putParticipant("bank", "url"));
+        addCalls("createToken", client -> client.createToken("bank"));
+        addCalls("revokeToken", client -> client.revokeToken("bank", 1));
+        addCalls("listFees", client -> client.withLocalReads().listFees());
+        addCalls("putFee", client -> client.putFee(new FeeSchedule("EUR", 1, 2)));
+        addCalls("getStatus", SagaledgerClient::getStatus);
+    }
+
+    static List<String> listOperationIds() {
+        return OPERATIONS.keySet().stream()
+                .filter(id -> !PATHS_WITHOUT_METHOD
+                        .matcher(OPERATIONS.get(id).pathTemplate())
+                        .matches())
+                .toList();
+    }
+
+    @Test
+    void hasAMethodForEveryOperation() {
+        assertThat(CALLS.keySet()).containsExactlyInAnyOrderElementsOf(listOperationIds());
+    }
+
+    @ParameterizedTest
+    @MethodSource("listOperationIds")
+    void sendsEveryInputAndKeepsEveryResultField(String operationId) throws IOException {
+        ApiOperation operation = OPERATIONS.get(operationId);
+        JsonNode example = createExample(getContentSchema(operation.definition().at("/responses/200")));
+        Set<String> sentInputs = new TreeSet<>();
+        try (var node = new MockNode(request -> new MockNode.Response(200, formatResponse(operationId, example)));
+                var client = node.createClient()) {
+            for (Call call : CALLS.get(operationId)) {
+                JsonNode result = ApiJson.MAPPER.readTree(
+                        ApiJson.format(call.apply(client).join()));
+                assertThat(result).isEqualTo(getExpectedResult(operationId, example, result));
+                sentInputs.addAll(listSentInputs(operation, node.getRequests().remove()));
+            }
+        }
+        assertThat(sentInputs).containsExactlyInAnyOrderElementsOf(listDeclaredInputs(operation));
+    }
+
+    @Test
+    void knowsEveryEnumValue() {
+        assertThat((JsonNode) ApiJson.MAPPER.valueToTree(Transfer.State.values()))
+                .containsExactlyInAnyOrderElementsOf(
+                        resolveReference(getSchema("Transfer").at("/properties/state"))
+                                .get("enum"));
+        assertThat((JsonNode) ApiJson.MAPPER.valueToTree(Account.Status.values()))
+                .containsExactlyInAnyOrderElementsOf(getSchema("AccountStatus").get("enum"));
+    }
+
+    @Test
+    void keepsEveryFieldOfAProblem() throws IOException {
+        ObjectNode problem = ((ObjectNode) createExample(getSchema("Problem"))).put("status", 400);
+        try (var node = new MockNode(request -> new MockNode.Response(400, problem.toString()));
+                var client = node.createClient()) {
+            var failure = (SagaledgerException)
+                    catchThrowable(client.getAccount(1)::join).getCause();
+            assertThat(ApiJson.MAPPER
+                            .createObjectNode()
+                            .put("status", failure.getStatus())
+                            .put("code", failure.getCode())
+                            .put("detail", failure.getDetail())
+                            .put("field", failure.getField()))
+                    .isEqualTo(problem);
+        }
+    }
+
+    @Test
+    void toleratesUnknownFieldsAndEnumValues() throws IOException {
+        String body = """
+                {"id": "7", "state": "future", "status": "future", "kind": "future", "future": {"nested": [1]}}""";
+        try (var node = new MockNode(request -> new MockNode.Response(200, body));
+                var client = node.createClient()) {
+            assertThat(client.getTransfer("7").join())
+                    .extracting(Transfer::id, Transfer::kind, Transfer::state, Transfer::steps)
+                    .containsExactly("7", "future", null, List.of());
+            assertThat(client.getAccount(7).join().status()).isNull();
+        }
+    }
+
+    private static void addCalls(String operationId, Call... calls) {
+        CALLS.put(operationId, List.of(calls));
+    }
+
+    private static String formatResponse(String operationId, JsonNode example) {
+        return operationId.equals("streamEvents")
+                ? "{\"transfer\":%s}\n{\"cursor\":%s}\n".formatted(example.get("transfer"), example.get("cursor"))
+                : example.toString();
+    }
+
+    /** The client returns an object whose only property is an array as a list. */
+    private static JsonNode getExpectedResult(String operationId, JsonNode example, JsonNode result) {
+        if (operationId.equals("streamEvents")) {
+            ObjectNode page = ApiJson.MAPPER.createObjectNode().set("cursor", example.get("cursor"));
+            page.putArray("transfers").add(example.get("transfer"));
+            return page;
+        }
+        return result.isArray() && example.size() == 1 ? example.elements().next() : example;
+    }
+
+    private static List<String> listDeclaredInputs(ApiOperation operation) {
+        List<String> names = new ArrayList<>();
+        for (JsonNode parameter : operation.definition().path("parameters")) {
+            names.add(resolveReference(parameter).get("name").asText().replace("Idempotency-Key", "key"));
+        }
+        JsonNode bodySchema = getContentSchema(operation.definition().path("requestBody"));
+        if (!bodySchema.isMissingNode()) {
+            names.addAll(listFieldNames("", createExample(bodySchema)));
+        }
+        return names;
+    }
+
+    /** Also checks that the request is valid for {@code operation}. */
+    private static List<String> listSentInputs(ApiOperation operation, MockNode.Request request) {
+        List<String> names = listFieldNames("", request.body());
+        if (names.remove("op")) {
+            JsonNode lineProperties = getSchema("BatchLine").get("properties");
+            assertThat(lineProperties.at("/op/enum")).contains(request.body().get("op"));
+            assertThat(request.body().properties()).allMatch(field -> lineProperties.has(field.getKey()));
+            return names;
+        }
+        Pattern pathParameter = Pattern.compile("\\{(\\w+)}");
+        assertThat(request.method()).isEqualToIgnoringCase(operation.method());
+        assertThat(request.url().getPath())
+                .matches(pathParameter.matcher(operation.pathTemplate()).replaceAll("[^/]+"));
+        pathParameter.matcher(operation.pathTemplate()).results().forEach(match -> names.add(match.group(1)));
+        if (request.url().getQuery() != null) {
+            Arrays.stream(request.url().getQuery().split("&", -1))
+                    .forEach(pair -> names.add(pair.substring(0, pair.indexOf('='))));
+        }
+        return names;
+    }
+
+    private static List<String> listFieldNames(String prefix, JsonNode object) {
+        List<String> names = new ArrayList<>();
+        object.forEachEntry((name, value) -> {
+            names.add(prefix + name);
+            names.addAll(listFieldNames(prefix + name + ".", value));
+        });
+        return names;
+    }
+}

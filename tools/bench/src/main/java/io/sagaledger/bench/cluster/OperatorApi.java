@@ -1,0 +1,131 @@
+package io.sagaledger.bench.cluster;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.sagaledger.client.ClientConfig;
+import io.sagaledger.client.admin.AdminClient;
+import io.sagaledger.client.admin.AdminRequest;
+import java.io.IOException;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Blocking calls, as the operator, to the endpoints that are not part of the load. Thread-safe. */
+public final class OperatorApi implements AutoCloseable {
+    /** Maps record components to the API's snake_case names. */
+    public static final JsonMapper JSON = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+            .build();
+
+    /** Allows for a node that serves its first request. */
+    static final Duration SETUP_TIMEOUT = Duration.ofSeconds(5);
+
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration CALL_TIMEOUT = Duration.ofMinutes(2);
+
+    public record Credentials(String token, String signingSecret) {}
+
+    public record Audit(long issued, long balances, long openHolds, long inFlight) {}
+
+    private final ClusterAccess cluster;
+    private final AdminClient admin;
+
+    public OperatorApi(ClusterAccess cluster) {
+        this.cluster = cluster;
+        List<URI> urls = cluster.getNodes().stream().map(Node::url).toList();
+        admin = new AdminClient(new ClientConfig(urls, cluster.getOperatorToken())
+                .withRetryTimeout(CALL_TIMEOUT)
+                .withSslContext(cluster.getJdkSslContext()));
+    }
+
+    /** Creates the participant, or removes its approval endpoint if it exists, and issues a token. */
+    public Credentials createParticipant(String name) throws IOException, InterruptedException {
+        String signingSecret = callAnyNode("PUT", "/v1/participants/" + name, Map.of())
+                .path("signing_secret")
+                .asText();
+        return new Credentials(
+                callAnyNode("POST", "/v1/participants/" + name + "/tokens", null)
+                        .path("token")
+                        .asText(),
+                signingSecret);
+    }
+
+    /** A null {@code url} removes the approval endpoint. */
+    public void setApprovalUrl(String participant, @Nullable String url) throws IOException, InterruptedException {
+        callAnyNode("PUT", "/v1/participants/" + participant, url == null ? Map.of() : Map.of("approval_url", url));
+    }
+
+    public void setFees(String currency, long fixed, long basisPoints) throws IOException, InterruptedException {
+        callAnyNode("PUT", "/v1/fees/" + currency, Map.of("fixed", fixed, "basis_points", basisPoints));
+    }
+
+    public Audit getDeepAudit(String currency) throws IOException, InterruptedException {
+        JsonNode audit = callAnyNode("GET", "/v1/audit?deep=true", null);
+        JsonNode totals = audit.path("currencies").path(currency);
+        return new Audit(
+                totals.path("issued").asLong(),
+                totals.path("balances").asLong(),
+                totals.path("open_holds").asLong(),
+                audit.path("in_flight").asLong());
+    }
+
+    public String getLatestEventCursor() throws IOException, InterruptedException {
+        return callAnyNode("GET", "/v1/events?cursor=now&follow=false", null)
+                .path("cursor")
+                .asText();
+    }
+
+    /** Returns null if the node does not answer. */
+    @Nullable
+    ClusterStatus getStatus(Node node) throws InterruptedException {
+        return getStatus(node, STATUS_TIMEOUT);
+    }
+
+    @Nullable
+    ClusterStatus getStatus(Node node, Duration timeout) throws InterruptedException {
+        try {
+            return readStatus(node, timeout);
+        } catch (IOException _) {
+            return null;
+        }
+    }
+
+    AdminClient.Readiness probeNode(Node node) throws InterruptedException {
+        return admin.probeReadiness(node.url());
+    }
+
+    /** Fails with the first node's error if no node accepts the operator token. */
+    public void checkReachable() throws IOException, InterruptedException {
+        var errors = new ArrayList<String>();
+        for (Node node : cluster.getNodes()) {
+            try {
+                readStatus(node, SETUP_TIMEOUT);
+                return;
+            } catch (IOException exception) {
+                errors.add(exception.getMessage());
+            }
+        }
+        throw new IOException("no node answers GET /v1/status: " + errors.getFirst());
+    }
+
+    @Override
+    public void close() {
+        admin.close();
+    }
+
+    private JsonNode callAnyNode(String method, String path, @Nullable Map<String, ?> body)
+            throws IOException, InterruptedException {
+        return admin.callReadyNode(new AdminRequest(method, path, body, ATTEMPT_TIMEOUT), JsonNode.class);
+    }
+
+    private ClusterStatus readStatus(Node node, Duration timeout) throws IOException, InterruptedException {
+        return admin.callNode(node.url(), new AdminRequest("GET", "/v1/status", timeout), ClusterStatus.class);
+    }
+}
