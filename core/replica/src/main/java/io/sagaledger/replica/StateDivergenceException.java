@@ -6,7 +6,7 @@ public final class StateDivergenceException extends IllegalStateException {
 
     private final int shard;
 
-    StateDivergenceException(int shard, long index, long localHash, long majorityHash) {
+    public StateDivergenceException(int shard, long index, long localHash, long majorityHash) {
         super("state hash mismatch: shard=%d index=%d localHash=%x majorityHash=%x"
                 .formatted(shard, index, localHash, majorityHash));
         this.shard = shard;

@@ -7,6 +7,8 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.replica.host.ShardHost;
+import io.sagaledger.replica.log.RuntimeState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;

@@ -18,8 +18,8 @@ import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 
 /** The collaborators of a worker on node 0. They ignore its output. */
-final class Stubs {
-    static final HostConfig CONFIG = new HostConfig(
+public final class Stubs {
+    public static final HostConfig CONFIG = new HostConfig(
             0,
             0,
             1,
@@ -30,7 +30,7 @@ final class Stubs {
             HostConfig.DEFAULT_MIN_WRITE_WINDOW,
             FeatureLevelConfig.DEFAULT);
 
-    static final MachineProtocol PROTOCOL = createProtocol(() -> 0);
+    public static final MachineProtocol PROTOCOL = createProtocol(() -> 0);
 
     private Stubs() {}
 
@@ -44,7 +44,7 @@ final class Stubs {
         });
     }
 
-    private static ReplicatedStateMachine createMachine(IntSupplier finalizedLevel) {
+    public static ReplicatedStateMachine createMachine(IntSupplier finalizedLevel) {
         int[] featureLevel = {FeatureLevel.LEVEL_1};
         return createStub(ReplicatedStateMachine.class, (method, arguments) -> switch (method) {
             case "getFeatureLevel" -> featureLevel[0];
@@ -61,11 +61,11 @@ final class Stubs {
         });
     }
 
-    static HostEnvironment createEnvironment(LongSupplier nanoClock) {
+    public static HostEnvironment createEnvironment(LongSupplier nanoClock) {
         return createEnvironment(nanoClock, _ -> {}, _ -> {});
     }
 
-    static HostEnvironment createEnvironment(
+    public static HostEnvironment createEnvironment(
             LongSupplier nanoClock, Consumer<byte[]> onProposal, Consumer<byte[]> onFrame) {
         ConsensusCommands consensus = createStub(ConsensusCommands.class, (method, arguments) -> {
             if (method.equals("proposeEntry")) {
@@ -85,7 +85,7 @@ final class Stubs {
     }
 
     /** Returns an empty store that passes the {@code onDurable} callback of each checkpoint to {@code onCheckpoint}. */
-    static ShardStore createStore(Consumer<Runnable> onCheckpoint) {
+    public static ShardStore createStore(Consumer<Runnable> onCheckpoint) {
         return createStub(ShardStore.class, (method, arguments) -> switch (method) {
             case "writeCheckpoint" -> {
                 onCheckpoint.accept((Runnable) arguments[2]);
@@ -106,7 +106,7 @@ final class Stubs {
         ((Consumer<Object>) arguments[1]).accept(((Function<Object, Object>) arguments[0]).apply(null));
     }
 
-    static <T> T createStub(Class<T> type, BiFunction<String, Object[], Object> handler) {
+    public static <T> T createStub(Class<T> type, BiFunction<String, Object[], Object> handler) {
         return type.cast(Proxy.newProxyInstance(
                 type.getClassLoader(),
                 new Class<?>[] {type},

@@ -9,8 +9,8 @@ import io.sagaledger.replica.machine.WorkClass;
 import java.util.Set;
 
 /** A request of the test application, encoded as the code 1, the length 1 and {@code value}. */
-record TestRequest(int value, boolean capturesSnapshot) implements CutRequest {
-    TestRequest(int value) {
+public record TestRequest(int value, boolean capturesSnapshot) implements CutRequest {
+    public TestRequest(int value) {
         this(value, false);
     }
 

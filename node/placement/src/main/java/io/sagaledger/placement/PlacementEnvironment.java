@@ -1,7 +1,7 @@
 package io.sagaledger.placement;
 
 import io.sagaledger.consensus.ConsensusNode;
-import io.sagaledger.replica.ShardHost;
+import io.sagaledger.replica.host.ShardHost;
 import java.io.IOException;
 import java.util.function.Consumer;
 

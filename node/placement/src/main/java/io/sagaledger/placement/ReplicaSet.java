@@ -3,7 +3,7 @@ package io.sagaledger.placement;
 import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.consensus.DiskState;
 import io.sagaledger.consensus.GroupSpec;
-import io.sagaledger.replica.ShardHost;
+import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.replica.ShardStore;
 import io.sagaledger.storage.NodeStorage;
 import java.io.IOException;

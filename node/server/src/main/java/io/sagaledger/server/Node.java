@@ -17,7 +17,7 @@ import io.sagaledger.model.Settings;
 import io.sagaledger.placement.PlacementAgent;
 import io.sagaledger.replica.FeatureLevelConfig;
 import io.sagaledger.replica.HostConfig;
-import io.sagaledger.replica.ShardHost;
+import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.server.adapter.FrameDispatcher;
 import io.sagaledger.server.adapter.QueuedConsensusCommands;

@@ -5,7 +5,7 @@ import io.sagaledger.client.ClientConfig;
 import io.sagaledger.client.admin.AdminClient;
 import io.sagaledger.client.admin.AdminRequest;
 import io.sagaledger.client.admin.RefusedException;
-import io.sagaledger.replica.BackupSource;
+import io.sagaledger.replica.cut.BackupSource;
 import io.sagaledger.replica.machine.Sharding;
 import io.sagaledger.server.backup.BackupManifest;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package io.sagaledger.server.adapter;
 import io.sagaledger.consensus.ConsensusListener;
 import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.LogEntry;
-import io.sagaledger.replica.ShardHost;
+import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.server.thread.Mailbox;
 import java.util.List;

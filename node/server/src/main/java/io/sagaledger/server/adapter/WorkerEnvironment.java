@@ -5,7 +5,7 @@ import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.engine.runtime.PaymentEnvironment;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
-import io.sagaledger.replica.ShardHost;
+import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.server.approval.ApprovalPoster;
 import io.sagaledger.server.thread.Mailbox;
 import io.sagaledger.transport.FrameReceiver;

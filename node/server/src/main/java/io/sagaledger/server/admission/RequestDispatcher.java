@@ -5,7 +5,7 @@ import io.sagaledger.gateway.Backend;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
-import io.sagaledger.replica.ShardHost;
+import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.server.thread.Actor;

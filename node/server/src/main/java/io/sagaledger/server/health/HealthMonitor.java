@@ -6,7 +6,7 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.placement.ClusterMap;
-import io.sagaledger.replica.ShardHost;
+import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.server.admission.RequestDispatcher;
 import io.sagaledger.server.config.NodeConfig;

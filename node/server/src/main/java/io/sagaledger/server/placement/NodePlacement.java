@@ -4,7 +4,7 @@ import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.placement.ClusterMap;
 import io.sagaledger.placement.PlacementAgent;
 import io.sagaledger.placement.PlacementEnvironment;
-import io.sagaledger.replica.ShardHost;
+import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.server.thread.NodeThreads;
 import io.sagaledger.transport.Lane;
 import io.sagaledger.transport.PeerTransport;

@@ -2,7 +2,7 @@ package io.sagaledger.server.thread;
 
 import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.placement.PlacementAgent;
-import io.sagaledger.replica.ShardHost;
+import io.sagaledger.replica.host.ShardHost;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ExecutorService;

@@ -6,7 +6,7 @@ import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
-import io.sagaledger.replica.ShardHost;
+import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.server.thread.Actor;

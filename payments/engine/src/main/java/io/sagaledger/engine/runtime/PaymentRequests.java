@@ -3,7 +3,7 @@ package io.sagaledger.engine.runtime;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
-import io.sagaledger.replica.ShardHost;
+import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.replica.machine.Principal;
 import java.util.function.Consumer;
 

@@ -5,7 +5,7 @@ import io.sagaledger.codec.Snapshot;
 import io.sagaledger.engine.DetachedState;
 import io.sagaledger.engine.SagaConfig;
 import io.sagaledger.replica.FeatureLevelConfig;
-import io.sagaledger.replica.RuntimeState;
+import io.sagaledger.replica.log.RuntimeState;
 import java.util.function.Supplier;
 
 /** The state of a shard from a backup, on its way into a new cluster. */

@@ -22,7 +22,7 @@ import io.sagaledger.placement.PlacementAgent;
 import io.sagaledger.placement.PlacementEnvironment;
 import io.sagaledger.placement.PlacementException;
 import io.sagaledger.replica.HostConfig;
-import io.sagaledger.replica.ShardHost;
+import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.simulator.runtime.EventLoop;

@@ -1,6 +1,6 @@
 package io.sagaledger.simulator.cluster;
 
-import io.sagaledger.replica.ShardHost;
+import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.simulator.runtime.EventLoop;
 import java.util.function.Consumer;
 

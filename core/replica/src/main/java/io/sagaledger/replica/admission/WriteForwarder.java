@@ -1,0 +1,210 @@
+package io.sagaledger.replica.admission;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.consensus.GroupStatus;
+import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.Refusal;
+import io.sagaledger.replica.machine.ReplicatedStateMachine;
+import io.sagaledger.replica.machine.WorkClass;
+import io.sagaledger.replica.result.ResultResolver;
+import io.sagaledger.replica.routing.Reply;
+import io.sagaledger.replica.worker.HostContext;
+import io.sagaledger.replica.worker.IdMap;
+import io.sagaledger.replica.worker.MessageType;
+import io.sagaledger.replica.worker.PeerLink;
+import io.sagaledger.replica.worker.ReplicaView;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Forwards a replica's client writes to the owner and recognizes them in the replica's own log. */
+public final class WriteForwarder {
+    private static final long COMMIT_TIMEOUT_NANOS = 8_000_000_000L;
+
+    static final Reply OVERLOADED =
+            Reply.createRefusal(Refusal.Kind.OVERLOADED, "The shard is at its capacity. The request had no effect.");
+
+    private final HostContext context;
+    private final ReplicaView replica;
+    private final Supplier<ReplicatedStateMachine> machine;
+    private final ResultResolver results;
+    private final Consumer<ForwardedWrite> localOwner;
+
+    private final IdMap<PendingWrite> forwardedWrites = new IdMap<>();
+    /** Writes that are certainly not in the log. */
+    private final ArrayDeque<PendingWrite> unsentWrites = new ArrayDeque<>();
+
+    private final WriteWindow window;
+    private final AdmissionQueue waitingWrites = new AdmissionQueue();
+
+    private @Nullable PeerLink monitoredLink;
+    private int interruptionCount;
+    private long lastRequestId;
+
+    public WriteForwarder(
+            HostContext context,
+            ReplicaView replica,
+            Supplier<ReplicatedStateMachine> machine,
+            ResultResolver results,
+            Consumer<ForwardedWrite> localOwner) {
+        this.context = context;
+        this.replica = replica;
+        this.machine = machine;
+        this.results = results;
+        this.localOwner = localOwner;
+
+        this.window = new WriteWindow(context.getConfig().minWriteWindow());
+        this.lastRequestId = context.createIdOrigin();
+    }
+
+    /** Decisions finish admitted work and control writes come from the operator, so only new writes wait for the window. */
+    public void submitWrite(Principal principal, MachineRequest write, Consumer<Reply> callback) {
+        var pending = new PendingWrite(principal, write, callback, context.getNowNanos());
+        if (write.getWorkClass() == WorkClass.NEW_WRITE && (waitingWrites.size() > 0 || isWindowFull())) {
+            waitingWrites.addOrRefuse(pending, context.getNowNanos());
+        } else {
+            forwardWrite(pending);
+        }
+    }
+
+    /** Forwards the writes for which the window has capacity. A replica that does not serve returns all of them to their routers. */
+    public void admitWaitingWrites() {
+        while (waitingWrites.size() > 0 && !(replica.isServing() && isWindowFull())) {
+            forwardWrite(waitingWrites.admitWrite(context.getNowNanos()));
+        }
+    }
+
+    private boolean isWindowFull() {
+        return getOutstandingCount() >= window.getSize();
+    }
+
+    private int getOutstandingCount() {
+        return forwardedWrites.size() + unsentWrites.size();
+    }
+
+    private void forwardWrite(PendingWrite pending) {
+        GroupStatus status = replica.getGroupStatus();
+        if (!replica.isServing() || context.getNowNanos() > pending.timerStartNanos + COMMIT_TIMEOUT_NANOS) {
+            pending.callback.accept(Reply.Failed.NOT_SERVING);
+            return;
+        }
+        if (status.leaderNode() == NodeIds.NONE) {
+            unsentWrites.add(pending);
+            return;
+        }
+        pending.epoch = status.term();
+        pending.forwardedNanos = context.getNowNanos();
+        var forwarded = new ForwardedWrite(
+                context.getConfig().node(), ++lastRequestId, pending.epoch, pending.principal, pending.write);
+        forwardedWrites.add(forwarded.requestId(), pending);
+        PeerLink leader = replica.findLinkToLeader();
+        if (leader == null) {
+            localOwner.accept(forwarded);
+        } else {
+            forwarded.writeTo(leader.beginMessage(MessageType.FORWARD, replica.getShard()));
+        }
+    }
+
+    /** Tells the origin of {@code forwarded}, which may be this replica, that it was not appended. */
+    public void sendRefusal(ForwardedWrite forwarded, ForwardRefusal refusal) {
+        if (forwarded.originNode() == context.getConfig().node()) {
+            handleRefusal(forwarded.requestId(), refusal);
+            return;
+        }
+        ByteWriter message = context.beginMessage(forwarded.originNode(), MessageType.REFUSAL, replica.getShard());
+        message.writeLong(forwarded.requestId());
+        message.writeCode(refusal);
+    }
+
+    public void onRefusal(ByteReader message) {
+        handleRefusal(message.readLong(), ForwardRefusal.readFrom(message));
+    }
+
+    private void handleRefusal(long requestId, ForwardRefusal refusal) {
+        PendingWrite pending = forwardedWrites.remove(requestId);
+        if (pending != null) {
+            switch (refusal) {
+                case OVERLOADED -> pending.callback.accept(OVERLOADED);
+                case UNAVAILABLE -> unsentWrites.add(pending);
+            }
+        }
+    }
+
+    /** Called when the first entry of {@code epoch} is applied: writes of earlier epochs can no longer commit. */
+    public void onEpochStarted(long epoch) {
+        unsentWrites.addAll(forwardedWrites.removeIf(pending -> pending.epoch < epoch));
+        forwardUnsentWrites();
+    }
+
+    public void onWriteApplied(long requestId, ApplyResult result) {
+        PendingWrite pending = removeAppliedWrite(requestId);
+        if (pending != null) {
+            resolveResult(pending, result);
+        }
+    }
+
+    public void onRetryApplied(long requestId) {
+        PendingWrite pending = removeAppliedWrite(requestId);
+        if (pending != null) {
+            resolveResult(pending, machine.get().resolveRetry(pending.principal, pending.write));
+        }
+    }
+
+    private void resolveResult(PendingWrite pending, ApplyResult result) {
+        results.resolveResult(result, pending.callback, resubmit -> {
+            if (resubmit.delayed()) {
+                unsentWrites.add(pending);
+            } else {
+                forwardWrite(pending);
+            }
+        });
+    }
+
+    private @Nullable PendingWrite removeAppliedWrite(long requestId) {
+        PendingWrite pending = forwardedWrites.remove(requestId);
+        if (pending != null) {
+            window.recordLatency(
+                    context.getNowNanos() - pending.forwardedNanos, getOutstandingCount() + waitingWrites.size());
+        }
+        return pending;
+    }
+
+    public void onTick() {
+        PeerLink leader = replica.findLinkToLeader();
+        if (leader != null) {
+            if (leader.equals(monitoredLink) && leader.getInterruptionCount() != interruptionCount) {
+                interruptWrites(_ -> true);
+            }
+            interruptionCount = leader.getInterruptionCount();
+            monitoredLink = leader;
+            if (!forwardedWrites.isEmpty()) {
+                leader.pingIfDue();
+            }
+        }
+        forwardUnsentWrites();
+        waitingWrites.expireWrites(context.getNowNanos());
+    }
+
+    /** Fails the writes whose deadline is not after {@code timeNanos}. */
+    public void expireWrites(long timeNanos) {
+        interruptWrites(pending -> pending.timerStartNanos + COMMIT_TIMEOUT_NANOS <= timeNanos);
+        forwardUnsentWrites();
+        admitWaitingWrites();
+    }
+
+    private void interruptWrites(Predicate<PendingWrite> predicate) {
+        forwardedWrites.removeIf(predicate).forEach(pending -> pending.callback.accept(Reply.Failed.INTERRUPTED));
+    }
+
+    private void forwardUnsentWrites() {
+        for (int remaining = unsentWrites.size(); remaining > 0; remaining--) {
+            forwardWrite(unsentWrites.remove());
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package io.sagaledger.replica.admission;
+
+/**
+ * The number of client writes that one replica may have between forwarding and apply. Like a delay-based congestion window, it grows
+ * while writes return within a target latency and shrinks otherwise. That latency covers the owner's worker, the disks of a majority
+ * and the local worker, so the window bounds the backlog of each, however steeply the offered load rises.
+ */
+final class WriteWindow {
+    /** Above the first commit of a healthy cluster with one site down, and below the timeouts that a backlog would trigger. */
+    private static final long TARGET_LATENCY_NANOS = 500_000_000;
+
+    /** Halves the window per round trip. */
+    private static final double MAX_DECREASE_PER_WRITE = 0.5;
+
+    /** Keeps the share of a distant site, and the throughput on slow disks, where a smaller window would not lower the latency. */
+    private final double minSize;
+
+    private double size;
+
+    WriteWindow(long minSize) {
+        this.minSize = (double) minSize;
+        size = this.minSize;
+    }
+
+    int getSize() {
+        return (int) size;
+    }
+
+    /**
+     * Records a write that was applied {@code latencyNanos} after it was forwarded.
+     *
+     * @param demand the writes that are outstanding or wait for the window; a much larger window would be untested
+     */
+    void recordLatency(long latencyNanos, int demand) {
+        double slack = (double) (TARGET_LATENCY_NANOS - latencyNanos) / Math.max(TARGET_LATENCY_NANOS, latencyNanos);
+        double change = Math.max(slack, -MAX_DECREASE_PER_WRITE);
+        size = Math.clamp(size + change, minSize, minSize + 2.0 * demand);
+    }
+}

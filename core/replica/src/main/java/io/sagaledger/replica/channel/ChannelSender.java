@@ -1,0 +1,104 @@
+package io.sagaledger.replica.channel;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.replica.worker.HostContext;
+import io.sagaledger.replica.worker.MessageType;
+import io.sagaledger.replica.worker.ReplicaView;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.Supplier;
+
+/**
+ * Delivers a replica's committed outbox messages. Every replica sends to the destination's replica in its own site, so the
+ * destination's leader has a message without a WAN crossing, and so does its successor.
+ */
+public final class ChannelSender {
+    private static final long PROBE_TIMEOUT_NANOS = 700_000_000;
+    private static final int MAX_RESENT_MESSAGES = 16_384;
+
+    private final HostContext context;
+    private final ReplicaView replica;
+    private final Supplier<ChannelState> channels;
+    /** By destination, the high-water mark that a probe reported. */
+    private final long[] reportedSequences;
+
+    private final StallTimer[] stallTimers;
+    private final BitSet unconfirmedDestinations = new BitSet();
+
+    public ChannelSender(HostContext context, ReplicaView replica, Supplier<ChannelState> channels) {
+        this.context = context;
+        this.replica = replica;
+        this.channels = channels;
+        int groupCount = context.getTopology().sharding().getGroupCount();
+        reportedSequences = new long[groupCount];
+        stallTimers = new StallTimer[groupCount];
+        Arrays.setAll(stallTimers, _ -> new StallTimer());
+    }
+
+    public void onStateReplaced() {
+        unconfirmedDestinations.set(0, stallTimers.length);
+    }
+
+    /** Sends the message that was just appended to the outbox of {@code destination}. */
+    public void sendMessage(int destination, ByteWriter message) {
+        unconfirmedDestinations.set(destination);
+        sendToNode(
+                context.getTopology().getNode(destination, context.getSite()),
+                destination,
+                getOutboxes().getLastSequence(destination),
+                new ByteReader(message.getArray(), 0, message.size()));
+    }
+
+    /** Returns how many messages {@code destination} is not known to have applied. */
+    public long getBacklog(int destination) {
+        return getOutboxes().getLastSequence(destination) - getConfirmedSequence(destination);
+    }
+
+    public void onPosition(int node, int destination, long appliedSequence, long receivedSequence) {
+        reportedSequences[destination] = Math.max(reportedSequences[destination], appliedSequence);
+        MessageQueue outbox = getOutboxes().loadQueue(destination);
+        // A replica that is behind the trimmed sequence gets those messages from its own log.
+        if (receivedSequence >= outbox.getTrimmedSequence()) {
+            long lastSequence = Math.min(outbox.getLastSequence(), receivedSequence + MAX_RESENT_MESSAGES);
+            for (long sequence = receivedSequence + 1; sequence <= lastSequence; sequence++) {
+                sendToNode(node, destination, sequence, outbox.get(sequence));
+            }
+        }
+    }
+
+    public void onTick() {
+        for (int destination = unconfirmedDestinations.nextSetBit(0);
+                destination >= 0;
+                destination = unconfirmedDestinations.nextSetBit(destination + 1)) {
+            StallTimer timer = stallTimers[destination];
+            long confirmedSequence = getConfirmedSequence(destination);
+            long lastSequence = getOutboxes().getLastSequence(destination);
+            if (confirmedSequence >= lastSequence) {
+                unconfirmedDestinations.clear(destination);
+            } else if (timer.checkStalled(
+                    confirmedSequence, lastSequence, context.getNowNanos(), PROBE_TIMEOUT_NANOS)) {
+                // The owner also tries the other sites, in case no site has connected replicas of both shards.
+                int siteOffset = replica.isOwner() ? timer.getStallCount() - 1 : 0;
+                int node = context.getTopology()
+                        .getNode(destination, (context.getSite() + siteOffset) % NodeIds.SITE_COUNT);
+                context.beginMessage(node, MessageType.CHANNEL_PROBE, destination)
+                        .writeVarLong(replica.getShard());
+            }
+        }
+    }
+
+    private long getConfirmedSequence(int destination) {
+        return Math.max(reportedSequences[destination], getOutboxes().getTrimmedSequence(destination));
+    }
+
+    private Outboxes getOutboxes() {
+        return channels.get().getOutboxes();
+    }
+
+    private void sendToNode(int node, int destination, long sequence, ByteReader content) {
+        new ChannelMessage(replica.getShard(), sequence, content)
+                .writeTo(context.beginMessage(node, MessageType.CHANNEL_MESSAGE, destination));
+    }
+}

@@ -1,0 +1,108 @@
+package io.sagaledger.replica.channel;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.Snapshot;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+
+/** The replicated ends of a shard's channels: an outbox per destination, a high-water mark per source, and the cut number. */
+public final class ChannelState {
+    /**
+     * Precedes the payload of every channel message.
+     *
+     * @param acknowledgedSequence the sender's committed high-water mark of the reverse channel
+     * @param cutNumber the sender's cut number
+     */
+    public record Header(long acknowledgedSequence, long cutNumber) {
+        public static Header readFrom(ByteReader message) {
+            return new Header(message.readVarLong(), message.readVarLong());
+        }
+    }
+
+    private final Outboxes outboxes;
+    private final long[] appliedSequences;
+    private final ByteWriter messageBuffer = new ByteWriter();
+    private long cutNumber;
+
+    public ChannelState(int groupCount) {
+        this(new long[groupCount], _ -> new MessageQueue());
+    }
+
+    private ChannelState(long[] appliedSequences, IntFunction<MessageQueue> outboxFactory) {
+        this.appliedSequences = appliedSequences;
+        outboxes = new Outboxes(appliedSequences.length, outboxFactory);
+    }
+
+    public Outboxes getOutboxes() {
+        return outboxes;
+    }
+
+    public long getAppliedSequence(int source) {
+        return appliedSequences[source];
+    }
+
+    public long[] copyAppliedSequences() {
+        return appliedSequences.clone();
+    }
+
+    public long getCutNumber() {
+        return cutNumber;
+    }
+
+    public void setCutNumber(long cutNumber) {
+        this.cutNumber = cutNumber;
+    }
+
+    /** Appends a message to an outbox and returns it with its header, valid until the next call. */
+    public ByteWriter appendMessage(int destination, ByteWriter payload) {
+        messageBuffer.clear();
+        messageBuffer.writeVarLong(appliedSequences[destination]);
+        messageBuffer.writeVarLong(cutNumber);
+        messageBuffer.writeRaw(payload.getArray(), 0, payload.size());
+        outboxes.appendMessage(destination, messageBuffer);
+        return messageBuffer;
+    }
+
+    public void recordApplied(int source, Header header) {
+        appliedSequences[source]++;
+        outboxes.trimThrough(source, header.acknowledgedSequence());
+    }
+
+    public long computeHash() {
+        long hash = cutNumber;
+        for (int shard = 0; shard < appliedSequences.length; shard++) {
+            hash = Hashing.komihash5_0()
+                    .hashLongLongLongToLong(hash, appliedSequences[shard], outboxes.getLastSequence(shard));
+        }
+        return hash;
+    }
+
+    public Snapshot takeSnapshot() {
+        ChannelState copy = new ChannelState(
+                copyAppliedSequences(), shard -> outboxes.loadQueue(shard).copy());
+        copy.cutNumber = cutNumber;
+        return copy::writeChunks;
+    }
+
+    private void writeChunks(Consumer<ByteWriter> chunkSink) {
+        ByteWriter chunk = new ByteWriter();
+        chunk.writeVarLong(cutNumber);
+        chunk.writeVarLongs(appliedSequences);
+        chunkSink.accept(chunk);
+        for (int destination = 0; destination < appliedSequences.length; destination++) {
+            chunk.clear();
+            outboxes.loadQueue(destination).writeTo(chunk);
+            chunkSink.accept(chunk);
+        }
+    }
+
+    public static ChannelState restore(ByteReader marks, Supplier<ByteReader> chunks) {
+        long cutNumber = marks.readVarLong();
+        ChannelState state = new ChannelState(marks.readVarLongs(), _ -> MessageQueue.readFrom(chunks.get()));
+        state.cutNumber = cutNumber;
+        return state;
+    }
+}

@@ -1,0 +1,121 @@
+package io.sagaledger.replica.checkpoint;
+
+import io.sagaledger.codec.Snapshot;
+import io.sagaledger.consensus.LogEntry;
+import io.sagaledger.consensus.LogPosition;
+import io.sagaledger.replica.ShardStore;
+import io.sagaledger.replica.log.ShardState;
+import io.sagaledger.replica.worker.HostContext;
+import io.sagaledger.replica.worker.ReplicaView;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when a replica writes a checkpoint, and keeps that from overlapping a snapshot installation. */
+public final class Checkpointer {
+    /** A nearly idle shard also checkpoints, because its entries keep the node's shared WAL segments. */
+    private static final long MIN_IDLE_INTERVAL_NANOS = 15_000_000_000L;
+
+    private static final long IDLE_INTERVAL_NANOS_PER_BYTE = 4_000;
+    /** Approximates what an entry costs in memory and in the WAL beyond its payload. */
+    private static final int ENTRY_OVERHEAD_BYTES = 64;
+
+    private final HostContext context;
+    private final ReplicaView replica;
+    private final Supplier<ShardState> state;
+    private final ShardStore store;
+    /** From 1 to 1.5, different for each replica, so that their checkpoints do not coincide. */
+    private final double staggerFactor;
+
+    private long logBytes;
+    private long firstEntryNanos;
+    private long checkpointBytes;
+    private boolean writing;
+    private boolean closed;
+    private @Nullable Runnable deferredAction;
+
+    public Checkpointer(HostContext context, ReplicaView replica, Supplier<ShardState> state, ShardStore store) {
+        this.context = context;
+        this.replica = replica;
+        this.state = state;
+        this.store = store;
+        staggerFactor = 1 + (context.createIdOrigin() & 0xFF) / 512.0;
+    }
+
+    public void onEntryApplied(LogEntry entry) {
+        if (logBytes == 0) {
+            firstEntryNanos = context.getNowNanos();
+        }
+        logBytes += entry.payload().length + ENTRY_OVERHEAD_BYTES;
+    }
+
+    /**
+     * Starts the due checkpoint with the oldest log entry, unless one of a worker's {@code checkpointers} is writing one. A snapshot that
+     * waits for the disk soon holds a copy of every page of its shard, so simultaneous ones would double the worker's memory.
+     */
+    public static void writeNextCheckpoint(List<Checkpointer> checkpointers) {
+        Checkpointer next = null;
+        for (Checkpointer candidate : checkpointers) {
+            if (candidate.writing) {
+                return;
+            }
+            if (candidate.isDue() && (next == null || candidate.firstEntryNanos < next.firstEntryNanos)) {
+                next = candidate;
+            }
+        }
+        if (next != null) {
+            next.writeCheckpoint();
+        }
+    }
+
+    private boolean isDue() {
+        // Waiting for as many log bytes as the last checkpoint had bounds the write amplification.
+        boolean logFull =
+                logBytes >= staggerFactor * Math.max(context.getConfig().checkpointLogBytes(), checkpointBytes);
+        long intervalNanos = MIN_IDLE_INTERVAL_NANOS + checkpointBytes * IDLE_INTERVAL_NANOS_PER_BYTE;
+        boolean logOld = logBytes > 0 && context.getNowNanos() - firstEntryNanos >= staggerFactor * intervalNanos;
+        return !replica.isInstallingSnapshot() && (logFull || logOld || store.isCheckpointDamaged());
+    }
+
+    /** Runs {@code action} as soon as no checkpoint is being written. */
+    public void runWhenIdle(Runnable action) {
+        if (writing) {
+            deferredAction = action;
+        } else {
+            action.run();
+        }
+    }
+
+    /** Ignores the completion of a checkpoint that is being written. */
+    public void close() {
+        closed = true;
+    }
+
+    private void writeCheckpoint() {
+        LogPosition position = state.get().getPosition();
+        Snapshot snapshot = state.get().takeSnapshot();
+        writing = true;
+        logBytes = 0;
+        AtomicLong writtenBytes = new AtomicLong();
+        Snapshot countingSnapshot = chunkSink -> snapshot.writeChunks(chunk -> {
+            writtenBytes.addAndGet(chunk.size());
+            chunkSink.accept(chunk);
+        });
+        store.writeCheckpoint(position, countingSnapshot, () -> onDurable(position, writtenBytes.get()));
+    }
+
+    private void onDurable(LogPosition position, long writtenBytes) {
+        writing = false;
+        checkpointBytes = writtenBytes;
+        if (closed) {
+            return;
+        }
+        context.getConsensus().compactLog(replica.getShard(), position.index());
+        Runnable action = deferredAction;
+        deferredAction = null;
+        if (action != null) {
+            action.run();
+        }
+    }
+}

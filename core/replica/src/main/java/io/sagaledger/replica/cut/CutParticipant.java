@@ -1,0 +1,202 @@
+package io.sagaledger.replica.cut;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.replica.channel.ChannelState;
+import io.sagaledger.replica.channel.MessageQueue;
+import io.sagaledger.replica.log.ShardState;
+import io.sagaledger.replica.machine.CutRequest;
+import io.sagaledger.replica.machine.MachineResponse;
+import io.sagaledger.replica.machine.Refusal;
+import io.sagaledger.replica.result.ResultResolver;
+import io.sagaledger.replica.routing.Call;
+import io.sagaledger.replica.routing.Reply;
+import io.sagaledger.replica.worker.HostContext;
+import io.sagaledger.replica.worker.MessageType;
+import io.sagaledger.replica.worker.PeerLink;
+import io.sagaledger.replica.worker.ReplicaView;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** One replica's part in reads at a consistent cut. */
+public final class CutParticipant {
+    private static final int MAX_OPEN_QUERIES = 1024;
+    private static final long QUERY_TIMEOUT_NANOS = 8_000_000_000L;
+    private static final long PROPOSAL_INTERVAL_NANOS = 300_000_000;
+
+    private record MessageWaiter(long[] sequences, long deadlineNanos, Consumer<Reply> callback) {}
+
+    private final HostContext context;
+    private final ReplicaView replica;
+    private final Supplier<ShardState> state;
+    private final ResultResolver results;
+    private final LongConsumer localOwner;
+    private final Map<Long, CutQuery> queries = new LinkedHashMap<>();
+    private final ArrayDeque<MessageWaiter> messageWaiters = new ArrayDeque<>();
+    private long requiredCutNumber;
+    private long nextProposalNanos = Long.MIN_VALUE;
+
+    public CutParticipant(
+            HostContext context,
+            ReplicaView replica,
+            Supplier<ShardState> state,
+            ResultResolver results,
+            LongConsumer localOwner) {
+        this.context = context;
+        this.replica = replica;
+        this.state = state;
+        this.results = results;
+        this.localOwner = localOwner;
+    }
+
+    public Reply openCut(Call.OpenCut call) {
+        if (queries.size() >= MAX_OPEN_QUERIES) {
+            return Reply.createRefusal(
+                    Refusal.Kind.OVERLOADED,
+                    "The shard has %d reads at a consistent cut in progress.".formatted(queries.size()));
+        }
+        long queryId = context.createUniqueId();
+        queries.put(queryId, new CutQuery(queryId, call, context.getNowNanos() + QUERY_TIMEOUT_NANOS));
+        return new Reply.CutOpened(
+                context.getConfig().node(), queryId, state.get().getChannels().getCutNumber());
+    }
+
+    public void captureCut(Call.CaptureCut call, Consumer<Reply> callback) {
+        CutQuery query = queries.get(call.queryId());
+        if (query == null) {
+            callback.accept(Reply.Failed.NOT_SERVING);
+            return;
+        }
+        query.setTargetCutNumber(call.cutNumber(), callback);
+        if (query.findTargetCapture() == null
+                && call.cutNumber() <= state.get().getChannels().getCutNumber()) {
+            // A capture at a later cut would be inconsistent with the other shards.
+            failQuery(query);
+            return;
+        }
+        replyIfCaptured(query);
+        requireCut(call.cutNumber());
+    }
+
+    /** Proposes {@code cutNumber} until the shard has reached it. */
+    void requireCut(long cutNumber) {
+        if (cutNumber > requiredCutNumber) {
+            requiredCutNumber = cutNumber;
+            proposeCut();
+        }
+    }
+
+    public void awaitMessages(long[] sequences, Consumer<Reply> callback) {
+        messageWaiters.add(new MessageWaiter(sequences, context.getNowNanos() + QUERY_TIMEOUT_NANOS, callback));
+    }
+
+    /** Called when the shard's cut number advances from {@code firstCutNumber - 1} to {@code lastCutNumber}. */
+    public void onCuts(long firstCutNumber, long lastCutNumber) {
+        List<CutQuery> dueQueries = queries.values().stream()
+                .filter(query -> query.needsCapture(firstCutNumber, lastCutNumber))
+                .toList();
+        if (dueQueries.isEmpty()) {
+            return;
+        }
+        long[] appliedSequences = state.get().getChannels().copyAppliedSequences();
+
+        for (CutQuery query : dueQueries) {
+            query.addCapture(new CutQuery.Capture(
+                    firstCutNumber,
+                    lastCutNumber,
+                    context.getNowNanos(),
+                    state.get().getMachine().captureCut(query.call.principal(), query.call.query()),
+                    appliedSequences,
+                    listAffectingMessages(query.call.query())));
+            replyIfCaptured(query);
+        }
+    }
+
+    /** An outbox is trimmed only by messages from before the cut, so it has every message that is not applied at the cut. */
+    private List<Reply.OutboxMessage> listAffectingMessages(CutRequest query) {
+        List<Reply.OutboxMessage> messages = new ArrayList<>();
+        for (int shard : new TreeSet<>(query.getShards(context.getTopology().sharding()))) {
+            MessageQueue outbox = state.get().getChannels().getOutboxes().loadQueue(shard);
+            for (long sequence = outbox.getTrimmedSequence() + 1; sequence <= outbox.getLastSequence(); sequence++) {
+                ByteReader message = outbox.get(sequence);
+                var _ = ChannelState.Header.readFrom(message);
+                if (state.get().getMachine().affectsCut(query, message.duplicate())) {
+                    int start = message.getPosition();
+                    byte[] payload = Arrays.copyOfRange(message.getArray(), start, start + message.getRemaining());
+                    messages.add(new Reply.OutboxMessage(shard, sequence, payload));
+                }
+            }
+        }
+        return messages;
+    }
+
+    private void replyIfCaptured(CutQuery query) {
+        CutQuery.Capture capture = query.findTargetCapture();
+        if (capture != null) {
+            queries.remove(query.id);
+            results.resolveResult(
+                    capture.result(),
+                    reply -> query.sendReply(
+                            reply instanceof Reply.Executed(MachineResponse response)
+                                    ? new Reply.CutCaptured(response, capture.appliedSequences(), capture.messages())
+                                    : reply));
+        }
+    }
+
+    /** Makes the coordinator start again. */
+    private void failQuery(CutQuery query) {
+        queries.remove(query.id);
+        query.sendReply(Reply.Failed.NOT_SERVING);
+    }
+
+    private void proposeCut() {
+        if (requiredCutNumber <= state.get().getChannels().getCutNumber()) {
+            return;
+        }
+        nextProposalNanos = context.getNowNanos() + PROPOSAL_INTERVAL_NANOS;
+
+        PeerLink leader = replica.findLinkToLeader();
+        if (replica.isOwner()) {
+            localOwner.accept(requiredCutNumber);
+        } else if (leader != null) {
+            leader.beginMessage(MessageType.PROPOSE_CUT, replica.getShard()).writeVarLong(requiredCutNumber);
+        }
+    }
+
+    public void onTick() {
+        queries.values().forEach(query -> query.expireSnapshots(context.getNowNanos()));
+        if (context.getNowNanos() >= nextProposalNanos) {
+            proposeCut();
+        }
+        for (int remaining = messageWaiters.size(); remaining > 0; remaining--) {
+            MessageWaiter waiter = messageWaiters.remove();
+            if (IntStream.range(0, waiter.sequences().length)
+                    .allMatch(source ->
+                            state.get().getChannels().getAppliedSequence(source) >= waiter.sequences()[source])) {
+                waiter.callback().accept(new Reply.MessagesApplied());
+            } else {
+                messageWaiters.add(waiter);
+            }
+        }
+    }
+
+    /** Fails the queries whose deadline is not after {@code timeNanos}. */
+    public void expireCuts(long timeNanos) {
+        for (CutQuery query : List.copyOf(queries.values())) {
+            if (query.deadlineNanos <= timeNanos) {
+                failQuery(query);
+            }
+        }
+        while (!messageWaiters.isEmpty() && messageWaiters.element().deadlineNanos() <= timeNanos) {
+            messageWaiters.remove().callback().accept(Reply.Failed.INTERRUPTED);
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package io.sagaledger.replica.cut;
+
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.CutRequest;
+import io.sagaledger.replica.routing.Call;
+import io.sagaledger.replica.routing.Reply;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query that is registered with one replica. A channel message can start a cut before the coordinator selects
+ * it, so until then the query is captured at every cut that the coordinator may select.
+ */
+final class CutQuery {
+    /**
+     * A capture that is a snapshot keeps a copy of every page that is accessed. Such queries therefore use only cut
+     * numbers that are multiples of this, and the frequent cuts of other queries cost them nothing.
+     */
+    private static final long SNAPSHOT_CUT_STRIDE = 64;
+
+    /** Exceeds a coordinator's first round, also when another site serves a shard. */
+    private static final long UNCLAIMED_SNAPSHOT_TIMEOUT_NANOS = 500_000_000;
+
+    /** The query's result at every cut number from {@code firstCutNumber} to {@code lastCutNumber}. */
+    record Capture(
+            long firstCutNumber,
+            long lastCutNumber,
+            long timeNanos,
+            ApplyResult result,
+            long[] appliedSequences,
+            List<Reply.OutboxMessage> messages) {
+        boolean includesCut(long cutNumber) {
+            return firstCutNumber <= cutNumber && cutNumber <= lastCutNumber;
+        }
+    }
+
+    final long id;
+    final Call.OpenCut call;
+    final long deadlineNanos;
+    private final List<Capture> captures = new ArrayList<>();
+    private long targetCutNumber;
+    private @Nullable Consumer<Reply> callback;
+
+    CutQuery(long id, Call.OpenCut call, long deadlineNanos) {
+        this.id = id;
+        this.call = call;
+        this.deadlineNanos = deadlineNanos;
+    }
+
+    /** Returns the lowest cut number from {@code minCutNumber} that a coordinator may select for {@code query}. */
+    static long selectCutNumber(CutRequest query, long minCutNumber) {
+        return query.capturesSnapshot()
+                ? Math.ceilDiv(minCutNumber, SNAPSHOT_CUT_STRIDE) * SNAPSHOT_CUT_STRIDE
+                : minCutNumber;
+    }
+
+    void setTargetCutNumber(long cutNumber, Consumer<Reply> onReply) {
+        targetCutNumber = cutNumber;
+        callback = onReply;
+        captures.removeIf(capture -> !capture.includesCut(cutNumber));
+    }
+
+    /** Returns whether the query may need a cut from {@code firstCutNumber} to {@code lastCutNumber}. */
+    boolean needsCapture(long firstCutNumber, long lastCutNumber) {
+        return (callback == null ? selectCutNumber(call.query(), firstCutNumber) : targetCutNumber) <= lastCutNumber;
+    }
+
+    void addCapture(Capture capture) {
+        captures.add(capture);
+    }
+
+    @Nullable
+    Capture findTargetCapture() {
+        return callback == null || captures.isEmpty() ? null : captures.getFirst();
+    }
+
+    void expireSnapshots(long nowNanos) {
+        if (call.query().capturesSnapshot()) {
+            captures.removeIf(capture -> nowNanos - capture.timeNanos() > UNCLAIMED_SNAPSHOT_TIMEOUT_NANOS);
+        }
+    }
+
+    /** Does nothing before the target cut number is set, when no call waits for a reply. */
+    void sendReply(Reply reply) {
+        if (callback != null) {
+            callback.accept(reply);
+        }
+    }
+}

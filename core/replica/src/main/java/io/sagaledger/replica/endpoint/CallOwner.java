@@ -1,0 +1,25 @@
+package io.sagaledger.replica.endpoint;
+
+import io.sagaledger.replica.machine.EndpointCall;
+import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.MachineSettings;
+
+/** The ownership of a shard for one epoch, as far as endpoint calls depend on it. */
+public interface CallOwner {
+    long getEpoch();
+
+    /** Returns false once the epoch has ended on this replica. */
+    boolean isActive();
+
+    boolean hasLease();
+
+    long getLeaseExpiryNanos();
+
+    /** Returns whether {@code call} still needs an answer. */
+    boolean isPending(EndpointCall call);
+
+    MachineSettings getSettings();
+
+    /** Logs a write of the cluster itself, which no client waits for. */
+    void addInternalWrite(MachineRequest write);
+}

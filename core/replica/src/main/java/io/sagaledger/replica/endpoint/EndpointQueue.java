@@ -1,0 +1,123 @@
+package io.sagaledger.replica.endpoint;
+
+import io.sagaledger.replica.EndpointBatch;
+import io.sagaledger.replica.machine.MachineSettings;
+import io.sagaledger.replica.worker.HostContext;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** Batches, paces and retries the calls to one participant's endpoint. */
+final class EndpointQueue {
+    private static final long POST_INTERVAL_NANOS = 10_000_000;
+
+    /** A post costs both sides as much CPU as dozens of its lines, so a short queue waits longer after the previous post. */
+    private static final long SMALL_POST_DELAY_NANOS = 40_000_000;
+
+    private static final int MAX_SMALL_POST_CALLS = 64;
+    private static final int MAX_NEW_CALLS_PER_POST = 1024;
+    private static final int MAX_CONCURRENT_POSTS = 32;
+    private static final long MIN_BACKOFF_NANOS = 50_000_000;
+    private static final long MAX_BACKOFF_NANOS = 2_000_000_000;
+    private static final int MIN_PURGE_SIZE = 4096;
+
+    private final HostContext context;
+    private final int participantId;
+    private final ArrayDeque<ScheduledCall> newCalls = new ArrayDeque<>();
+    private final ArrayDeque<ScheduledCall> resumedCalls = new ArrayDeque<>();
+    private int openPostCount;
+    private long nextPostNanos = Long.MIN_VALUE;
+    private long backoffNanos = MIN_BACKOFF_NANOS;
+    private int purgeSize = MIN_PURGE_SIZE;
+
+    EndpointQueue(HostContext context, int participantId) {
+        this.context = context;
+        this.participantId = participantId;
+    }
+
+    void addNewCall(ScheduledCall call) {
+        newCalls.add(call);
+    }
+
+    void addResumedCall(ScheduledCall call) {
+        resumedCalls.add(call);
+    }
+
+    boolean hasResumedCalls() {
+        return !resumedCalls.isEmpty();
+    }
+
+    /** Posts a batch if one is due, and returns when to call again. */
+    long flushCalls(int maxResumedCalls) {
+        // Behind a dead endpoint the queues stay within twice the number of pending calls.
+        if (getQueuedCount() > purgeSize) {
+            newCalls.removeIf(ScheduledCall::isObsolete);
+            resumedCalls.removeIf(ScheduledCall::isObsolete);
+            purgeSize = Math.max(MIN_PURGE_SIZE, 2 * getQueuedCount());
+        }
+        if (getQueuedCount() == 0 || openPostCount >= MAX_CONCURRENT_POSTS) {
+            return Long.MAX_VALUE;
+        }
+        if (context.getNowNanos() >= getPostDueNanos()) {
+            nextPostNanos = context.getNowNanos() + POST_INTERVAL_NANOS;
+            List<ScheduledCall> calls = new ArrayList<>();
+            takeCalls(resumedCalls, maxResumedCalls, calls);
+            takeCalls(newCalls, MAX_NEW_CALLS_PER_POST, calls);
+            if (!calls.isEmpty()) {
+                postCalls(calls);
+            }
+        }
+        return getPostDueNanos();
+    }
+
+    private long getPostDueNanos() {
+        return getQueuedCount() > MAX_SMALL_POST_CALLS ? nextPostNanos : nextPostNanos + SMALL_POST_DELAY_NANOS;
+    }
+
+    private int getQueuedCount() {
+        return newCalls.size() + resumedCalls.size();
+    }
+
+    private static void takeCalls(ArrayDeque<ScheduledCall> queue, int maxCount, List<ScheduledCall> calls) {
+        for (int remaining = Math.min(maxCount, queue.size()); remaining > 0; remaining--) {
+            ScheduledCall call = queue.remove();
+            if (!call.isObsolete()) {
+                (call.owner().hasLease() ? calls : queue).add(call);
+            }
+        }
+    }
+
+    private void postCalls(List<ScheduledCall> calls) {
+        long leaseExpiryNanos = Long.MAX_VALUE;
+        List<EndpointBatch.Line> lines = new ArrayList<>(calls.size());
+        for (ScheduledCall call : calls) {
+            leaseExpiryNanos = Math.min(leaseExpiryNanos, call.owner().getLeaseExpiryNanos());
+            lines.add(call.createLine());
+        }
+        openPostCount++;
+        MachineSettings settings = calls.getFirst().owner().getSettings();
+        var batch = new EndpointBatch(participantId, settings, context.getSite(), leaseExpiryNanos, lines);
+        context.getEnvironment().postCalls(batch, outcomes -> onResponse(calls, outcomes), () -> onFailure(calls));
+    }
+
+    private void onResponse(List<ScheduledCall> calls, Function<EndpointBatch.Line, EndpointBatch.Outcome> outcomes) {
+        openPostCount--;
+        backoffNanos = MIN_BACKOFF_NANOS;
+        for (ScheduledCall call : calls) {
+            if (!call.recordOutcome(outcomes.apply(call.createLine()))) {
+                resumedCalls.add(call);
+            }
+        }
+    }
+
+    private void onFailure(List<ScheduledCall> calls) {
+        openPostCount--;
+        resumedCalls.addAll(calls);
+        // Concurrent posts that fail together count as one failure.
+        if (nextPostNanos <= context.getNowNanos() + POST_INTERVAL_NANOS) {
+            nextPostNanos = context.getNowNanos() + backoffNanos;
+            backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+        }
+    }
+}

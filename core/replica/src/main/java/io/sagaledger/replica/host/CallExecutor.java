@@ -1,0 +1,102 @@
+package io.sagaledger.replica.host;
+
+import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.consensus.GroupStatus;
+import io.sagaledger.replica.admission.WriteForwarder;
+import io.sagaledger.replica.cut.CutParticipant;
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.CutRequest;
+import io.sagaledger.replica.machine.MachineProtocol;
+import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.MachineResponse;
+import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.ReplicatedStateMachine;
+import io.sagaledger.replica.result.ReadBarrierQueue;
+import io.sagaledger.replica.result.ResultResolver;
+import io.sagaledger.replica.routing.Call;
+import io.sagaledger.replica.routing.Reply;
+import io.sagaledger.replica.worker.ReplicaView;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Executes a router's call on one replica, or refuses it so that the router tries another. */
+final class CallExecutor {
+    private final MachineProtocol protocol;
+    private final ReplicaView replica;
+    private final Supplier<ReplicatedStateMachine> machine;
+    private final ResultResolver results;
+    private final WriteForwarder writes;
+    private final ReadBarrierQueue reads;
+    private final CutParticipant cuts;
+
+    CallExecutor(
+            MachineProtocol protocol,
+            ReplicaView replica,
+            Supplier<ReplicatedStateMachine> machine,
+            ResultResolver results,
+            WriteForwarder writes,
+            ReadBarrierQueue reads,
+            CutParticipant cuts) {
+        this.protocol = protocol;
+        this.replica = replica;
+        this.machine = machine;
+        this.results = results;
+        this.writes = writes;
+        this.reads = reads;
+        this.cuts = cuts;
+    }
+
+    void executeCall(Call call, Consumer<Reply> callback) {
+        if (!replica.isServing() && !canReadLocally(call)) {
+            callback.accept(Reply.Failed.NOT_SERVING);
+            return;
+        }
+        switch (call) {
+            case Call.Execute(Principal principal, MachineRequest request) ->
+                executeRequest(principal, request, callback);
+            case Call.OpenCut open -> reads.add(() -> callback.accept(cuts.openCut(open)), callback);
+            case Call.CaptureCut capture -> cuts.captureCut(capture, callback);
+            case Call.AwaitMessages(long[] sequences) -> cuts.awaitMessages(sequences, callback);
+            case Call.GetStatus _ ->
+                throw new IllegalArgumentException("call=%s needs no serving replica".formatted(call));
+        }
+    }
+
+    /** A replica that is cut off still answers reads that accept stale results. */
+    private boolean canReadLocally(Call call) {
+        GroupStatus status = replica.getGroupStatus();
+        return call.isLocalRead() && !status.hasQuorum() && !status.recovering() && !replica.isInstallingSnapshot();
+    }
+
+    private void executeRequest(Principal principal, MachineRequest request, Consumer<Reply> callback) {
+        if (request instanceof CutRequest) {
+            throw new MalformedDataException("request=%s does not execute on one shard".formatted(request));
+        } else if (request.getWorkClass().isWrite()) {
+            writes.submitWrite(principal, request, callback);
+        } else if (request.confirmed()) {
+            executeConfirmedRead(principal, request, callback);
+        } else {
+            executeLocalRead(principal, request, callback);
+        }
+    }
+
+    private void executeConfirmedRead(Principal principal, MachineRequest read, Consumer<Reply> callback) {
+        reads.add(read, () -> results.resolveResult(machine.get().executeRead(principal, read), callback), callback);
+    }
+
+    /** A stale replica may not have applied the creation of the token, so only a confirmed read may reject it. */
+    private void executeLocalRead(Principal principal, MachineRequest read, Consumer<Reply> callback) {
+        ApplyResult result = machine.get().executeRead(principal, read);
+        if (!isUnauthorized(result)) {
+            results.resolveResult(result, callback);
+        } else if (replica.isServing()) {
+            executeConfirmedRead(principal, read, callback);
+        } else {
+            callback.accept(Reply.Failed.NOT_SERVING);
+        }
+    }
+
+    private boolean isUnauthorized(ApplyResult result) {
+        return result instanceof ApplyResult.Ready(MachineResponse response) && protocol.isUnauthorized(response);
+    }
+}

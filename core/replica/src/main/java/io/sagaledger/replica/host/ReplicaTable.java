@@ -1,0 +1,80 @@
+package io.sagaledger.replica.host;
+
+import io.sagaledger.replica.routing.Call;
+import io.sagaledger.replica.routing.LocalReplicas;
+import io.sagaledger.replica.routing.Reply;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The replicas that one worker hosts. */
+final class ReplicaTable implements LocalReplicas {
+    private final @Nullable ShardReplica[] replicasByShard;
+    private final List<ShardReplica> replicas = new ArrayList<>();
+    /** The shards that have moved away from this node, or have moved to it and not had a quorum since. */
+    private final BitSet movingShards = new BitSet();
+
+    ReplicaTable(int groupCount) {
+        replicasByShard = new ShardReplica[groupCount];
+    }
+
+    void add(ShardReplica replica) {
+        replicasByShard[replica.getShard()] = replica;
+        replicas.add(replica);
+    }
+
+    void remove(int shard) {
+        ShardReplica replica = replicasByShard[shard];
+        if (replica != null) {
+            replicasByShard[shard] = null;
+            replicas.remove(replica);
+            replica.close();
+        }
+    }
+
+    @Nullable
+    ShardReplica findReplica(int shard) {
+        return shard < replicasByShard.length ? replicasByShard[shard] : null;
+    }
+
+    /** Runs {@code action} unless the replica was removed while its input was queued. */
+    void runIfPresent(int shard, Consumer<ShardReplica> action) {
+        ShardReplica replica = findReplica(shard);
+        if (replica != null) {
+            action.accept(replica);
+        }
+    }
+
+    List<ShardReplica> getAll() {
+        return replicas;
+    }
+
+    @Override
+    public void executeCall(int shard, Call call, Consumer<Reply> callback) {
+        ShardReplica replica = findReplica(shard);
+        if (replica == null) {
+            callback.accept(Reply.Failed.NOT_SERVING);
+        } else {
+            replica.executeCall(call, callback);
+        }
+    }
+
+    void setMoving(int shard, boolean moving) {
+        movingShards.set(shard, moving);
+    }
+
+    /** A moving replica does not show that the node is cut off, because its peers may not yet, or no longer, send to this node. */
+    @Override
+    public boolean hasQuorum() {
+        boolean cutOff = false;
+        for (ShardReplica replica : replicas) {
+            if (replica.getGroupStatus().hasQuorum()) {
+                return true;
+            }
+            cutOff |= !movingShards.get(replica.getShard());
+        }
+        return !cutOff;
+    }
+}

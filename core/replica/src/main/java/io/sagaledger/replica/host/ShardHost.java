@@ -1,0 +1,267 @@
+package io.sagaledger.replica.host;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.consensus.ConsensusListener;
+import io.sagaledger.consensus.GroupStatus;
+import io.sagaledger.consensus.LogEntry;
+import io.sagaledger.replica.HostConfig;
+import io.sagaledger.replica.HostEnvironment;
+import io.sagaledger.replica.ShardStatus;
+import io.sagaledger.replica.ShardStore;
+import io.sagaledger.replica.Topology;
+import io.sagaledger.replica.checkpoint.Checkpointer;
+import io.sagaledger.replica.checkpoint.InstallationPacer;
+import io.sagaledger.replica.cut.BackupSource;
+import io.sagaledger.replica.cut.CutCoordinator;
+import io.sagaledger.replica.endpoint.EndpointScheduler;
+import io.sagaledger.replica.log.ShardState;
+import io.sagaledger.replica.machine.CutRequest;
+import io.sagaledger.replica.machine.MachineProtocol;
+import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.MachineResponse;
+import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.Refusal;
+import io.sagaledger.replica.machine.Sharding;
+import io.sagaledger.replica.routing.Call;
+import io.sagaledger.replica.routing.Reply;
+import io.sagaledger.replica.routing.ReplyCollector;
+import io.sagaledger.replica.routing.Router;
+import io.sagaledger.replica.worker.HostContext;
+import io.sagaledger.replica.worker.MessageType;
+import io.sagaledger.replica.worker.PeerLink;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard worker: its replicas and the router for its clients. It owns no thread, clock, socket or file. One thread passes it
+ * inputs and then calls {@link #flushOutput}.
+ */
+public final class ShardHost implements ConsensusListener {
+
+    private static final long TICK_INTERVAL_NANOS = 20_000_000;
+    private static final int TICKS_PER_TIMEOUT_SCAN = 50;
+
+    /** Far above the time that a commit takes on a healthy network. */
+    private static final long MAX_COMMIT_MILLIS = 1_000;
+
+    private final HostContext context;
+    private final ReplicaTable replicas;
+    private final Router router;
+    private final EndpointScheduler endpoints;
+    private final InstallationPacer installations = new InstallationPacer();
+
+    private long nextTickNanos = Long.MIN_VALUE;
+    private long tickCount;
+
+    public ShardHost(HostConfig config, Topology topology, MachineProtocol protocol, HostEnvironment environment) {
+        context = new HostContext(config, topology, protocol, environment);
+        replicas = new ReplicaTable(topology.sharding().getGroupCount());
+        router = new Router(context, replicas);
+        endpoints = new EndpointScheduler(context);
+    }
+
+    /** Starts a replica from the checkpoint in {@code store}. Precedes the consensus calls for {@code shard}. */
+    public void addReplica(int shard, ShardStore store) {
+        replicas.add(new ShardReplica(context, shard, store, endpoints, installations));
+    }
+
+    /** Stops a replica. Its waiting calls fail over to other replicas. */
+    public void removeReplica(int shard) {
+        replicas.remove(shard);
+    }
+
+    public void setTopology(Topology topology) {
+        for (int shard = 0; shard < topology.sharding().getGroupCount(); shard++) {
+            if (isLocalShard(topology, shard) != isLocalShard(context.getTopology(), shard)) {
+                replicas.setMoving(shard, true);
+            }
+        }
+        context.setTopology(topology);
+    }
+
+    private boolean isLocalShard(Topology topology, int shard) {
+        return topology.getNode(shard, context.getSite()) == context.getConfig().node();
+    }
+
+    /** Executes {@code request} wherever its shard is served, and calls {@code callback} exactly once. */
+    public void submitRequest(Principal principal, MachineRequest request, Consumer<MachineResponse> callback) {
+        if (request instanceof CutRequest query) {
+            new CutCoordinator(context, router, principal, query, callback).startCut();
+        } else {
+            routeRequest(principal, request, callback);
+        }
+    }
+
+    private void routeRequest(Principal principal, MachineRequest request, Consumer<MachineResponse> callback) {
+        MachineProtocol protocol = context.getProtocol();
+        Sharding sharding = context.getTopology().sharding();
+        int shard = request.getShard(sharding);
+        if (shard < 0 || shard >= sharding.getGroupCount()) {
+            callback.accept(protocol.createProblem(new Refusal(
+                    Refusal.Kind.SHARD_NOT_FOUND, "id names shard=%d, which does not exist.".formatted(shard))));
+        } else {
+            router.callShard(
+                    shard, new Call.Execute(principal, request), reply -> callback.accept(reply.toResponse(protocol)));
+        }
+    }
+
+    /** Passes the statuses of this site's reachable replicas, except the control shard's, to {@code callback}. Needs no quorum. */
+    public void collectSiteStatuses(Consumer<List<ShardStatus>> callback) {
+        Topology topology = context.getTopology();
+        Set<Integer> shards = new TreeSet<>(
+                IntStream.range(0, topology.sharding().shardCount()).boxed().toList());
+        BiConsumer<Integer, Consumer<Reply>> sender = (shard, onReply) ->
+                router.callNode(topology.getNode(shard, context.getSite()), shard, new Call.GetStatus(), onReply);
+        ReplyCollector.collectReplies(shards, sender, replies -> callback.accept(extractStatuses(replies)));
+    }
+
+    /** Passes the statuses of the reachable replicas of {@code shard}, in all sites, to {@code callback}. */
+    public void collectReplicaStatuses(int shard, Consumer<List<ShardStatus>> callback) {
+        Set<Integer> nodes = new TreeSet<>(
+                IntStream.of(context.getTopology().members()[shard]).boxed().toList());
+        ReplyCollector.collectReplies(
+                nodes,
+                (node, onReply) -> router.callNode(node, shard, new Call.GetStatus(), onReply),
+                replies -> callback.accept(extractStatuses(replies)));
+    }
+
+    private static List<ShardStatus> extractStatuses(Map<Integer, Reply> replies) {
+        List<ShardStatus> statuses = new ArrayList<>();
+        for (Reply reply : replies.values()) {
+            if (reply instanceof Reply.Status(ShardStatus status)) {
+                statuses.add(status);
+            }
+        }
+        return statuses;
+    }
+
+    /** Processes a frame that a worker of {@code fromNode} passed to {@link HostEnvironment#sendFrame}. */
+    public void onFrame(int fromNode, byte[] frame) {
+        context.readClock();
+        ByteReader reader = new ByteReader(frame);
+        int worker = reader.readVarInt();
+        if (worker >= context.getTopology().workerCount()) {
+            throw new MalformedDataException("frame names worker=%d, but workerCount=%d"
+                    .formatted(worker, context.getTopology().workerCount()));
+        }
+        PeerLink link = context.getLink(fromNode, worker);
+        if (!link.acceptFrame(reader.readLong(), reader.readVarLong())) {
+            return;
+        }
+        while (reader.hasRemaining()) {
+            int length = reader.readInt();
+            ByteReader message = new ByteReader(frame, reader.skipBytes(length), length);
+            dispatchMessage(link, MessageType.readFrom(message), message.readVarInt(), message);
+        }
+    }
+
+    private void dispatchMessage(PeerLink link, MessageType type, int shard, ByteReader message) {
+        switch (type) {
+            case PING -> link.onPing();
+            case PONG -> link.onPong(message.readVarLong());
+            case CALL -> router.onCall(link, shard, message);
+            case REPLY -> router.onReply(link, message);
+            default -> {
+                ShardReplica replica = replicas.findReplica(shard);
+                if (replica != null) {
+                    replica.onMessage(link, type, message);
+                }
+            }
+        }
+    }
+
+    /** Runs due timers, proposes entries and sends frames. Returns the monotonic time at which to call again without input. */
+    public long flushOutput() {
+        if (context.readClock() >= nextTickNanos) {
+            nextTickNanos = context.getNowNanos() + TICK_INTERVAL_NANOS;
+            onTick();
+        }
+        long deadlineNanos = Math.min(nextTickNanos, endpoints.flushCalls());
+        for (ShardReplica replica : replicas.getAll()) {
+            deadlineNanos = Math.min(deadlineNanos, replica.flushOutput());
+        }
+        context.sendFrames();
+        return deadlineNanos;
+    }
+
+    private void onTick() {
+        tickCount++;
+        installations.onTick(context.getNowNanos());
+        context.tickLinks();
+        for (ShardReplica replica : replicas.getAll()) {
+            replica.onTick();
+            if ((tickCount + replica.getShard()) % TICKS_PER_TIMEOUT_SCAN == 0) {
+                replica.expireCalls();
+            }
+        }
+        Checkpointer.writeNextCheckpoint(
+                replicas.getAll().stream().map(ShardReplica::getCheckpointer).toList());
+        router.onTick();
+    }
+
+    /** Returns how long, at least, the oldest entry that a serving replica applied since the previous call had been committed. */
+    public long takeApplyLagNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(Math.max(0, context.takeMaxEntryAgeMillis() - MAX_COMMIT_MILLIS));
+    }
+
+    public List<ShardStatus> getReplicaStatuses() {
+        context.readClock();
+        return replicas.getAll().stream().map(ShardReplica::getStatus).toList();
+    }
+
+    public @Nullable BackupSource findBackupSource(int shard) {
+        ShardReplica replica = replicas.findReplica(shard);
+        return replica == null ? null : replica.getBackupSource();
+    }
+
+    public long getAppliedIndex(int shard) {
+        return getState(shard).getPosition().index();
+    }
+
+    public long getStateHash(int shard) {
+        return getState(shard).computeHash();
+    }
+
+    private ShardState getState(int shard) {
+        return Objects.requireNonNull(replicas.findReplica(shard), () -> "no replica of shard=" + shard)
+                .getState();
+    }
+
+    @Override
+    public void onCommitted(int group, LogEntry entry) {
+        replicas.runIfPresent(group, replica -> replica.onCommitted(entry));
+    }
+
+    @Override
+    public void onStatusChanged(int group, GroupStatus status) {
+        if (status.hasQuorum() && isLocalShard(context.getTopology(), group)) {
+            replicas.setMoving(group, false);
+        }
+        replicas.runIfPresent(group, replica -> replica.onStatusChanged(status));
+    }
+
+    @Override
+    public void onReadBarrier(int group, long token) {
+        replicas.runIfPresent(group, replica -> replica.onReadBarrier(token));
+    }
+
+    @Override
+    public void onSnapshotNeeded(int group, int sourceNode) {
+        replicas.runIfPresent(group, replica -> replica.onSnapshotNeeded(sourceNode));
+    }
+
+    @Override
+    public void onClusterTime(long offsetMillis) {
+        context.setClusterTimeOffsetMillis(offsetMillis);
+    }
+}

@@ -1,0 +1,406 @@
+package io.sagaledger.replica.host;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.consensus.GroupStatus;
+import io.sagaledger.consensus.LogEntry;
+import io.sagaledger.consensus.LogPosition;
+import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.replica.ShardStatus;
+import io.sagaledger.replica.ShardStore;
+import io.sagaledger.replica.admission.ForwardedWrite;
+import io.sagaledger.replica.admission.WriteForwarder;
+import io.sagaledger.replica.channel.ChannelMessage;
+import io.sagaledger.replica.channel.ChannelReceiver;
+import io.sagaledger.replica.channel.ChannelSender;
+import io.sagaledger.replica.channel.ChannelState;
+import io.sagaledger.replica.checkpoint.Checkpointer;
+import io.sagaledger.replica.checkpoint.InstallationPacer;
+import io.sagaledger.replica.cut.BackupSource;
+import io.sagaledger.replica.cut.CutParticipant;
+import io.sagaledger.replica.endpoint.EndpointScheduler;
+import io.sagaledger.replica.log.ApplyObserver;
+import io.sagaledger.replica.log.EntryApplier;
+import io.sagaledger.replica.log.RuntimeState;
+import io.sagaledger.replica.log.ShardState;
+import io.sagaledger.replica.log.StateHashComparator;
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.Effect;
+import io.sagaledger.replica.machine.EndpointCall;
+import io.sagaledger.replica.machine.MachineConfig;
+import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.MachineSettings;
+import io.sagaledger.replica.machine.ReplicatedStateMachine;
+import io.sagaledger.replica.machine.Sharding;
+import io.sagaledger.replica.ownership.OwnerPorts;
+import io.sagaledger.replica.ownership.Ownership;
+import io.sagaledger.replica.result.OutcomeWaiters;
+import io.sagaledger.replica.result.ReadBarrierQueue;
+import io.sagaledger.replica.result.ResultResolver;
+import io.sagaledger.replica.routing.Call;
+import io.sagaledger.replica.routing.Reply;
+import io.sagaledger.replica.worker.HostContext;
+import io.sagaledger.replica.worker.MessageType;
+import io.sagaledger.replica.worker.PeerLink;
+import io.sagaledger.replica.worker.ReplicaView;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One replica of a shard: applies the committed log and connects it to clients, channels and ownership. */
+final class ShardReplica implements ReplicaView {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardReplica.class);
+
+    private final HostContext context;
+    private final int shard;
+    private final ShardStore store;
+    private final InstallationPacer installations;
+    private final MachineConfig machineConfig;
+    private final ApplyObserver observer = new Observer();
+    private final ResultResolver results;
+    private final OutcomeWaiters waiters;
+    private final WriteForwarder writes;
+    private final ReadBarrierQueue reads;
+    private final CutParticipant cuts;
+    private final CallExecutor calls;
+    private final Ownership ownership;
+    private final BackupSource backupSource;
+    private final ChannelSender sender;
+    private final ChannelReceiver receiver;
+    private final Checkpointer checkpointer;
+    private final StateHashComparator hashes;
+    private final ServingPolicy servingPolicy;
+
+    private ShardState state;
+    private EntryApplier applier;
+    private GroupStatus status = new GroupStatus(0, NodeIds.NONE, Long.MIN_VALUE, false, true, 0, true);
+    private long publishedSettingsVersion = -1;
+    private boolean serving;
+    private boolean installing;
+    private boolean closed;
+
+    ShardReplica(
+            HostContext context,
+            int shard,
+            ShardStore store,
+            EndpointScheduler endpoints,
+            InstallationPacer installations) {
+        this.context = context;
+        this.shard = shard;
+        this.store = store;
+        this.installations = installations;
+        Sharding sharding = context.getTopology().sharding();
+        machineConfig = new MachineConfig(shard, sharding, context.getConfig().keyHashSeed());
+        waiters = new OutcomeWaiters(context);
+        results = new ResultResolver(store, waiters);
+        writes = new WriteForwarder(context, this, this::getMachine, results, this::admitWrite);
+        reads = new ReadBarrierQueue(context, shard, this::getMachine);
+        cuts = new CutParticipant(context, this, this::getState, results, this::addCut);
+        calls = new CallExecutor(context.getProtocol(), this, this::getMachine, results, writes, reads, cuts);
+        backupSource = new BackupSource(context, this, this::getState, store, reads, cuts);
+        sender = new ChannelSender(context, this, this::getChannels);
+        receiver = new ChannelReceiver(context, this, this::getChannels, this::tryAddMessage);
+        ownership = new Ownership(
+                context, new OwnerPorts(this, this::getState, store, sender, receiver, writes::sendRefusal), endpoints);
+        checkpointer = new Checkpointer(context, this, this::getState, store);
+        hashes = new StateHashComparator(context, shard);
+        servingPolicy = new ServingPolicy(context);
+        ShardState restored = store.loadCheckpoint(this::restoreState);
+        state = restored != null
+                ? restored
+                : new ShardState(
+                        LogPosition.INITIAL,
+                        new ChannelState(sharding.getGroupCount()),
+                        context.getProtocol().createMachine(machineConfig, store, this::handleEffect));
+        onStateReplaced();
+    }
+
+    @Override
+    public int getShard() {
+        return shard;
+    }
+
+    ShardState getState() {
+        return state;
+    }
+
+    private ReplicatedStateMachine getMachine() {
+        return state.getMachine();
+    }
+
+    private ChannelState getChannels() {
+        return state.getChannels();
+    }
+
+    BackupSource getBackupSource() {
+        return backupSource;
+    }
+
+    Checkpointer getCheckpointer() {
+        return checkpointer;
+    }
+
+    @Override
+    public GroupStatus getGroupStatus() {
+        return status;
+    }
+
+    @Override
+    public boolean isOwner() {
+        return ownership.isOwner();
+    }
+
+    @Override
+    public boolean isServing() {
+        return serving;
+    }
+
+    @Override
+    public boolean isInstallingSnapshot() {
+        return installing;
+    }
+
+    @Override
+    public @Nullable PeerLink findLinkToLeader() {
+        int leader = status.leaderNode();
+        return leader == NodeIds.NONE || leader == context.getConfig().node()
+                ? null
+                : context.getLinkToReplica(leader, shard);
+    }
+
+    ShardStatus getStatus() {
+        LogPosition position = state.getPosition();
+        boolean owned = status.leaderNode() != NodeIds.NONE && status.term() == position.term();
+        boolean lease = isOwner() ? ownership.hasLease() : owned && status.hasQuorum();
+        return new ShardStatus(
+                shard,
+                context.getConfig().node(),
+                owned ? NodeIds.getSite(status.leaderNode()) : -1,
+                position.term(),
+                lease,
+                Math.max(0, status.commitIndex() - position.index()),
+                status.recovering() || installing,
+                serving,
+                getMachine().getFeatureLevel(),
+                context.getConfig().featureLevels().maxSupportedLevel(),
+                getMachine().getStatistics());
+    }
+
+    void executeCall(Call call, Consumer<Reply> callback) {
+        if (call instanceof Call.GetStatus) {
+            callback.accept(new Reply.Status(getStatus()));
+        } else {
+            calls.executeCall(call, callback);
+        }
+    }
+
+    private void admitWrite(ForwardedWrite forwarded) {
+        ownership.admitWrite(forwarded);
+    }
+
+    private void addCut(long cutNumber) {
+        ownership.addCut(cutNumber);
+    }
+
+    private boolean tryAddMessage(ChannelMessage message) {
+        return ownership.tryAddMessage(message);
+    }
+
+    void onMessage(PeerLink link, MessageType type, ByteReader message) {
+        switch (type) {
+            case FORWARD -> admitWrite(ForwardedWrite.readFrom(link.getNode(), message, context.getProtocol()));
+            case REFUSAL -> writes.onRefusal(message);
+            case PROPOSE_CUT -> addCut(message.readVarLong());
+            case STATE_HASH ->
+                hashes.recordHash(NodeIds.getSite(link.getNode()), message.readVarLong(), message.readLong());
+            case CHANNEL_MESSAGE -> receiver.onMessage(link, message);
+            case RELAYED_MESSAGE -> receiver.onRelayedMessage(link, ChannelMessage.readFrom(message));
+            case CHANNEL_PROBE -> receiver.onProbe(link, message.readVarInt());
+            case CHANNEL_POSITION ->
+                sender.onPosition(link.getNode(), message.readVarInt(), message.readVarLong(), message.readVarLong());
+            case RELAY_OFFER -> receiver.onRelayOffer(link, message.readVarInt(), message.readVarLong());
+            case RELAY_REQUEST -> receiver.onRelayRequest(message.readVarInt(), message.readVarLong());
+            case PING, PONG, CALL, REPLY ->
+                throw new IllegalArgumentException("type=%s is not addressed to a replica".formatted(type));
+        }
+    }
+
+    void onCommitted(LogEntry entry) {
+        LogPosition previous = state.getPosition();
+        boolean newEpoch = entry.term() != previous.term();
+        if (newEpoch) {
+            ownership.removeOwner();
+        }
+        store.advanceTime(entry.timeMillis());
+        applier.applyEntry(entry);
+        ownership.onEntryApplied(entry);
+        if (newEpoch) {
+            ownership.updateOwner();
+            writes.onEpochStarted(entry.term());
+        }
+        long ageMillis = context.getClusterTimeMillis() - entry.timeMillis();
+        if (serving) {
+            context.recordEntryAge(ageMillis);
+        }
+        if (!servingPolicy.recordAppliedEntry(ageMillis) && serving) {
+            stopServing();
+        }
+        publishSettings();
+
+        checkpointer.onEntryApplied(entry);
+        hashes.onEntryApplied(previous, state);
+        context.getConsensus().onApplied(shard, entry.index());
+    }
+
+    void onStatusChanged(GroupStatus newStatus) {
+        boolean mayServe = servingPolicy.recordStatus(status, newStatus);
+        status = newStatus;
+        ownership.updateOwner();
+        if (serving && !mayServe) {
+            stopServing();
+        }
+    }
+
+    void onReadBarrier(long token) {
+        reads.onBarrier(token);
+    }
+
+    /** Returns every waiting call to its router, which tries another replica. */
+    private void stopServing() {
+        serving = false;
+        writes.expireWrites(Long.MAX_VALUE);
+        reads.expireReads(Long.MAX_VALUE);
+        cuts.expireCuts(Long.MAX_VALUE);
+        waiters.interruptAll();
+    }
+
+    void close() {
+        closed = true;
+        checkpointer.close();
+        ownership.removeOwner();
+        stopServing();
+        results.interruptAll();
+    }
+
+    void onSnapshotNeeded(int sourceNode) {
+        installing = true;
+        stopServing();
+        installations.addInstallation(() -> startInstallation(sourceNode));
+    }
+
+    private void startInstallation(int sourceNode) {
+        if (closed) {
+            finishInstallation(null);
+            return;
+        }
+        checkpointer.runWhenIdle(() -> store.installSnapshot(
+                sourceNode,
+                state.getPosition().index(),
+                this::restoreState,
+                this::finishInstallation,
+                () -> finishInstallation(null)));
+    }
+
+    private void finishInstallation(@Nullable ShardState installed) {
+        installing = false;
+        installations.onInstallationFinished(installed != null);
+        if (closed) {
+            return;
+        }
+        if (installed == null) {
+            context.getConsensus().onSnapshotFailed(shard);
+            return;
+        }
+        state = installed;
+        onStateReplaced();
+        LogPosition position = installed.getPosition();
+        LOGGER.info("Installed a snapshot of shard={} at index={}", shard, position.index());
+        context.getConsensus().onSnapshotInstalled(shard, position.index(), position.term(), position.timeMillis());
+    }
+
+    private ShardState restoreState(LogPosition position, Supplier<ByteReader> chunks) {
+        RuntimeState runtime = RuntimeState.restore(shard, context.getConfig().featureLevels(), chunks);
+        return new ShardState(
+                position,
+                runtime.getChannels(),
+                context.getProtocol().restoreMachine(machineConfig, store, this::handleEffect, chunks));
+    }
+
+    private void onStateReplaced() {
+        applier = new EntryApplier(
+                context.getProtocol(), context.getConfig().featureLevels(), shard, context.getSite(), state, observer);
+        sender.onStateReplaced();
+        publishSettings();
+    }
+
+    private void publishSettings() {
+        MachineSettings settings = getMachine().getSettings();
+        if (settings.version() != publishedSettingsVersion) {
+            publishedSettingsVersion = settings.version();
+            context.getEnvironment().onSettings(settings);
+        }
+    }
+
+    void onTick() {
+        if (!serving && !installing && servingPolicy.canStartServing(status, state.getPosition())) {
+            serving = true;
+        } else if (serving && servingPolicy.isLeaderOverdue(status)) {
+            stopServing();
+        }
+
+        writes.onTick();
+        cuts.onTick();
+        if (serving) {
+            sender.onTick();
+        }
+        receiver.onTick();
+        ownership.onTick();
+    }
+
+    void expireCalls() {
+        writes.expireWrites(context.getNowNanos());
+        reads.expireReads(context.getNowNanos());
+        cuts.expireCuts(context.getNowNanos());
+        backupSource.expireRegistration();
+        waiters.expireWaiters();
+    }
+
+    /** Passes the batched work to consensus, and returns when to call again. */
+    long flushOutput() {
+        reads.flushReads();
+        writes.admitWaitingWrites();
+        return ownership.flushDecisions();
+    }
+
+    private void handleEffect(Effect effect) {
+        switch (effect) {
+            case Effect.SendMessage(int destination, ByteWriter message) ->
+                sender.sendMessage(destination, getChannels().appendMessage(destination, message));
+            case Effect.CallEndpoint(EndpointCall call) -> ownership.addEndpointCall(call);
+            case Effect.NotifyWaiter notification -> waiters.notifyWaiters(notification);
+        }
+    }
+
+    private final class Observer implements ApplyObserver {
+        @Override
+        public void onWriteApplied(long requestId, MachineRequest write, @Nullable ApplyResult result) {
+            ownership.onWriteApplied(write);
+            if (result != null) {
+                writes.onWriteApplied(requestId, result);
+            }
+        }
+
+        @Override
+        public void onRetryApplied(long requestId) {
+            writes.onRetryApplied(requestId);
+        }
+
+        @Override
+        public void onCuts(long firstCutNumber, long lastCutNumber) {
+            cuts.onCuts(firstCutNumber, lastCutNumber);
+            backupSource.onCut(lastCutNumber);
+        }
+    }
+}

@@ -1,0 +1,17 @@
+package io.sagaledger.replica.log;
+
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.MachineRequest;
+import org.jspecify.annotations.Nullable;
+
+/** Receives what applying a log entry means for the runtime. The state machine's own outputs are effects. */
+public interface ApplyObserver {
+    /** Reports a write; {@code result} is present in the site that forwarded it. */
+    void onWriteApplied(long requestId, MachineRequest write, @Nullable ApplyResult result);
+
+    /** Reports that the key of a write that this site forwarded is in use. */
+    void onRetryApplied(long requestId);
+
+    /** Reports that the state is exactly that of every cut from {@code firstCutNumber} to {@code lastCutNumber}. */
+    void onCuts(long firstCutNumber, long lastCutNumber);
+}

@@ -1,0 +1,54 @@
+package io.sagaledger.replica.log;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.replica.machine.CommandSink;
+import io.sagaledger.replica.machine.MachineProtocol;
+import io.sagaledger.replica.machine.Principal;
+
+/** Decodes the payload of a log entry of any feature level. */
+final class EntryDecoder {
+    private EntryDecoder() {}
+
+    static boolean isLevel1(byte[] payload) {
+        return payload.length > 0 && Byte.toUnsignedInt(payload[0]) < CommandType.MIN_CODE;
+    }
+
+    static void decodeEntry(byte[] payload, MachineProtocol protocol, CommandSink commands) {
+        ByteReader reader = new ByteReader(payload);
+        if (isLevel1(payload)) {
+            protocol.translateLevel1Entry(reader, commands);
+            return;
+        }
+        while (reader.hasRemaining()) {
+            decodeCommand(CommandType.readFrom(reader), reader.readSlice(), protocol, commands);
+        }
+    }
+
+    private static void decodeCommand(
+            CommandType type, ByteReader body, MachineProtocol protocol, CommandSink commands) {
+        switch (type) {
+            case ACTIVATE_FEATURE_LEVEL -> commands.addFeatureLevelActivation(body.readVarInt());
+            case CHANNEL_MESSAGES -> {
+                while (body.hasRemaining()) {
+                    commands.addMessage(body.readVarInt(), body.readByte(), body.readSlice());
+                }
+            }
+            case WRITES -> decodeWrites(body, protocol, commands);
+            case RETRY -> commands.addRetry(body.readByte(), body.readLong());
+            case TIMERS -> commands.addTimers(body.readVarLong(), body.readVarInt());
+            case CUT -> commands.addCut(body.readVarLong());
+        }
+        if (body.hasRemaining()) {
+            throw new MalformedDataException("command type=%s has excessBytes=%d".formatted(type, body.getRemaining()));
+        }
+    }
+
+    private static void decodeWrites(ByteReader body, MachineProtocol protocol, CommandSink commands) {
+        int originSite = body.readByte();
+        long requestId = originSite == CommandSink.NO_ORIGIN ? 0 : body.readLong();
+        while (body.hasRemaining()) {
+            commands.addWrite(originSite, requestId++, Principal.readFrom(body), protocol.readRequest(body));
+        }
+    }
+}

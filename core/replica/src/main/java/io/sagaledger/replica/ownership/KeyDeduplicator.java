@@ -1,0 +1,75 @@
+package io.sagaledger.replica.ownership;
+
+import com.carrotsearch.hppc.LongArrayDeque;
+import com.carrotsearch.hppc.LongHashSet;
+import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.replica.admission.ForwardRefusal;
+import io.sagaledger.replica.admission.ForwardedWrite;
+import io.sagaledger.replica.log.EntryBuilder;
+import io.sagaledger.replica.machine.KeyUsage;
+import io.sagaledger.replica.machine.ReplicatedStateMachine;
+import java.util.function.LongPredicate;
+
+/**
+ * Keeps a used idempotency key out of the log, so that followers never probe the key index. A key is reserved here from its
+ * admission until it is applied, after which the state machine or the history has it.
+ */
+final class KeyDeduplicator {
+    private final OwnerPorts ports;
+    private final EntryBuilder entry;
+    private final LongPredicate historyFilter;
+    private final LongHashSet reservedHashes = new LongHashSet();
+    private final LongArrayDeque hashesInLogOrder = new LongArrayDeque();
+
+    KeyDeduplicator(OwnerPorts ports, EntryBuilder entry) {
+        this.ports = ports;
+        this.entry = entry;
+        historyFilter = ports.store()::mightContain;
+    }
+
+    /** Appends the write if its key is unused, and a retry marker otherwise. */
+    void appendWriteOrRetry(ForwardedWrite forwarded) {
+        ReplicatedStateMachine machine = ports.getMachine();
+        long keyHash = machine.hashKey(forwarded.write());
+        // If a reserved hash belongs to another key, the origin finds no original and forwards the write again.
+        if (!reservedHashes.add(keyHash)) {
+            appendRetry(forwarded);
+            return;
+        }
+        switch (machine.checkKey(keyHash, forwarded.write(), historyFilter)) {
+            case KeyUsage.Known known -> onKeyChecked(forwarded, keyHash, known == KeyUsage.Known.USED);
+            case KeyUsage.Unknown unknown ->
+                ports.store()
+                        .readHistory(unknown.isUsed()::test, used -> onKeyChecked(forwarded, keyHash, used), () -> {
+                            reservedHashes.remove(keyHash);
+                            ports.refuseWrite(forwarded, ForwardRefusal.UNAVAILABLE);
+                        });
+        }
+    }
+
+    void releaseOldestKey() {
+        reservedHashes.remove(hashesInLogOrder.removeFirst());
+    }
+
+    private void onKeyChecked(ForwardedWrite forwarded, long keyHash, boolean used) {
+        if (used) {
+            reservedHashes.remove(keyHash);
+            appendRetry(forwarded);
+        } else {
+            appendWrite(forwarded, keyHash);
+        }
+    }
+
+    private void appendWrite(ForwardedWrite forwarded, long keyHash) {
+        hashesInLogOrder.addLast(keyHash);
+        entry.addWrite(
+                NodeIds.getSite(forwarded.originNode()),
+                forwarded.requestId(),
+                forwarded.principal(),
+                forwarded.write());
+    }
+
+    private void appendRetry(ForwardedWrite forwarded) {
+        entry.addRetry(NodeIds.getSite(forwarded.originNode()), forwarded.requestId());
+    }
+}

@@ -1,0 +1,194 @@
+package io.sagaledger.replica.ownership;
+
+import io.sagaledger.consensus.GroupStatus;
+import io.sagaledger.consensus.LogEntry;
+import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.replica.admission.ForwardRefusal;
+import io.sagaledger.replica.admission.ForwardedWrite;
+import io.sagaledger.replica.channel.ChannelMessage;
+import io.sagaledger.replica.endpoint.CallOwner;
+import io.sagaledger.replica.log.EntryBuilder;
+import io.sagaledger.replica.machine.CommandSink;
+import io.sagaledger.replica.machine.EndpointCall;
+import io.sagaledger.replica.machine.FeatureLevel;
+import io.sagaledger.replica.machine.Idempotency;
+import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.MachineSettings;
+import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.ReplicatedStateMachine;
+import io.sagaledger.replica.machine.WorkClass;
+import io.sagaledger.replica.worker.HostContext;
+
+/**
+ * The ownership of a shard for one epoch. It exists once the leader has applied the first entry of its term, and so every earlier
+ * entry. Without the lease it proposes nothing.
+ */
+final class Owner implements CallOwner {
+    private static final int MAX_ENTRY_BYTES = 256 << 10;
+    /** New work is refused above this volume of proposed and unapplied entries; decisions at twice this. */
+    private static final long MAX_UNAPPLIED_BYTES = 8 << 20;
+
+    private static final long MAX_CHANNEL_BACKLOG = 1 << 16;
+    private static final int MAX_TIMERS_PER_TICK = 1024;
+
+    private final HostContext context;
+    private final OwnerPorts ports;
+    private final long epoch;
+    private final EntryBuilder entry = new EntryBuilder();
+    private final KeyDeduplicator keys;
+    private long unappliedBytes;
+    private long nextProposalNanos = Long.MIN_VALUE;
+    private long proposedCutNumber;
+    private int proposedFeatureLevel;
+    private boolean active = true;
+
+    Owner(HostContext context, OwnerPorts ports, long epoch) {
+        this.context = context;
+        this.ports = ports;
+        this.epoch = epoch;
+        this.keys = new KeyDeduplicator(ports, entry);
+        activateRequiredFeatureLevel();
+    }
+
+    @Override
+    public long getEpoch() {
+        return epoch;
+    }
+
+    @Override
+    public boolean isActive() {
+        return active;
+    }
+
+    void endEpoch() {
+        active = false;
+    }
+
+    @Override
+    public long getLeaseExpiryNanos() {
+        return ports.replica().getGroupStatus().leaseExpiryNanos();
+    }
+
+    @Override
+    public boolean isPending(EndpointCall call) {
+        return ports.getMachine().isPending(call);
+    }
+
+    @Override
+    public MachineSettings getSettings() {
+        return ports.getMachine().getSettings();
+    }
+
+    @Override
+    public boolean hasLease() {
+        GroupStatus status = ports.replica().getGroupStatus();
+        return status.term() == epoch && context.getNowNanos() < status.leaseExpiryNanos();
+    }
+
+    void admitWrite(ForwardedWrite forwarded) {
+        if (!hasCapacity(forwarded.write())) {
+            ports.refuseWrite(forwarded, ForwardRefusal.OVERLOADED);
+        } else if (forwarded.write().getIdempotency() == Idempotency.KEYED) {
+            keys.appendWriteOrRetry(forwarded);
+        } else {
+            entry.addWrite(
+                    NodeIds.getSite(forwarded.originNode()),
+                    forwarded.requestId(),
+                    forwarded.principal(),
+                    forwarded.write());
+        }
+        proposeIfFull();
+    }
+
+    /** Finishing admitted work comes before admitting more, and a stalled destination refuses only the writes that need it. */
+    private boolean hasCapacity(MachineRequest write) {
+        if (write.getWorkClass() == WorkClass.DECISION) {
+            return unappliedBytes < 2 * MAX_UNAPPLIED_BYTES;
+        }
+        if (unappliedBytes >= MAX_UNAPPLIED_BYTES || ports.store().isBacklogged()) {
+            return false;
+        }
+        int destination = ports.getMachine().getDestinationShard(write);
+        return destination < 0
+                || (ports.getMachine().getInFlightCount() < context.getConfig().maxInFlightCount()
+                        && ports.sender().getBacklog(destination) < MAX_CHANNEL_BACKLOG);
+    }
+
+    /** Returns false if the next entry is full. */
+    boolean tryAddMessage(ChannelMessage message) {
+        if (entry.size() >= MAX_ENTRY_BYTES) {
+            return false;
+        }
+        entry.addMessage(message.source(), message.sequence(), message.content());
+        return true;
+    }
+
+    @Override
+    public void addInternalWrite(MachineRequest write) {
+        entry.addWrite(CommandSink.NO_ORIGIN, 0, Principal.OPERATOR, write);
+        proposeIfFull();
+    }
+
+    private void activateRequiredFeatureLevel() {
+        ReplicatedStateMachine machine = ports.getMachine();
+        int initialLevel = Math.max(
+                FeatureLevel.LEVEL_2, context.getConfig().featureLevels().initialLevel());
+        int requiredLevel = Math.max(initialLevel, machine.getFinalizedFeatureLevel());
+        if (requiredLevel > Math.max(machine.getFeatureLevel(), proposedFeatureLevel)) {
+            proposedFeatureLevel = requiredLevel;
+            entry.addFeatureLevelActivation(requiredLevel);
+        }
+    }
+
+    void addCut(long cutNumber) {
+        if (cutNumber > proposedCutNumber) {
+            proposedCutNumber = cutNumber;
+            entry.addCut(cutNumber);
+        }
+    }
+
+    void onKeyedWriteApplied() {
+        keys.releaseOldestKey();
+    }
+
+    void onEntryApplied(LogEntry applied) {
+        unappliedBytes -= applied.payload().length;
+        activateRequiredFeatureLevel();
+    }
+
+    void onTick() {
+        if (hasLease() && ports.getMachine().getNextTimerMillis() <= context.getClusterTimeMillis()) {
+            entry.addTimers(epoch, MAX_TIMERS_PER_TICK);
+        }
+    }
+
+    /** Proposes the next entry if the entry interval has passed, and returns when to call again. */
+    long flushDecisions() {
+        if (hasWork() && context.getNowNanos() >= nextProposalNanos) {
+            ports.receiver().proposeMessages();
+            proposeEntry();
+            // All shards of a worker propose at the same instants, so that they share frames and fsyncs.
+            long intervalNanos = Math.max(1, context.getConfig().entryIntervalNanos());
+            nextProposalNanos = (Math.floorDiv(context.getNowNanos(), intervalNanos) + 1) * intervalNanos;
+        }
+        return hasWork() ? nextProposalNanos : Long.MAX_VALUE;
+    }
+
+    private boolean hasWork() {
+        return (!entry.isEmpty() || ports.receiver().hasUnproposedMessages()) && hasLease();
+    }
+
+    private void proposeIfFull() {
+        if (entry.size() >= MAX_ENTRY_BYTES && hasLease()) {
+            proposeEntry();
+        }
+    }
+
+    private void proposeEntry() {
+        if (!entry.isEmpty()) {
+            byte[] payload = entry.takePayload();
+            unappliedBytes += payload.length;
+            context.getConsensus().proposeEntry(ports.replica().getShard(), epoch, payload);
+        }
+    }
+}

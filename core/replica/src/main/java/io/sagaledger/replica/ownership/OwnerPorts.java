@@ -1,0 +1,33 @@
+package io.sagaledger.replica.ownership;
+
+import io.sagaledger.replica.ShardStore;
+import io.sagaledger.replica.admission.ForwardRefusal;
+import io.sagaledger.replica.admission.ForwardedWrite;
+import io.sagaledger.replica.channel.ChannelReceiver;
+import io.sagaledger.replica.channel.ChannelSender;
+import io.sagaledger.replica.log.ShardState;
+import io.sagaledger.replica.machine.ReplicatedStateMachine;
+import io.sagaledger.replica.worker.ReplicaView;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+
+/**
+ * The parts of a replica that its owner uses.
+ *
+ * @param refusals tells the origin of a write that it was not appended
+ */
+public record OwnerPorts(
+        ReplicaView replica,
+        Supplier<ShardState> state,
+        ShardStore store,
+        ChannelSender sender,
+        ChannelReceiver receiver,
+        BiConsumer<ForwardedWrite, ForwardRefusal> refusals) {
+    ReplicatedStateMachine getMachine() {
+        return state.get().getMachine();
+    }
+
+    void refuseWrite(ForwardedWrite forwarded, ForwardRefusal refusal) {
+        refusals.accept(forwarded, refusal);
+    }
+}

@@ -1,0 +1,118 @@
+package io.sagaledger.replica.ownership;
+
+import io.sagaledger.consensus.GroupStatus;
+import io.sagaledger.consensus.LogEntry;
+import io.sagaledger.replica.admission.ForwardRefusal;
+import io.sagaledger.replica.admission.ForwardedWrite;
+import io.sagaledger.replica.channel.ChannelMessage;
+import io.sagaledger.replica.endpoint.EndpointScheduler;
+import io.sagaledger.replica.machine.EndpointCall;
+import io.sagaledger.replica.machine.Idempotency;
+import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.worker.HostContext;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Tracks whether a replica owns its shard, and passes work to the {@link Owner} if it does. */
+public final class Ownership {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Ownership.class);
+
+    private final HostContext context;
+    private final OwnerPorts ports;
+    private final EndpointScheduler endpoints;
+    private @Nullable Owner owner;
+
+    public Ownership(HostContext context, OwnerPorts ports, EndpointScheduler endpoints) {
+        this.context = context;
+        this.ports = ports;
+        this.endpoints = endpoints;
+    }
+
+    public boolean isOwner() {
+        return owner != null;
+    }
+
+    public boolean hasLease() {
+        return owner != null && owner.hasLease();
+    }
+
+    public boolean tryAddMessage(ChannelMessage message) {
+        return owner != null && owner.tryAddMessage(message);
+    }
+
+    public void addCut(long cutNumber) {
+        if (owner != null) {
+            owner.addCut(cutNumber);
+        }
+    }
+
+    public void onWriteApplied(MachineRequest write) {
+        if (owner != null && write.getIdempotency() == Idempotency.KEYED) {
+            owner.onKeyedWriteApplied();
+        }
+    }
+
+    public void onEntryApplied(LogEntry entry) {
+        if (owner != null) {
+            owner.onEntryApplied(entry);
+        }
+    }
+
+    public void onTick() {
+        if (owner != null) {
+            owner.onTick();
+        }
+    }
+
+    /** Proposes the next entry if it is due, and returns when to call again. */
+    public long flushDecisions() {
+        return owner == null ? Long.MAX_VALUE : owner.flushDecisions();
+    }
+
+    /** Admits a write only in the epoch that it names. */
+    public void admitWrite(ForwardedWrite forwarded) {
+        if (owner != null && owner.getEpoch() == forwarded.epoch() && owner.hasLease()) {
+            owner.admitWrite(forwarded);
+        } else {
+            ports.refuseWrite(forwarded, ForwardRefusal.UNAVAILABLE);
+        }
+    }
+
+    public void addEndpointCall(EndpointCall call) {
+        if (owner != null) {
+            endpoints.addNewCall(owner, call);
+        }
+    }
+
+    public void updateOwner() {
+        GroupStatus status = ports.replica().getGroupStatus();
+        long epoch = ports.state().get().getPosition().term();
+        if (status.leaderNode() != context.getConfig().node() || status.term() != epoch) {
+            removeOwner();
+        } else if (owner == null) {
+            owner = new Owner(context, ports, epoch);
+            ports.receiver().resetProposals();
+            endpoints.resumeCalls(owner, ports.getMachine().listEndpointCalls());
+            LOGGER.info(
+                    "Took ownership of shard={} in epoch={}: {}",
+                    ports.replica().getShard(),
+                    epoch,
+                    ports.getMachine().getStatistics().describeInheritedWork());
+        }
+    }
+
+    public void removeOwner() {
+        if (owner != null) {
+            GroupStatus status = ports.replica().getGroupStatus();
+            LOGGER.info(
+                    "Lost ownership of shard={} in epoch={}: term={} hasQuorum={}",
+                    ports.replica().getShard(),
+                    owner.getEpoch(),
+                    status.term(),
+                    status.hasQuorum());
+            owner.endEpoch();
+            owner = null;
+        }
+    }
+}

@@ -1,0 +1,54 @@
+package io.sagaledger.replica.result;
+
+import io.sagaledger.replica.ShardStore;
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.MachineResponse;
+import io.sagaledger.replica.routing.Reply;
+import io.sagaledger.replica.worker.IdMap;
+import java.util.function.Consumer;
+
+/** Turns the state machine's results into replies, reading the history or waiting for a notification where they need it. */
+public final class ResultResolver {
+    private final ShardStore store;
+    private final OutcomeWaiters waiters;
+    private final IdMap<Consumer<Reply>> openReads = new IdMap<>();
+    private long lastReadId;
+
+    public ResultResolver(ShardStore store, OutcomeWaiters waiters) {
+        this.store = store;
+        this.waiters = waiters;
+    }
+
+    /** Resolves the result of a read. */
+    public void resolveResult(ApplyResult result, Consumer<Reply> callback) {
+        resolveResult(result, callback, _ -> callback.accept(Reply.Failed.NOT_SERVING));
+    }
+
+    /** Passes a reply to {@code callback}, unless the result asks for the write to be submitted again. */
+    public void resolveResult(ApplyResult result, Consumer<Reply> callback, Consumer<ApplyResult.Resubmit> onResubmit) {
+        switch (result) {
+            case ApplyResult.Ready(MachineResponse response) -> callback.accept(new Reply.Executed(response));
+            case ApplyResult.Pending pending -> waiters.addWaiter(pending, callback);
+            case ApplyResult.Resubmit resubmit -> onResubmit.accept(resubmit);
+            case ApplyResult.Deferred deferred -> {
+                long readId = ++lastReadId;
+                openReads.add(readId, callback);
+                store.readHistory(
+                        deferred.task(),
+                        next -> finishRead(readId, () -> resolveResult(next, callback, onResubmit)),
+                        () -> finishRead(readId, () -> callback.accept(Reply.Failed.INTERRUPTED)));
+            }
+        }
+    }
+
+    /** Fails the open reads, because a closed store runs no callback. */
+    public void interruptAll() {
+        openReads.removeIf(_ -> true).forEach(callback -> callback.accept(Reply.Failed.INTERRUPTED));
+    }
+
+    private void finishRead(long readId, Runnable callback) {
+        if (openReads.remove(readId) != null) {
+            callback.run();
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package io.sagaledger.replica.routing;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.replica.machine.CutRequest;
+import io.sagaledger.replica.machine.Idempotency;
+import io.sagaledger.replica.machine.MachineProtocol;
+import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.Principal;
+
+/** What a router asks of one replica. */
+public sealed interface Call {
+    record Execute(Principal principal, MachineRequest request) implements Call {}
+
+    /** Registers a query, so that the replica captures it at every later cut. */
+    record OpenCut(Principal principal, CutRequest query) implements Call {}
+
+    /** Asks for what a registered query captured when the shard first reached {@code cutNumber}. */
+    record CaptureCut(long queryId, long cutNumber) implements Call {}
+
+    /** Waits until the shard has applied the channel message {@code sequences[source]} of each source. */
+    record AwaitMessages(long[] sequences) implements Call {}
+
+    record GetStatus() implements Call {}
+
+    default boolean isWrite() {
+        return this instanceof Execute execute
+                && execute.request().getWorkClass().isWrite();
+    }
+
+    default boolean isLocalRead() {
+        return this instanceof Execute execute && !execute.request().confirmed();
+    }
+
+    /** Returns whether a second execution cannot undo another client's write. */
+    default boolean isIdempotent() {
+        return !(this instanceof Execute execute && execute.request().getIdempotency() == Idempotency.NONE);
+    }
+
+    default void writeTo(ByteWriter writer) {
+        switch (this) {
+            case Execute(Principal principal, MachineRequest request) -> {
+                writer.writeByte(0);
+                principal.writeTo(writer);
+                request.writeTo(writer);
+            }
+            case OpenCut(Principal principal, CutRequest query) -> {
+                writer.writeByte(1);
+                principal.writeTo(writer);
+                query.writeTo(writer);
+            }
+            case CaptureCut(long queryId, long cutNumber) -> {
+                writer.writeByte(2);
+                writer.writeLong(queryId);
+                writer.writeVarLong(cutNumber);
+            }
+            case AwaitMessages(long[] sequences) -> {
+                writer.writeByte(3);
+                writer.writeVarLongs(sequences);
+            }
+            case GetStatus _ -> writer.writeByte(4);
+        }
+    }
+
+    static Call readFrom(ByteReader reader, MachineProtocol protocol) {
+        int tag = reader.readByte();
+        return switch (tag) {
+            case 0 -> new Execute(Principal.readFrom(reader), protocol.readRequest(reader));
+            case 1 -> new OpenCut(Principal.readFrom(reader), readCutRequest(reader, protocol));
+            case 2 -> new CaptureCut(reader.readLong(), reader.readVarLong());
+            case 3 -> new AwaitMessages(reader.readVarLongs());
+            case 4 -> new GetStatus();
+            default -> throw new MalformedDataException("unknown call tag=" + tag);
+        };
+    }
+
+    private static CutRequest readCutRequest(ByteReader reader, MachineProtocol protocol) {
+        MachineRequest request = protocol.readRequest(reader);
+        if (request instanceof CutRequest query) {
+            return query;
+        }
+        throw new MalformedDataException("request=%s does not execute at a cut".formatted(request));
+    }
+}

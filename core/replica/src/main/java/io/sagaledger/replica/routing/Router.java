@@ -1,0 +1,203 @@
+package io.sagaledger.replica.routing;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.replica.HostConfig;
+import io.sagaledger.replica.machine.Refusal;
+import io.sagaledger.replica.worker.HostContext;
+import io.sagaledger.replica.worker.IdMap;
+import io.sagaledger.replica.worker.MessageType;
+import io.sagaledger.replica.worker.PeerLink;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Sends calls to the nearest serving replica and fails over to the next. It alone decides between {@code NO_QUORUM}, which promises
+ * that a write had no effect, and {@code OUTCOME_UNKNOWN}.
+ */
+public final class Router {
+    private static final long FAILOVER_TIMEOUT_NANOS = 4_000_000_000L;
+    private static final long REPLICA_BACKOFF_NANOS = 200_000_000;
+    private static final Reply NO_QUORUM = Reply.createRefusal(
+            Refusal.Kind.NO_QUORUM,
+            "This node cannot reach a majority of the shard's replicas. The request had no effect.");
+    private static final Reply OUTCOME_UNKNOWN = Reply.createRefusal(
+            Refusal.Kind.OUTCOME_UNKNOWN, "The request was forwarded but not confirmed. Retry it with the same key.");
+
+    private final HostContext context;
+    private final LocalReplicas replicas;
+    /** Sites are numbered along their geography, so the difference of two indexes orders them by distance. */
+    private final int[] sitesByDistance;
+    /** By shard and site, the time until which a replica that refused a call is skipped. */
+    private final long[][] backoffUntilNanos;
+
+    private final Map<PeerLink, RemoteCalls> remoteCalls = new LinkedHashMap<>();
+    private final ArrayDeque<RoutedCall> retries = new ArrayDeque<>();
+
+    public Router(HostContext context, LocalReplicas replicas) {
+        this.context = context;
+        this.replicas = replicas;
+        sitesByDistance = IntStream.range(0, NodeIds.SITE_COUNT)
+                .boxed()
+                .sorted(Comparator.comparingInt(site -> Math.abs(site - context.getSite())))
+                .mapToInt(Integer::intValue)
+                .toArray();
+        backoffUntilNanos = new long[context.getTopology().sharding().getGroupCount()][NodeIds.SITE_COUNT];
+        for (long[] bySite : backoffUntilNanos) {
+            Arrays.fill(bySite, Long.MIN_VALUE);
+        }
+    }
+
+    /** Calls any replica of {@code shard}. {@code callback} never gets {@link Reply.Failed}. */
+    public void callShard(int shard, Call call, Consumer<Reply> callback) {
+        dispatchCall(new RoutedCall(shard, call, callback));
+    }
+
+    /** Calls the replica on {@code node}, without failover. */
+    public void callNode(int node, int shard, Call call, Consumer<Reply> callback) {
+        HostConfig config = context.getConfig();
+        if (node == config.node() && context.getTopology().getWorker(shard) == config.worker()) {
+            replicas.executeCall(shard, call, callback);
+            return;
+        }
+        PeerLink link = context.getLinkToReplica(node, shard);
+        if (!link.isResponsive()) {
+            callback.accept(Reply.Failed.NOT_SERVING);
+            return;
+        }
+        RemoteCalls calls = remoteCalls.computeIfAbsent(link, key -> new RemoteCalls(key, context.createIdOrigin()));
+        long callId = ++calls.lastCallId;
+        calls.callbacks.add(callId, callback);
+        ByteWriter message = link.beginMessage(MessageType.CALL, shard);
+        message.writeLong(callId);
+        call.writeTo(message);
+    }
+
+    public void onCall(PeerLink link, int shard, ByteReader message) {
+        long callId = message.readLong();
+        replicas.executeCall(shard, Call.readFrom(message, context.getProtocol()), reply -> {
+            ByteWriter writer = link.beginMessage(MessageType.REPLY, shard);
+            writer.writeLong(callId);
+            reply.writeTo(writer);
+        });
+    }
+
+    public void onReply(PeerLink link, ByteReader message) {
+        long callId = message.readLong();
+        Reply reply = Reply.readFrom(message, context.getProtocol());
+        RemoteCalls calls = remoteCalls.get(link);
+        Consumer<Reply> callback = calls == null ? null : calls.callbacks.remove(callId);
+        if (callback != null) {
+            callback.accept(reply);
+        }
+    }
+
+    public void onTick() {
+        List.copyOf(remoteCalls.values()).forEach(RemoteCalls::checkLink);
+        for (int remaining = retries.size(); remaining > 0; remaining--) {
+            dispatchCall(retries.remove());
+        }
+    }
+
+    private void dispatchCall(RoutedCall routed) {
+        if (!replicas.hasQuorum() && !routed.call.isLocalRead()) {
+            routed.accept(NO_QUORUM);
+            return;
+        }
+        for (int site : sitesByDistance) {
+            if ((routed.triedSiteMask & (1 << site)) == 0
+                    && context.getNowNanos() >= backoffUntilNanos[routed.shard][site]) {
+                routed.site = site;
+                routed.triedSiteMask |= 1 << site;
+                callNode(context.getTopology().getNode(routed.shard, site), routed.shard, routed.call, routed);
+                return;
+            }
+        }
+        // The deadline applies only between rounds, because one partly connected replica can use all of the time.
+        if (context.getNowNanos() > routed.deadlineNanos) {
+            routed.accept(NO_QUORUM);
+            return;
+        }
+        routed.triedSiteMask = 0;
+        retries.add(routed);
+        routed.startFailoverTimeout();
+    }
+
+    /** A call across its attempts. */
+    private final class RoutedCall implements Consumer<Reply> {
+        final int shard;
+        final Call call;
+        final Consumer<Reply> callback;
+        int site;
+        /** The sites that the current round has called. */
+        int triedSiteMask;
+
+        boolean mayHaveApplied;
+        long deadlineNanos = Long.MAX_VALUE;
+
+        RoutedCall(int shard, Call call, Consumer<Reply> callback) {
+            this.shard = shard;
+            this.call = call;
+            this.callback = callback;
+        }
+
+        @Override
+        public void accept(Reply reply) {
+            if (reply instanceof Reply.Failed failed) {
+                failOver(failed);
+            } else {
+                // The refusal of this attempt says nothing about an earlier, interrupted one.
+                boolean unknown = mayHaveApplied && reply.isProblem();
+                callback.accept(unknown ? OUTCOME_UNKNOWN : reply);
+            }
+        }
+
+        void failOver(Reply.Failed failed) {
+            startFailoverTimeout();
+            backoffUntilNanos[shard][site] = context.getNowNanos() + REPLICA_BACKOFF_NANOS;
+            if (!failed.mayHaveApplied()) {
+                dispatchCall(this);
+            } else if (call.isIdempotent()) {
+                mayHaveApplied = call.isWrite();
+                retries.add(this);
+            } else {
+                callback.accept(OUTCOME_UNKNOWN);
+            }
+        }
+
+        void startFailoverTimeout() {
+            deadlineNanos = Math.min(deadlineNanos, context.getNowNanos() + FAILOVER_TIMEOUT_NANOS);
+        }
+    }
+
+    /** The unanswered calls on one link. */
+    private static final class RemoteCalls {
+        final PeerLink link;
+        final IdMap<Consumer<Reply>> callbacks = new IdMap<>();
+        int interruptionCount;
+
+        long lastCallId;
+
+        RemoteCalls(PeerLink link, long idOrigin) {
+            this.lastCallId = idOrigin;
+            this.link = link;
+            this.interruptionCount = link.getInterruptionCount();
+        }
+
+        void checkLink() {
+            if (interruptionCount != link.getInterruptionCount() || !link.isResponsive()) {
+                interruptionCount = link.getInterruptionCount();
+                callbacks.removeIf(_ -> true).forEach(callback -> callback.accept(Reply.Failed.INTERRUPTED));
+            } else if (!callbacks.isEmpty()) {
+                link.pingIfDue();
+            }
+        }
+    }
+}

@@ -1,0 +1,148 @@
+package io.sagaledger.replica.worker;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.consensus.ConsensusCommands;
+import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.replica.HostConfig;
+import io.sagaledger.replica.HostEnvironment;
+import io.sagaledger.replica.Topology;
+import io.sagaledger.replica.machine.MachineProtocol;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What the components of one shard worker share: configuration, time and links to other workers. */
+public final class HostContext {
+    private final HostConfig config;
+    private final MachineProtocol protocol;
+    private final HostEnvironment environment;
+
+    private final List<PeerLink> links = new ArrayList<>();
+    private final List<PeerLink> linksToSend = new ArrayList<>();
+    private @Nullable PeerLink[] linksByAddress = new PeerLink[0];
+    private Topology topology;
+    private long nowNanos;
+    private long clusterTimeOffsetMillis;
+    private long maxEntryAgeMillis;
+    private long lastUniqueId;
+    private long lastBarrierToken;
+
+    public HostContext(HostConfig config, Topology topology, MachineProtocol protocol, HostEnvironment environment) {
+        this.protocol = protocol;
+        this.config = config;
+        this.topology = topology;
+        this.environment = environment;
+        this.nowNanos = environment.getNanoTime();
+        this.lastUniqueId =
+                Hashing.komihash5_0().hashLongLongLongToLong(config.processId(), config.node(), config.worker());
+    }
+
+    public HostConfig getConfig() {
+        return config;
+    }
+
+    public MachineProtocol getProtocol() {
+        return protocol;
+    }
+
+    public HostEnvironment getEnvironment() {
+        return environment;
+    }
+
+    public ConsensusCommands getConsensus() {
+        return environment.getConsensus();
+    }
+
+    public Topology getTopology() {
+        return topology;
+    }
+
+    public void setTopology(Topology topology) {
+        this.topology = topology;
+    }
+
+    public int getSite() {
+        return NodeIds.getSite(config.node());
+    }
+
+    /** Returns the time of the last {@link #readClock()}. */
+    public long getNowNanos() {
+        return nowNanos;
+    }
+
+    public long readClock() {
+        nowNanos = environment.getNanoTime();
+        return nowNanos;
+    }
+
+    public long getClusterTimeMillis() {
+        return Math.floorDiv(nowNanos, 1_000_000) + clusterTimeOffsetMillis;
+    }
+
+    /** Records that a serving replica applied an entry that was {@code ageMillis} old. */
+    public void recordEntryAge(long ageMillis) {
+        maxEntryAgeMillis = Math.max(maxEntryAgeMillis, ageMillis);
+    }
+
+    public long takeMaxEntryAgeMillis() {
+        long ageMillis = maxEntryAgeMillis;
+        maxEntryAgeMillis = 0;
+        return ageMillis;
+    }
+
+    public void setClusterTimeOffsetMillis(long offsetMillis) {
+        clusterTimeOffsetMillis = offsetMillis;
+    }
+
+    /** Counts from a random origin, so a replayed entry or late reply of another process matches no request of this one. */
+    public long createUniqueId() {
+        return ++lastUniqueId;
+    }
+
+    /** Returns a random origin for a separate sequence of ids. */
+    public long createIdOrigin() {
+        return Hashing.komihash5_0().hashLongToLong(createUniqueId());
+    }
+
+    /** Returns a token that also exceeds those of a replica that this worker hosted earlier. */
+    public long createBarrierToken() {
+        return ++lastBarrierToken;
+    }
+
+    public PeerLink getLink(int node, int worker) {
+        int address = node * topology.workerCount() + worker;
+        if (address >= linksByAddress.length) {
+            linksByAddress = Arrays.copyOf(linksByAddress, address + 1);
+        }
+        PeerLink link = linksByAddress[address];
+        if (link == null) {
+            link = new PeerLink(this, node, worker);
+            linksByAddress[address] = link;
+            links.add(link);
+        }
+        return link;
+    }
+
+    public PeerLink getLinkToReplica(int node, int shard) {
+        return getLink(node, topology.getWorker(shard));
+    }
+
+    public ByteWriter beginMessage(int node, MessageType type, int shard) {
+        return getLinkToReplica(node, shard).beginMessage(type, shard);
+    }
+
+    void scheduleSend(PeerLink link) {
+        linksToSend.add(link);
+    }
+
+    public void sendFrames() {
+        linksToSend.forEach(PeerLink::sendFrame);
+        linksToSend.clear();
+    }
+
+    public void tickLinks() {
+        links.forEach(PeerLink::onTick);
+    }
+}

@@ -1,0 +1,47 @@
+package io.sagaledger.replica.worker;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.CodeTable;
+import io.sagaledger.codec.Coded;
+
+/** The messages between shard workers. Each is addressed to one shard. */
+public enum MessageType implements Coded {
+    PING(1),
+    PONG(2),
+    /** From a router to a replica. */
+    CALL(3),
+    REPLY(4),
+    /** A write, from the replica that will answer it to the owner. */
+    FORWARD(5),
+    /** The owner did not append a forwarded write. */
+    REFUSAL(6),
+    /** Asks the owner to log a cut number. */
+    PROPOSE_CUT(7),
+    STATE_HASH(8),
+    /** From a source replica to a destination replica. */
+    CHANNEL_MESSAGE(9),
+    /** Asks a destination replica for {@link #CHANNEL_POSITION}. */
+    CHANNEL_PROBE(10),
+    CHANNEL_POSITION(11),
+    /** From a destination follower to its leader: a message that it holds is still not in the log. */
+    RELAY_OFFER(12),
+    RELAY_REQUEST(13),
+    RELAYED_MESSAGE(14);
+
+    private static final CodeTable<MessageType> CODES = CodeTable.of(MessageType.class);
+
+    private final int code;
+
+    MessageType(int code) {
+        this.code = code;
+    }
+
+    @Override
+    public int getCode() {
+        return code;
+    }
+
+    public static MessageType readFrom(ByteReader reader) {
+        return reader.readCode(CODES);
+    }
+}

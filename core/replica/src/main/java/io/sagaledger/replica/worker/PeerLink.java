@@ -1,0 +1,152 @@
+package io.sagaledger.replica.worker;
+
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.LittleEndian;
+
+/**
+ * The frames between this worker and one other. Batches outgoing messages and detects loss, so that a call that waits 25 s for its
+ * outcome needs no retransmission timer.
+ */
+public final class PeerLink {
+    private static final long PING_INTERVAL_NANOS = 100_000_000;
+    private static final long RESPONSE_TIMEOUT_NANOS = 800_000_000;
+    private static final long REORDERING_TIMEOUT_NANOS = 250_000_000;
+    private static final int MAX_FRAME_BYTES = 256 << 10;
+
+    private final HostContext context;
+    private final int node;
+    private final int worker;
+    private final ByteWriter frame = new ByteWriter(1024);
+    private int messageStart;
+    private long sentFrameCount;
+
+    private long peerProcessId;
+    private long highestFrameNumber;
+    /** Frames up to this number were received or declared lost. */
+    private long settledFrameNumber;
+
+    private long missingFrameCount;
+    private long missingSinceNanos;
+    private long inboundLossCount;
+    private long outboundLossCount;
+    private int interruptionCount;
+
+    private long nextPingNanos = Long.MIN_VALUE;
+    private int unansweredPingCount;
+
+    PeerLink(HostContext context, int node, int worker) {
+        this.context = context;
+        this.node = node;
+        this.worker = worker;
+    }
+
+    public int getNode() {
+        return node;
+    }
+
+    /** Returns a number that changes whenever a message in either direction may have been lost. */
+    public int getInterruptionCount() {
+        return interruptionCount;
+    }
+
+    /** Counts pings rather than time, so that a pause of this process does not make its peers look dead. */
+    public boolean isResponsive() {
+        return unansweredPingCount <= RESPONSE_TIMEOUT_NANOS / PING_INTERVAL_NANOS;
+    }
+
+    /** Starts a message, whose content the caller writes before it starts another. */
+    public ByteWriter beginMessage(MessageType type, int shard) {
+        if (frame.size() >= MAX_FRAME_BYTES) {
+            sendFrame();
+        }
+        if (frame.isEmpty()) {
+            frame.writeVarLong(context.getConfig().worker());
+            frame.writeLong(context.getConfig().processId());
+            frame.writeVarLong(++sentFrameCount);
+            context.scheduleSend(this);
+        } else {
+            endMessage();
+        }
+        frame.writeInt(0);
+        messageStart = frame.size();
+        frame.writeCode(type);
+        frame.writeVarLong(shard);
+        return frame;
+    }
+
+    private void endMessage() {
+        LittleEndian.putInt(frame.getArray(), messageStart - Integer.BYTES, frame.size() - messageStart);
+    }
+
+    void sendFrame() {
+        if (!frame.isEmpty()) {
+            endMessage();
+            context.getEnvironment().sendFrame(node, worker, frame.toByteArray());
+            frame.clear();
+        }
+    }
+
+    /** Returns false for a frame that was already declared lost. */
+    public boolean acceptFrame(long processId, long frameNumber) {
+        if (processId != peerProcessId) {
+            if (highestFrameNumber > 0) {
+                interruptionCount++;
+            }
+            peerProcessId = processId;
+            highestFrameNumber = 0;
+            settledFrameNumber = 0;
+            missingFrameCount = 0;
+            outboundLossCount = 0;
+        }
+        if (frameNumber <= settledFrameNumber) {
+            return false;
+        }
+        if (frameNumber < highestFrameNumber) {
+            missingFrameCount--;
+            return true;
+        }
+        if (missingFrameCount == 0) {
+            missingSinceNanos = context.getNowNanos();
+        }
+        missingFrameCount += frameNumber - highestFrameNumber - 1;
+        highestFrameNumber = frameNumber;
+        return true;
+    }
+
+    public void onPing() {
+        beginMessage(MessageType.PONG, 0).writeVarLong(inboundLossCount);
+    }
+
+    public void onPong(long lossCount) {
+        // Other frames do not count: behind a one-way partition they arrive although the peer receives nothing.
+        unansweredPingCount = 0;
+        if (lossCount > outboundLossCount) {
+            outboundLossCount = lossCount;
+            interruptionCount++;
+        }
+    }
+
+    /** Called on every tick by whoever waits for the peer. An idle link sends nothing. */
+    public void pingIfDue() {
+        if (context.getNowNanos() < nextPingNanos) {
+            return;
+        }
+        nextPingNanos = context.getNowNanos() + PING_INTERVAL_NANOS;
+        beginMessage(MessageType.PING, 0);
+        if (isResponsive()) {
+            unansweredPingCount++;
+        }
+    }
+
+    public void onTick() {
+        if (missingFrameCount > 0 && context.getNowNanos() - missingSinceNanos > REORDERING_TIMEOUT_NANOS) {
+            missingFrameCount = 0;
+            settledFrameNumber = highestFrameNumber;
+            inboundLossCount++;
+            interruptionCount++;
+        }
+        if (!isResponsive()) {
+            pingIfDue();
+        }
+    }
+}

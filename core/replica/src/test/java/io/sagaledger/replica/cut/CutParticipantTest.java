@@ -1,0 +1,90 @@
+package io.sagaledger.replica.cut;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.consensus.LogPosition;
+import io.sagaledger.replica.Stubs;
+import io.sagaledger.replica.TestRequest;
+import io.sagaledger.replica.Topology;
+import io.sagaledger.replica.channel.ChannelState;
+import io.sagaledger.replica.log.ShardState;
+import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.result.OutcomeWaiters;
+import io.sagaledger.replica.result.ResultResolver;
+import io.sagaledger.replica.routing.Call;
+import io.sagaledger.replica.routing.Reply;
+import io.sagaledger.replica.worker.HostContext;
+import io.sagaledger.replica.worker.ReplicaView;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CutParticipantTest {
+    private long nowNanos;
+    private final HostContext context = new HostContext(
+            Stubs.CONFIG, Topology.createUniform(1, 1, 1), Stubs.PROTOCOL, Stubs.createEnvironment(() -> nowNanos));
+    private final ShardState state =
+            new ShardState(LogPosition.INITIAL, new ChannelState(2), Stubs.createMachine(() -> 0));
+    private final CutParticipant cuts = new CutParticipant(
+            context,
+            Stubs.createStub(ReplicaView.class, (method, _) -> method.equals("isOwner") ? true : null),
+            () -> state,
+            new ResultResolver(Stubs.createStore(_ -> {}), new OutcomeWaiters(context)),
+            _ -> {});
+    private final List<Reply> replies = new ArrayList<>();
+
+    @Test
+    void capturesSnapshotOnlyAtCutsThatItsCoordinatorMaySelect() {
+        var query = new CutQuery(1, createQuery(true), 0);
+
+        assertThat(LongStream.rangeClosed(1, 130).filter(cutNumber -> query.needsCapture(cutNumber, cutNumber)))
+                .containsExactly(64L, 128L);
+        assertThat(CutQuery.selectCutNumber(query.call.query(), 65)).isEqualTo(128);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 64, 400, true", "true, 64, 600, false", "true, 1, 0, false", "false, 1, 600, true"})
+    void answersPassedCutOnlyFromCaptureOfThatCut(
+            boolean capturesSnapshot, long cutNumber, long delayMillis, boolean expectedCaptured) {
+        var opened = (Reply.CutOpened) cuts.openCut(createQuery(capturesSnapshot));
+        advanceCut(1);
+        advanceCut(70);
+        nowNanos += Duration.ofMillis(delayMillis).toNanos();
+        context.readClock();
+        cuts.onTick();
+
+        cuts.captureCut(new Call.CaptureCut(opened.queryId(), cutNumber), replies::add);
+        advanceCut(200);
+
+        assertThat(replies)
+                .singleElement()
+                .isInstanceOf(expectedCaptured ? Reply.CutCaptured.class : Reply.Failed.class);
+    }
+
+    @Test
+    void waitsForTargetCut() {
+        var opened = (Reply.CutOpened) cuts.openCut(createQuery(true));
+        advanceCut(64);
+        cuts.captureCut(new Call.CaptureCut(opened.queryId(), 192), replies::add);
+        advanceCut(128);
+        assertThat(replies).isEmpty();
+
+        advanceCut(192);
+
+        assertThat(replies).singleElement().isInstanceOf(Reply.CutCaptured.class);
+    }
+
+    private static Call.OpenCut createQuery(boolean capturesSnapshot) {
+        return new Call.OpenCut(Principal.OPERATOR, new TestRequest(0, capturesSnapshot));
+    }
+
+    private void advanceCut(long cutNumber) {
+        long previousCutNumber = state.getChannels().getCutNumber();
+        state.getChannels().setCutNumber(cutNumber);
+        cuts.onCuts(previousCutNumber + 1, cutNumber);
+    }
+}
