@@ -22,6 +22,9 @@ final class AppendReceiver {
             return;
         }
         LogSlice slice = append.slice();
+        if (!state.generations.checkSlice(slice)) {
+            return;
+        }
         if (state.log.connectsTo(slice)) {
             acceptSlice(leaderSite, slice);
         } else if (slice.compacted()) {

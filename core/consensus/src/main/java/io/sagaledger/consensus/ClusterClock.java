@@ -5,7 +5,10 @@ import static io.sagaledger.consensus.NodeIds.SITE_COUNT;
 
 import java.util.Arrays;
 
-/** Estimates the median of the sites' wall clocks, as an offset from the local monotonic clock. */
+/**
+ * The source of log time, as an offset from the local monotonic clock. It is the wall time on which a majority of all five sites
+ * agrees. If a log is ahead of that, time continues from that log at a slightly lower rate until the wall time reaches it.
+ */
 final class ClusterClock {
     private static final long UPDATE_INTERVAL_NANOS = 100 * Timeouts.MILLISECOND_NANOS;
     private static final long SAMPLE_LIFETIME_NANOS = 10_000 * Timeouts.MILLISECOND_NANOS;
@@ -16,11 +19,20 @@ final class ClusterClock {
     /** Smaller changes are network jitter and are not published. */
     private static final long MIN_CHANGE_MILLIS = 5;
 
+    /** Log time that is ahead runs 1/20 slower than real time: it loses an hour in 20 hours, and a timeout of 25 s takes 26.3 s. */
+    private static final int SLEW_DIVISOR = 20;
+
     private final int localSite;
     private final NodeTime time;
     private final ConsensusListener listener;
     private final long[] siteOffsetMillis = new long[SITE_COUNT];
     private final long[] sampleNanos = new long[SITE_COUNT];
+    private long wallOffsetMillis;
+    private boolean hasMajoritySample;
+    /** The log time from which the clock continues if the wall time is behind it, and when it was observed. */
+    private long anchorLogMillis;
+
+    private long anchorNanos;
     private long offsetMillis;
     private long updateNanos;
 
@@ -32,7 +44,8 @@ final class ClusterClock {
 
     /** Publishes the local wall clock. It never reaches the log, because an election needs samples of a majority. */
     void publishInitialOffset() {
-        publishOffset(time.getWallMillis() - time.getClockMillis());
+        wallOffsetMillis = time.getWallMillis() - time.getClockMillis();
+        publishOffset(computeOffsetMillis());
     }
 
     /** Samples the wall clock of {@code site} from a frame that echoes a recent frame of this process. */
@@ -47,6 +60,18 @@ final class ClusterClock {
     private void recordSample(int site, long wallMillis) {
         siteOffsetMillis[site] = wallMillis - time.getClockMillis();
         sampleNanos[site] = time.getNanos();
+    }
+
+    void observeLogTime(long timeMillis) {
+        if (timeMillis > getSlewedLogMillis()) {
+            anchorLogMillis = timeMillis;
+            anchorNanos = time.getNanos();
+        }
+    }
+
+    private long getSlewedLogMillis() {
+        long elapsedMillis = (time.getNanos() - anchorNanos) / Timeouts.MILLISECOND_NANOS;
+        return anchorLogMillis == 0 ? 0 : anchorLogMillis + elapsedMillis - Math.ceilDiv(elapsedMillis, SLEW_DIVISOR);
     }
 
     void onTick() {
@@ -65,11 +90,23 @@ final class ClusterClock {
                 offsets[count++] = siteOffsetMillis[site];
             }
         }
-        Arrays.sort(offsets, 0, count);
-        long median = offsets[(count - 1) / 2];
-        if (count >= QUORUM_SIZE && Math.abs(median - offsetMillis) >= MIN_CHANGE_MILLIS) {
-            publishOffset(median);
+        if (count >= QUORUM_SIZE) {
+            Arrays.sort(offsets, 0, count);
+            // The estimate moves only as far as three clocks require, so two wrong ones cannot move it when two others
+            // are absent.
+            long lowerBound = offsets[count - QUORUM_SIZE];
+            long upperBound = offsets[QUORUM_SIZE - 1];
+            wallOffsetMillis = hasMajoritySample ? Math.clamp(wallOffsetMillis, lowerBound, upperBound) : lowerBound;
+            hasMajoritySample = true;
         }
+        long newOffsetMillis = computeOffsetMillis();
+        if (Math.abs(newOffsetMillis - offsetMillis) >= MIN_CHANGE_MILLIS) {
+            publishOffset(newOffsetMillis);
+        }
+    }
+
+    private long computeOffsetMillis() {
+        return Math.max(getWallMillis(), getSlewedLogMillis()) - time.getClockMillis();
     }
 
     private void publishOffset(long newOffsetMillis) {
@@ -79,5 +116,18 @@ final class ClusterClock {
 
     long getTimeMillis() {
         return time.getClockMillis() + offsetMillis;
+    }
+
+    /** Returns the wall time on which a majority agrees. */
+    long getWallMillis() {
+        return time.getClockMillis() + wallOffsetMillis;
+    }
+
+    ClockStatus getStatus() {
+        return hasMajoritySample
+                ? new ClockStatus(
+                        siteOffsetMillis[localSite] - wallOffsetMillis,
+                        Math.max(0, getSlewedLogMillis() - getWallMillis()))
+                : new ClockStatus(0, 0);
     }
 }

@@ -17,6 +17,6 @@ public interface ConsensusListener {
      */
     void onSnapshotNeeded(int group, int sourceNode);
 
-    /** The median wall time of the sites is {@code Math.floorDiv(monotonicNanos, 1_000_000) + offsetMillis}. */
+    /** The current log time is {@code Math.floorDiv(monotonicNanos, 1_000_000) + offsetMillis}. */
     void onClusterTime(long offsetMillis);
 }

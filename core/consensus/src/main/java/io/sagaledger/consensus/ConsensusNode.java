@@ -1,6 +1,8 @@
 package io.sagaledger.consensus;
 
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,11 +20,18 @@ public final class ConsensusNode implements ConsensusCommands {
 
     private static final long READ_ROUND_INTERVAL_NANOS = 5 * Timeouts.MILLISECOND_NANOS;
 
+    private static final long COMMIT_RECORD_INTERVAL_NANOS = 200 * Timeouts.MILLISECOND_NANOS;
+
     private final NodeContext node;
     private final WalReplay replay = new WalReplay();
     private final Map<Integer, RaftReplica> replicas = new TreeMap<>();
     private final LeadershipBalancer balancer;
 
+    /** Groups that are no longer in {@code replicas}, and whose records stay in the WAL until {@link #removeGroup}. */
+    private final Set<Integer> fencedGroups = new HashSet<>();
+
+    private Consumer<FencedReplica> fenceHandler = _ -> {};
+    private long commitRecordNanos;
     private long tickNanos;
     private long readRoundId;
     private long readRoundNanos;
@@ -57,7 +66,8 @@ public final class ConsensusNode implements ConsensusCommands {
         node.wal.appendHardStates(states);
         for (int index = 0; index < groups.size(); index++) {
             GroupSpec spec = groups.get(index);
-            var state = new RaftState(node, states.get(index), replay.takeLog(spec));
+            var state =
+                    new RaftState(node, states.get(index), replay.getCommitRecord(spec.group()), replay.takeLog(spec));
             replicas.put(spec.group(), new RaftReplica(state, spec.checkpoint()));
         }
         for (int unlistedGroup : replay.getMembers().keySet()) {
@@ -111,6 +121,7 @@ public final class ConsensusNode implements ConsensusCommands {
         if (node.time.hasElapsed(readRoundNanos, READ_ROUND_INTERVAL_NANOS)) {
             startReadRound();
         }
+        stopFencedReplicas();
         replicas.values().forEach(RaftReplica::flushOutput);
         if (walReleaseNeeded) {
             releaseWalPrefix();
@@ -130,6 +141,32 @@ public final class ConsensusNode implements ConsensusCommands {
         node.links.refillCatchUpBudgets();
         replicas.values().forEach(RaftReplica::onTick);
         balancer.onTick(replicas.values());
+        if (node.time.hasElapsed(commitRecordNanos, COMMIT_RECORD_INTERVAL_NANOS)) {
+            persistCommitRecords();
+        }
+    }
+
+    private void persistCommitRecords() {
+        List<CommitRecord> records = replicas.values().stream()
+                .map(replica -> replica.getState().generations)
+                .filter(GenerationTracker::hasUnpersistedChange)
+                .map(GenerationTracker::takeCommitRecord)
+                .toList();
+        if (!records.isEmpty()) {
+            commitRecordNanos = node.time.getNanos();
+            node.wal.appendCommitRecords(records);
+        }
+    }
+
+    private void stopFencedReplicas() {
+        for (Iterator<RaftReplica> iterator = replicas.values().iterator(); iterator.hasNext(); ) {
+            RaftReplica replica = iterator.next();
+            if (replica.getState().generations.isFenced()) {
+                iterator.remove();
+                fencedGroups.add(replica.getState().group);
+                fenceHandler.accept(replica.stopFencedReplica());
+            }
+        }
     }
 
     private void startReadRound() {
@@ -145,14 +182,16 @@ public final class ConsensusNode implements ConsensusCommands {
     private void releaseWalPrefix() {
         walReleaseNeeded = false;
         List<HardState> states = new ArrayList<>();
+        List<CommitRecord> commits = new ArrayList<>();
         long firstNeededPosition = Long.MAX_VALUE;
         for (RaftReplica replica : replicas.values()) {
             RaftState state = replica.getState();
             states.add(state.getHardState());
+            commits.add(state.generations.takeCommitRecord());
             firstNeededPosition =
                     Math.min(firstNeededPosition, state.log.getWalPositionAfter(state.getCheckpointIndex()));
         }
-        node.wal.releasePrefix(states, firstNeededPosition);
+        node.wal.releasePrefix(states, commits, firstNeededPosition);
     }
 
     /** Adds a replica, which recovers from its peers as if its disk were lost. */
@@ -162,7 +201,11 @@ public final class ConsensusNode implements ConsensusCommands {
             throw new IllegalArgumentException("group=%d is already hosted".formatted(spec.group()));
         }
         node.time.readClock();
-        var state = new RaftState(node, HardState.createInitial(spec, DiskState.LOST), new RaftLog());
+        var state = new RaftState(
+                node,
+                HardState.createInitial(spec, DiskState.LOST),
+                CommitRecord.createInitial(spec.group()),
+                new RaftLog());
         state.setTermAndVote(spec.checkpoint().term(), node.site);
         replicas.put(spec.group(), new RaftReplica(state, spec.checkpoint()));
         node.links.onMembershipChanged(replicas.values());
@@ -170,11 +213,16 @@ public final class ConsensusNode implements ConsensusCommands {
 
     /** Deletes the local replica of {@code group}. Later commands for the group are ignored. */
     public void removeGroup(int group) {
-        if (replicas.remove(group) != null) {
+        if (replicas.remove(group) != null || fencedGroups.remove(group)) {
             node.wal.appendGroupRemoval(group);
             node.links.onMembershipChanged(replicas.values());
             walReleaseNeeded = true;
         }
+    }
+
+    /** Sets who learns of a fenced replica. It must set the replica's files aside, and then remove and add the group. */
+    public void setFenceHandler(Consumer<FencedReplica> handler) {
+        fenceHandler = handler;
     }
 
     /** Changes the member nodes at other sites. If the local replica has moved, call {@link #removeGroup} instead. */
@@ -218,10 +266,23 @@ public final class ConsensusNode implements ConsensusCommands {
 
     /**
      * An operator's command: lets the recoveries in progress finish with replies from all connected peers, if there
-     * are at least two. Entries that only the absent sites hold are lost, so those sites must return with empty disks.
+     * are at least two. That starts a new generation, which lacks the entries that only the absent sites hold and fences their replicas.
      */
     public void forceRecovery() {
         replicas.values().forEach(RaftReplica::forceRecovery);
+    }
+
+    /** Returns the id of the newest generation of any local replica: 0 at first, and later the Unix time of its start in milliseconds. */
+    public long getGeneration() {
+        return replicas.values().stream()
+                .mapToLong(
+                        replica -> replica.getState().generations.getLineage().getGeneration())
+                .max()
+                .orElse(0);
+    }
+
+    public ClockStatus getClockStatus() {
+        return node.clusterClock.getStatus();
     }
 
     public List<GroupMetrics> getMetrics() {

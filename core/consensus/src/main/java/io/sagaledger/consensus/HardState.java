@@ -35,7 +35,7 @@ record HardState(
                 Fields.readCounter(reader),
                 (int) reader.readSignedVarLong(),
                 Incarnations.readFrom(reader),
-                reader.readEnum(DiskState.values()),
+                DiskState.readFrom(reader),
                 Fields.readCounter(reader));
     }
 
@@ -47,7 +47,7 @@ record HardState(
         writer.writeVarLong(term);
         writer.writeSignedVarLong(votedSite);
         incarnations.writeTo(writer);
-        writer.writeEnum(diskState);
+        diskState.writeTo(writer);
         writer.writeVarLong(checkpointIndex);
     }
 }

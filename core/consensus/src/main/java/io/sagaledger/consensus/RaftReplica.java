@@ -4,7 +4,7 @@ import static io.sagaledger.consensus.NodeIds.SITE_COUNT;
 
 import org.jspecify.annotations.Nullable;
 
-/** One group on one node. Filters input by incarnation and term, routes it, and performs the role transitions. */
+/** One group on one node. Filters input by generation, incarnation and term, routes it, and performs the role transitions. */
 final class RaftReplica {
     private static final byte[] FIRST_ENTRY_PAYLOAD = new byte[0];
 
@@ -41,7 +41,11 @@ final class RaftReplica {
 
     void onEnvelope(int site, Envelope envelope) {
         flushNeeded = true;
-        if (!acceptSender(site, envelope.term(), envelope.incarnations())) {
+        // The summaries bring both sides to one generation, or fence the older one. Until then their logs are not
+        // comparable.
+        if (state.generations.isFenced()
+                || envelope.generation() != state.generations.getLineage().getGeneration()
+                || !acceptSender(site, envelope.term(), envelope.incarnations())) {
             return;
         }
         routeRecoveryMessage(site, envelope.message());
@@ -97,6 +101,9 @@ final class RaftReplica {
     void observePeer(int site) {
         flushNeeded = true;
         ReplicaSummary summary = state.members.getLink(site).getSummary(state.group);
+        if (summary != null) {
+            state.generations.observeLineage(summary.lineage());
+        }
         if (summary != null && !acceptSender(site, summary.term(), summary.incarnations())) {
             summary = null;
         }
@@ -196,6 +203,14 @@ final class RaftReplica {
         election.restartTimer();
     }
 
+    /** Stops a fenced replica. The caller must pass it no further input. */
+    FencedReplica stopFencedReplica() {
+        becomeFollower();
+        state.setDiskState(DiskState.LOST);
+        publisher.publishChanges(null);
+        return state.generations.createFencedReplica();
+    }
+
     void onTick() {
         for (int site = 0; site < SITE_COUNT; site++) {
             observePeer(site);
@@ -260,6 +275,7 @@ final class RaftReplica {
         if (state.getRole() != Role.FOLLOWER) {
             becomeFollower();
         }
+        state.generations.checkCheckpoint(checkpoint);
         adoptTerm(checkpoint.term());
         state.adoptCheckpoint(checkpoint);
         delivery.onSnapshotInstalled(checkpoint);

@@ -10,6 +10,7 @@ final class RaftState {
     final int group;
     final Members members;
     final RaftLog log;
+    final GenerationTracker generations;
 
     private long term;
     private int votedSite;
@@ -23,7 +24,7 @@ final class RaftState {
     private long diskStateWalPosition;
     private boolean drained;
 
-    RaftState(NodeContext node, HardState stored, RaftLog log) {
+    RaftState(NodeContext node, HardState stored, CommitRecord commitRecord, RaftLog log) {
         this.node = node;
         this.log = log;
         group = stored.group();
@@ -33,6 +34,7 @@ final class RaftState {
         incarnations = stored.incarnations();
         diskState = stored.diskState();
         checkpointIndex = stored.checkpointIndex();
+        generations = new GenerationTracker(this, commitRecord);
     }
 
     HardState getHardState() {
@@ -124,7 +126,10 @@ final class RaftState {
     }
 
     void advanceCommitIndex(long index) {
-        commitIndex = Math.max(commitIndex, index);
+        if (index > commitIndex) {
+            commitIndex = index;
+            generations.onCommitted();
+        }
     }
 
     long getCheckpointIndex() {
@@ -144,11 +149,13 @@ final class RaftState {
             log.resetTo(id, checkpoint.timeMillis());
             node.wal.appendLogReset(group, id);
         }
+        node.clusterClock.observeLogTime(Math.max(checkpoint.timeMillis(), log.getTimeMillis(log.getLastIndex())));
         advanceCommitIndex(id.index());
         compactLog(id.index(), 0);
     }
 
     void appendEntry(LogEntry entry) {
+        node.clusterClock.observeLogTime(entry.timeMillis());
         log.appendEntry(entry, node.wal.appendEntry(group, log.getLastId(), entry));
     }
 
@@ -168,13 +175,17 @@ final class RaftState {
     }
 
     void sendMessage(int site, Message message) {
-        members.getLink(site).enqueueMessage(new Envelope(group, term, incarnations, message));
+        members.getLink(site).enqueueMessage(createEnvelope(message));
     }
 
     void broadcastMessage(Message message) {
-        var envelope = new Envelope(group, term, incarnations, message);
+        Envelope envelope = createEnvelope(message);
         for (int site = 0; site < SITE_COUNT; site++) {
             members.getLink(site).enqueueMessage(envelope);
         }
+    }
+
+    private Envelope createEnvelope(Message message) {
+        return new Envelope(group, generations.getLineage().getGeneration(), term, incarnations, message);
     }
 }

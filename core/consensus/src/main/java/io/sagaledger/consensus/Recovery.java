@@ -3,8 +3,11 @@ package io.sagaledger.consensus;
 import static io.sagaledger.consensus.NodeIds.QUORUM_SIZE;
 import static io.sagaledger.consensus.NodeIds.SITE_COUNT;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Restores a voter whose disk may have lost votes or acknowledged entries.
@@ -12,9 +15,13 @@ import java.util.TreeMap;
  * <p>A quorum that counted the old incarnation shares a peer with the recovery quorum. If that peer voted or
  * acknowledged before it replied, its reply shows the term or the entry. If it did so afterwards, its message carried
  * the new incarnation, and the old incarnation's message was not counted.
+ *
+ * <p>A recovery that finishes without a {@link RecoveryQuorum#COMPLETE} quorum starts a new generation; see {@link Generations}.
  */
 final class Recovery {
-    private static final int MAX_LOST_SITES = SITE_COUNT - QUORUM_SIZE;
+    /** How long a {@link RecoveryQuorum#PROBABLE} quorum waits for the absent site, which would make it complete. */
+    private static final long ABSENT_SITE_TIMEOUT_NANOS = 10_000 * Timeouts.MILLISECOND_NANOS;
+
     private static final long FETCH_RETRY_NANOS = 500 * Timeouts.MILLISECOND_NANOS;
 
     /** Far longer than a quorum of running peers takes to connect and reply. */
@@ -40,6 +47,9 @@ final class Recovery {
     private long nonce;
     private long requestNanos;
     private long phaseStartNanos;
+    /** When the replies first formed a probable quorum, or 0. */
+    private long probableSinceNanos;
+
     private boolean forced;
     private int sourceSite;
     private EntryId target = new EntryId(0, 0);
@@ -63,7 +73,8 @@ final class Recovery {
 
     boolean isBlocked() {
         return (phase == Phase.DISCOVER || phase == Phase.ANNOUNCE)
-                && node.time.hasElapsed(phaseStartNanos, BLOCKED_NANOS);
+                && node.time.hasElapsed(phaseStartNanos, BLOCKED_NANOS)
+                && node.time.hasElapsed(probableSinceNanos, ABSENT_SITE_TIMEOUT_NANOS + BLOCKED_NANOS);
     }
 
     void forceRecovery() {
@@ -99,30 +110,48 @@ final class Recovery {
             return;
         }
         replies.put(site, reply);
-        if (!hasQuorum()) {
+        RecoveryQuorum quorum = RecoveryQuorum.evaluateStates(listDiskStates());
+        if (quorum == RecoveryQuorum.PROBABLE && probableSinceNanos == 0) {
+            probableSinceNanos = node.time.getNanos();
+        }
+        if (quorum != RecoveryQuorum.COMPLETE && !mayOmitAbsentSites(quorum)) {
             return;
         }
         if (phase == Phase.DISCOVER) {
             state.setIncarnations(state.getIncarnations().withNextIncarnation(node.config.nodeId()));
             enterPhase(Phase.ANNOUNCE);
-        } else {
-            selectSource();
-            enterPhase(Phase.FETCH);
+            return;
         }
+        if (quorum != RecoveryQuorum.COMPLETE) {
+            state.setTermAndVote(
+                    Generations.selectFirstTerm(state.getTerm(), node.clusterClock.getWallMillis()), NodeIds.NONE);
+        }
+        selectSource();
+        enterPhase(Phase.FETCH);
     }
 
-    private boolean hasQuorum() {
-        long lostCount = countReplies(DiskState.LOST) + (state.getDiskState() == DiskState.LOST ? 1 : 0);
-        int siteCount = replies.size() + 1;
-        return countReplies(DiskState.INTACT) >= QUORUM_SIZE
-                || (siteCount == SITE_COUNT && lostCount <= MAX_LOST_SITES)
-                || (forced && siteCount >= Math.max(QUORUM_SIZE, state.members.countConnectedSites()));
+    private List<DiskState> listDiskStates() {
+        return Stream.concat(
+                        Stream.of(state.getDiskState()),
+                        replies.values().stream().map(Message.RecoveryReply::diskState))
+                .toList();
     }
 
-    private long countReplies(DiskState diskState) {
-        return replies.values().stream()
-                .filter(reply -> reply.diskState() == diskState)
-                .count();
+    private boolean mayOmitAbsentSites(RecoveryQuorum quorum) {
+        boolean permitted = forced
+                || (quorum == RecoveryQuorum.PROBABLE
+                        && node.time.hasElapsed(probableSinceNanos, ABSENT_SITE_TIMEOUT_NANOS));
+        return permitted
+                && replies.size() + 1 >= QUORUM_SIZE
+                && IntStream.range(0, SITE_COUNT).noneMatch(this::isReplyExpected);
+    }
+
+    private boolean isReplyExpected(int site) {
+        ReplicaSummary summary = state.members.getSummary(site);
+        return !replies.containsKey(site)
+                && summary != null
+                && summary.health() != ReplicaSummary.Health.DISK_STALLED
+                && state.members.isConnected(site);
     }
 
     private void selectSource() {
@@ -162,6 +191,9 @@ final class Recovery {
             return;
         }
         LogSlice slice = reply.slice();
+        if (!state.generations.checkSlice(slice)) {
+            return;
+        }
         if (state.log.connectsTo(slice)) {
             state.appendSlice(slice);
             state.advanceCommitIndex(Math.min(reply.commitIndex(), slice.getLastIndex()));

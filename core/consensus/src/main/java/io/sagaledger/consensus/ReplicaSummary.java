@@ -12,6 +12,7 @@ import io.sagaledger.codec.ByteWriter;
  */
 record ReplicaSummary(
         int group,
+        Lineage lineage,
         long term,
         Incarnations incarnations,
         Role role,
@@ -35,6 +36,7 @@ record ReplicaSummary(
     static ReplicaSummary readFrom(ByteReader reader) {
         return new ReplicaSummary(
                 reader.readVarInt(),
+                Lineage.readFrom(reader),
                 Fields.readCounter(reader),
                 Incarnations.readFrom(reader),
                 reader.readEnum(Role.values()),
@@ -46,6 +48,7 @@ record ReplicaSummary(
 
     void writeTo(ByteWriter writer) {
         writer.writeVarLong(group);
+        lineage.writeTo(writer);
         writer.writeVarLong(term);
         incarnations.writeTo(writer);
         writer.writeEnum(role);

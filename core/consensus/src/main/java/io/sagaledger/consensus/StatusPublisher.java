@@ -31,6 +31,7 @@ final class StatusPublisher {
     private ReplicaSummary createSummary() {
         return new ReplicaSummary(
                 state.group,
+                state.generations.getLineage(),
                 state.getTerm(),
                 state.getIncarnations(),
                 state.getRole(),

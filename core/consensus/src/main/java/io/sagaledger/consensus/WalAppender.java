@@ -28,7 +28,7 @@ final class WalAppender {
     }
 
     long appendEntry(int group, EntryId previous, LogEntry entry) {
-        header.writeEnum(WalRecordType.ENTRY);
+        WalRecordType.ENTRY.writeTo(header);
         header.writeVarLong(group);
         previous.writeTo(header);
         Fields.writeEntryHeader(entry, header);
@@ -36,20 +36,26 @@ final class WalAppender {
     }
 
     long appendHardStates(List<HardState> states) {
-        header.writeEnum(WalRecordType.HARD_STATES);
+        WalRecordType.HARD_STATES.writeTo(header);
         header.writeList(states, HardState::writeTo);
         return appendRecord(NO_PAYLOAD);
     }
 
+    long appendCommitRecords(List<CommitRecord> records) {
+        WalRecordType.COMMIT_RECORDS.writeTo(header);
+        header.writeList(records, CommitRecord::writeTo);
+        return appendRecord(NO_PAYLOAD);
+    }
+
     void appendLogReset(int group, EntryId base) {
-        header.writeEnum(WalRecordType.LOG_RESET);
+        WalRecordType.LOG_RESET.writeTo(header);
         header.writeVarLong(group);
         base.writeTo(header);
         appendRecord(NO_PAYLOAD);
     }
 
     void appendGroupRemoval(int group) {
-        header.writeEnum(WalRecordType.GROUP_REMOVAL);
+        WalRecordType.GROUP_REMOVAL.writeTo(header);
         header.writeVarLong(group);
         appendRecord(NO_PAYLOAD);
     }
@@ -73,9 +79,10 @@ final class WalAppender {
         }
     }
 
-    /** Rewrites {@code states} at the tail, then releases the records before them and {@code firstNeededPosition}. */
-    void releasePrefix(List<HardState> states, long firstNeededPosition) {
+    /** Rewrites {@code states} and {@code commits} at the tail, then releases the records before them and {@code firstNeededPosition}. */
+    void releasePrefix(List<HardState> states, List<CommitRecord> commits, long firstNeededPosition) {
         long position = Math.min(firstNeededPosition, appendHardStates(states));
+        appendCommitRecords(commits);
         runAfterSync(() -> writer.releaseBefore(position));
     }
 

@@ -9,16 +9,19 @@ import java.util.TreeMap;
 final class WalReplay {
     private final Map<Integer, RaftLog> logs = new HashMap<>();
     private final Map<Integer, HardState> hardStates = new TreeMap<>();
+    private final Map<Integer, CommitRecord> commitRecords = new HashMap<>();
     private boolean empty = true;
 
     void replayRecord(long position, byte[] record) {
         empty = false;
         var reader = new ByteReader(record);
-        switch (reader.readEnum(WalRecordType.values())) {
+        switch (WalRecordType.readFrom(reader)) {
             case ENTRY -> replayEntry(getLog(reader.readVarInt()), position, reader);
             case HARD_STATES ->
                 reader.readList(HardState::readFrom).forEach(state -> hardStates.put(state.group(), state));
             case LOG_RESET -> getLog(reader.readVarInt()).resetTo(EntryId.readFrom(reader), 0);
+            case COMMIT_RECORDS ->
+                reader.readList(CommitRecord::readFrom).forEach(commit -> commitRecords.put(commit.group(), commit));
             case GROUP_REMOVAL -> removeGroup(reader.readVarInt());
         }
     }
@@ -41,6 +44,11 @@ final class WalReplay {
     void removeGroup(int group) {
         logs.remove(group);
         hardStates.remove(group);
+        commitRecords.remove(group);
+    }
+
+    CommitRecord getCommitRecord(int group) {
+        return commitRecords.getOrDefault(group, CommitRecord.createInitial(group));
     }
 
     Map<Integer, int[]> getMembers() {

@@ -1,10 +1,16 @@
 package io.sagaledger.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterClockTest {
+    private static final long HOUR_MILLIS = 3_600_000;
+
     @Test
     void limitsErrorFromRoundTripsThatWereDelayedInOneDirection() {
         var replica = new ScriptedReplica();
@@ -18,5 +24,54 @@ class ClusterClockTest {
 
         // Half of the round trip would put log time 400 ms ahead, and expire holds that much early.
         assertThat(replica.clusterTimeOffsetMillis).isBetween(1L, 100L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {HOUR_MILLIS, -HOUR_MILLIS})
+    void ignoresTwoWrongClocksWhileTwoOtherSitesAreCutOff(long errorMillis) {
+        TestCluster cluster = TestCluster.startBalanced(1, 1);
+        cluster.isolateNodes(3, 4);
+        cluster.getMemberNodes(0).subList(0, 2).forEach(node -> node.wallClockErrorMillis = errorMillis);
+        cluster.runFor(15_000);
+
+        assertThat(commitAndMeasureLead(cluster)).isBetween(-500L, 500L);
+        assertThat(cluster.getNode(0).consensus.getClockStatus().localErrorMillis())
+                .isCloseTo(errorMillis, within(500L));
+    }
+
+    @Test
+    void ignoresTwoClocksThatAreAheadWhenOnlyThreeSitesStart() {
+        var cluster = new TestCluster(1, 1);
+        cluster.getMemberNodes(0).subList(0, 2).forEach(node -> node.wallClockErrorMillis = HOUR_MILLIS);
+        cluster.getMemberNodes(0).subList(0, 3).forEach(TestNode::startProcess);
+
+        assertThat(commitAndMeasureLead(cluster)).isBetween(-500L, 500L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsLogTimeRunningAfterAMajorityOfClocksIsCorrected(boolean restarts) {
+        TestCluster cluster = TestCluster.startBalanced(1, 1);
+        List<TestNode> members = cluster.getMemberNodes(0);
+        members.forEach(node -> node.wallClockErrorMillis = 10_000);
+        cluster.runFor(1_000);
+        assertThat(commitAndMeasureLead(cluster)).isCloseTo(10_000, within(500L));
+
+        members.forEach(node -> node.wallClockErrorMillis = 0);
+        if (restarts) {
+            members.forEach(node -> node.restartWithDisk(node.disk, DiskState.INTACT));
+        }
+        cluster.runFor(20_000);
+
+        assertThat(commitAndMeasureLead(cluster)).isCloseTo(9_000, within(500L));
+        assertThat(members.get(3).consensus.getClockStatus().logLeadMillis()).isCloseTo(9_000, within(500L));
+        cluster.runFor(200_000);
+        assertThat(commitAndMeasureLead(cluster)).isBetween(-500L, 500L);
+        assertThat(members.get(3).consensus.getClockStatus().logLeadMillis()).isLessThan(100);
+    }
+
+    private static long commitAndMeasureLead(TestCluster cluster) {
+        cluster.commitEntries(0, 1);
+        return cluster.getNode(cluster.findOwner(0)).delivered.get(0).timeMillis() - cluster.getWallMillis();
     }
 }

@@ -31,9 +31,18 @@ class FrameFuzzTest {
                 new Message.LogExtension(slice));
         assertThat(messages).hasSameSizeAs(Message.class.getPermittedSubclasses());
         Incarnations incarnations = Incarnations.INITIAL.withNextIncarnation(3);
-        var summary = new ReplicaSummary(0, 2, incarnations, Role.LEADER, false, 1, ReplicaSummary.Health.VOTER, 4);
+        var summary = new ReplicaSummary(
+                0,
+                Lineage.INITIAL.withFork(new Lineage.Fork(20_000, new EntryId(1, 1))),
+                2,
+                incarnations,
+                Role.LEADER,
+                false,
+                1,
+                ReplicaSummary.Health.VOTER,
+                4);
         List<Envelope> envelopes = messages.stream()
-                .map(message -> new Envelope(0, 2, incarnations, message))
+                .map(message -> new Envelope(0, 20_000, 2, incarnations, message))
                 .toList();
         return new Frame(new FrameId(1, 2, 3), new FrameId(4, 5, 6), 7, 8, List.of(summary), envelopes)
                 .encode(new ByteWriter());

@@ -110,7 +110,7 @@ class RandomizedFaultTest {
         crashTemporarily(node);
         node.wallClockErrorMillis = random.nextLong(-5_000, 5_000);
         if (node.disk.diskState == DiskState.INTACT) {
-            node.disk.diskState = DiskState.REBOOTED;
+            node.disk.diskState = DiskState.UNWITNESSED;
         }
     }
 

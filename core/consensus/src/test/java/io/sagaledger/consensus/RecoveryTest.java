@@ -35,7 +35,7 @@ class RecoveryTest {
         cluster.healNetwork();
         cluster.isolateNodes(0, 1);
 
-        members.get(2).restartWithDisk(replacement, hasOldCopy ? DiskState.REBOOTED : DiskState.LOST);
+        members.get(2).restartWithDisk(replacement, hasOldCopy ? DiskState.UNWITNESSED : DiskState.LOST);
         cluster.runFor(20_000);
 
         assertThat(cluster.findOwner(0)).isEqualTo(NodeIds.NONE);
@@ -75,7 +75,7 @@ class RecoveryTest {
         cluster.healNetwork();
 
         members.subList(0, 2).forEach(node -> node.restartWithDisk(new TestDisk(), DiskState.LOST));
-        members.subList(2, 5).forEach(node -> node.restartWithDisk(node.disk, DiskState.REBOOTED));
+        members.subList(2, 5).forEach(node -> node.restartWithDisk(node.disk, DiskState.UNWITNESSED));
 
         checkProgress();
     }
@@ -95,7 +95,7 @@ class RecoveryTest {
 
     @Test
     void waitsForAbsentSiteAfterTotalPowerFailure() {
-        members.forEach(node -> node.restartWithDisk(node.disk, DiskState.REBOOTED));
+        members.forEach(node -> node.restartWithDisk(node.disk, DiskState.UNWITNESSED));
         cluster.isolateNodes(4);
         cluster.runFor(20_000);
         assertThat(List.of(0, 1, 2, 3)).allMatch(this::isRecovering);
@@ -182,6 +182,10 @@ class RecoveryTest {
 
         restored.commitEntries(0, 1);
 
-        assertThat(restored.getNode(0).delivered.get(0)).isEqualTo(new LogPosition(1_002, 8, checkpoint.timeMillis()));
+        LogPosition delivered = restored.getNode(0).delivered.get(0);
+        assertThat(EntryId.of(delivered)).isEqualTo(new EntryId(8, 1_002));
+        // Log time continues from a checkpoint that is ahead of the clocks.
+        assertThat(delivered.timeMillis() - checkpoint.timeMillis())
+                .isBetween(restored.nowMillis / 2, restored.nowMillis);
     }
 }

@@ -13,6 +13,9 @@ final class SafetyChecker {
     private final Map<Integer, NavigableMap<Long, LogEntry>> committed = new HashMap<>();
     private final Map<GroupTerm, Integer> leaders = new HashMap<>();
 
+    /** Whether the first entry of a generation may replace committed entries. */
+    boolean allowsLoss;
+
     private NavigableMap<Long, LogEntry> getEntries(int group) {
         return committed.computeIfAbsent(group, _ -> new TreeMap<>());
     }
@@ -27,6 +30,11 @@ final class SafetyChecker {
                 || entry.term() < previous.term()
                 || (entry.payload().length == 0) != (entry.term() > previous.term())) {
             throw new AssertionError("group=%d delivered %s after %s".formatted(group, entry, previous));
+        }
+        if (allowsLoss
+                && Generations.startsGeneration(previous.term(), entry.term())
+                && entry.term() > getEntries(group).lastEntry().getValue().term()) {
+            getEntries(group).tailMap(entry.index()).clear();
         }
         LogEntry expected = getEntries(group).putIfAbsent(entry.index(), entry);
         if (expected != null

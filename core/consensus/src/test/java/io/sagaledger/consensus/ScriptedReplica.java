@@ -75,14 +75,14 @@ final class ScriptedReplica implements ConsensusListener, ConsensusClock {
     private void receiveMessage(int site, long term, Role role, Message message) {
         sequence++;
         var summary = new ReplicaSummary(
-                0, term, peerIncarnations, role, false, 0, ReplicaSummary.Health.ELIGIBLE, SITE_COUNT);
+                0, Lineage.INITIAL, term, peerIncarnations, role, false, 0, ReplicaSummary.Health.ELIGIBLE, SITE_COUNT);
         var frame = new Frame(
                 new FrameId(site, sequence, sequence),
                 frameIds[site],
                 0,
                 getWallMillis(),
                 List.of(summary),
-                List.of(new Envelope(0, term, peerIncarnations, message)));
+                List.of(new Envelope(0, 0, term, peerIncarnations, message)));
         consensus.onFrame(site, frame.encode(new ByteWriter()));
         consensus.flushOutput();
     }

@@ -24,6 +24,7 @@ final class TestNode implements ConsensusListener, ConsensusClock {
     long wallClockErrorMillis;
     boolean applyPaused;
     int snapshotCount;
+    final List<FencedReplica> fencedReplicas = new ArrayList<>();
 
     private final TestCluster cluster;
     private final ArrayDeque<Runnable> inputs = new ArrayDeque<>();
@@ -45,6 +46,7 @@ final class TestNode implements ConsensusListener, ConsensusClock {
                 cluster.createConfig(id),
                 new ConsensusPorts(
                         this, (destination, frame) -> cluster.sendFrame(id, destination, frame), disk, this));
+        consensus.setFenceHandler(fenced -> enqueueInput(() -> rebuildReplica(fenced)));
         disk.records.forEach(consensus::replayWalRecord);
         List<GroupSpec> groups = new ArrayList<>();
         for (int group = 0; group < cluster.groupCount; group++) {
@@ -53,6 +55,13 @@ final class TestNode implements ConsensusListener, ConsensusClock {
             }
         }
         consensus.startGroups(disk.diskState, groups);
+    }
+
+    private void rebuildReplica(FencedReplica fenced) {
+        fencedReplicas.add(fenced);
+        consensus.removeGroup(fenced.group());
+        disk.checkpoints.remove(fenced.group());
+        consensus.addGroup(openGroup(fenced.group()));
     }
 
     GroupSpec openGroup(int group) {

@@ -2,6 +2,7 @@ package io.sagaledger.placement;
 
 import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.consensus.DiskState;
+import io.sagaledger.consensus.FencedReplica;
 import io.sagaledger.consensus.GroupSpec;
 import io.sagaledger.replica.ShardStore;
 import io.sagaledger.replica.host.ShardHost;
@@ -52,6 +53,7 @@ final class ReplicaSet {
             boolean resumed = map.version() == 0 || replayedShards.contains(shard);
             (resumed ? resumedGroups : addedGroups).add(openReplica(shard, _ -> {}));
         }
+        consensus.setFenceHandler(replica -> environment.postToAgent(() -> rebuildReplica(replica)));
         consensus.startGroups(diskState, resumedGroups);
         addedGroups.forEach(consensus::addGroup);
         configureGroups(consensus, map);
@@ -127,6 +129,45 @@ final class ReplicaSet {
         try {
             storage.deleteShard(shard);
             LOG.info("Deleted the replica of shard={}", shard);
+            finishClosing(shard);
+        } catch (IOException exception) {
+            environment.onStorageFailed(exception);
+        }
+    }
+
+    /** Consensus has stopped {@code replica}. Its WAL records are removed last, when the set-aside files hold them. */
+    private void rebuildReplica(FencedReplica replica) {
+        int shard = replica.group();
+        if (openShards.remove(shard)) {
+            closingShards.add(shard);
+            postToWorker(shard, host -> {
+                host.removeReplica(shard);
+                environment.postToAgent(() -> setFilesAside(replica));
+            });
+        }
+    }
+
+    private void setFilesAside(FencedReplica replica) {
+        int shard = replica.group();
+        try {
+            LOG.error(
+                    "The replica of shard={} holds committed entries that generation={} does not contain, up to index={}. They are lost to the cluster. "
+                            + "The replica is rebuilt from its peers, and its data is kept in directory={}",
+                    shard,
+                    replica.generation(),
+                    replica.committedIndex(),
+                    storage.setShardAside(replica));
+            environment.postToConsensus(consensus -> {
+                consensus.removeGroup(shard);
+                environment.postToAgent(() -> finishClosing(shard));
+            });
+        } catch (IOException exception) {
+            environment.onStorageFailed(exception);
+        }
+    }
+
+    private void finishClosing(int shard) {
+        try {
             closingShards.remove(shard);
             reconcileReplica(shard);
         } catch (IOException exception) {

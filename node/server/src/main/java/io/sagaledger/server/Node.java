@@ -204,6 +204,7 @@ public final class Node implements AutoCloseable {
         StoragePorts ports = new StoragePorts(
                 new LocalFileSystem(config.dataDirectory()),
                 MappedWitness.open(config.witnessDirectory(), clusterId, node),
+                DiskWitnesses.openWitness(config),
                 threads.wal,
                 threads.storageWrites,
                 threads.storageReads,

@@ -1,10 +1,12 @@
 package io.sagaledger.storage;
 
 import io.sagaledger.consensus.DiskState;
+import io.sagaledger.consensus.FencedReplica;
 import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.consensus.WalWriter;
 import io.sagaledger.replica.ShardStore;
 import io.sagaledger.storage.checkpoint.CheckpointFiles;
+import io.sagaledger.storage.file.ChecksummedFile;
 import io.sagaledger.storage.file.Directory;
 import io.sagaledger.storage.file.LocalFileSystem;
 import io.sagaledger.storage.file.StorageFileSystem;
@@ -41,6 +43,8 @@ public final class NodeStorage implements Closeable {
     }
 
     private static final String SHARD_PREFIX = "shard-";
+    private static final String SET_ASIDE_PREFIX = "set-aside-";
+    private static final String SET_ASIDE_LOG_FILE = "log";
     private static final Pattern SHARD_DIRECTORY = Pattern.compile(SHARD_PREFIX + "[0-9]{1,9}");
     private static final Set<String> ENTRIES_OF_EMPTY_DIRECTORY = Set.of(LocalFileSystem.LOCK_FILE, "lost+found");
     private static final long STORE_TIMER_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
@@ -175,10 +179,7 @@ public final class NodeStorage implements Closeable {
 
     /** Closes the shard's store, drops its pending callbacks and deletes its files. It may be opened again at once. */
     public void deleteShard(int shard) throws IOException {
-        FileShardStore store = stores.remove(shard);
-        if (store != null) {
-            store.close();
-        }
+        closeShard(shard);
         if (!listShards().contains(shard)) {
             return;
         }
@@ -192,6 +193,39 @@ public final class NodeStorage implements Closeable {
         }
         fileSystem.deleteIfExists(path);
         fileSystem.syncDirectory("");
+    }
+
+    /** Like {@link #deleteShard}, but keeps the files and the log of {@code replica} in a directory, whose name it returns. */
+    public String setShardAside(FencedReplica replica) throws IOException {
+        closeShard(replica.group());
+        StorageFileSystem fileSystem = ports.fileSystem();
+        String path = getShardPath(replica.group());
+        new ChecksummedFile(fileSystem, path + "/" + SET_ASIDE_LOG_FILE).replaceContent(replica.encodeLog());
+        fileSystem.syncDirectory(path);
+
+        String prefix = "%s%s-%d-".formatted(SET_ASIDE_PREFIX, path, replica.generation());
+        List<String> usedNames = listSetAsideDirectories();
+        int copyNumber = 1;
+        while (usedNames.contains(prefix + copyNumber)) {
+            copyNumber++;
+        }
+        fileSystem.renameFile(path, prefix + copyNumber);
+        fileSystem.syncDirectory("");
+        return prefix + copyNumber;
+    }
+
+    /** Returns the directories of {@link #setShardAside} that the operator has not removed. */
+    public List<String> listSetAsideDirectories() throws IOException {
+        return ports.fileSystem().listDirectory("").stream()
+                .filter(name -> name.startsWith(SET_ASIDE_PREFIX))
+                .toList();
+    }
+
+    private void closeShard(int shard) throws IOException {
+        FileShardStore store = stores.remove(shard);
+        if (store != null) {
+            store.close();
+        }
     }
 
     /** Handles a peer's frame without blocking. Ignores a frame that cannot be decoded. */
@@ -210,6 +244,7 @@ public final class NodeStorage implements Closeable {
         long nowNanos = ports.monotonicNanos().getAsLong();
         if (nowNanos - storeTimerNanos >= STORE_TIMER_INTERVAL_NANOS) {
             storeTimerNanos = nowNanos;
+            wal.updateDiskWitness();
             stores.values().forEach(store -> store.runTimers(nowNanos));
         }
     }

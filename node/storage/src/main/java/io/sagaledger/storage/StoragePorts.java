@@ -11,6 +11,7 @@ import java.util.function.LongSupplier;
  * its tasks, never run them inline, and may run them in any order. No task waits for another. Storage bounds the number of
  * tasks, except that each call of ShardStore.readHistory adds one.
  *
+ * @param diskWitness survives a reboot, and lags by about a second
  * @param walExecutor writes and syncs the WAL; one dedicated thread
  * @param writeExecutor writes history, index runs and checkpoints; about four threads
  * @param readExecutor reads history for clients and peers; two or more threads
@@ -19,6 +20,7 @@ import java.util.function.LongSupplier;
 public record StoragePorts(
         StorageFileSystem fileSystem,
         Witness witness,
+        Witness diskWitness,
         Executor walExecutor,
         Executor writeExecutor,
         Executor readExecutor,

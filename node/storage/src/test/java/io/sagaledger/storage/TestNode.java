@@ -28,6 +28,7 @@ final class TestNode implements Witness, StorageListener {
     DiskState diskState;
     long syncedPosition;
     Throwable fatalError;
+    Witness diskWitness = Witness.NONE;
 
     private Mark mark;
 
@@ -77,6 +78,7 @@ final class TestNode implements Witness, StorageListener {
         return new StoragePorts(
                 disk,
                 this,
+                diskWitness,
                 executor,
                 executor,
                 executor,

@@ -45,6 +45,7 @@ public final class ThreadedNode implements StorageListener, AutoCloseable {
                 new StoragePorts(
                         fileSystem,
                         witness,
+                        Witness.NONE,
                         createPool(1),
                         createPool(4),
                         createPool(2),

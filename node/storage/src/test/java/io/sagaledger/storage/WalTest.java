@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.LittleEndian;
 import io.sagaledger.consensus.DiskState;
+import io.sagaledger.storage.file.MappedWitness;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class WalTest {
     private TestNode node;
@@ -63,10 +66,50 @@ class WalTest {
         node.storage.getWal().releaseBefore(90);
         node.cluster.drainEvents();
         node.restartProcess();
-        assertThat(node.diskState).isEqualTo(DiskState.REBOOTED);
+        assertThat(node.diskState).isEqualTo(DiskState.UNWITNESSED);
         commitRecords(100, 101);
         node.restartProcess();
         assertThat(node.diskState).isEqualTo(DiskState.INTACT);
+    }
+
+    @Test
+    void distinguishesRebootFromOldCopyByTheDiskWitness(@TempDir Path directory) throws IOException {
+        node.diskWitness = MappedWitness.open(directory.resolve("witness"));
+        node.restartProcess();
+        commitRecords(0, 5);
+        MemoryDisk oldCopy = node.disk.createCopy();
+        commitRecords(5, 10);
+        node.cluster.runUntil(() -> readDiskWitnessPosition() == 10);
+
+        node.rebootHost();
+        assertThat(node.diskState).isEqualTo(DiskState.UNVERIFIED);
+
+        node.disk = oldCopy;
+        node.rebootHost();
+        assertThat(node.diskState).isEqualTo(DiskState.LOST);
+
+        commitRecords(5, 6);
+        node.rebootHost();
+        assertThat(node.diskState).isEqualTo(DiskState.UNVERIFIED);
+    }
+
+    @Test
+    void acceptsDiskWitnessWhoseBatchWasReleased(@TempDir Path directory) throws IOException {
+        node.diskWitness = MappedWitness.open(directory.resolve("witness"));
+        node.restartProcess();
+        commitRecords(0, 600);
+        node.storage.getWal().releaseBefore(590);
+        commitRecords(600, 601);
+        long witnessedPosition = readDiskWitnessPosition();
+
+        node.rebootHost();
+
+        assertThat((long) getReplayedNumbers().getFirst()).isGreaterThan(witnessedPosition);
+        assertThat(node.diskState).isEqualTo(DiskState.UNVERIFIED);
+    }
+
+    private long readDiskWitnessPosition() {
+        return ((MappedWitness) node.diskWitness).readMark().position();
     }
 
     @Test

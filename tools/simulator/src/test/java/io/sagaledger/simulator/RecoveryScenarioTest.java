@@ -14,6 +14,8 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Failures under load. Latencies are in virtual time, so they reflect the protocol and not the speed of the host. */
 class RecoveryScenarioTest {
@@ -38,6 +40,25 @@ class RecoveryScenarioTest {
         scenario.healCluster();
 
         assertAcknowledgedTransfersAt("s1n1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"s2n1 s3n1 s4n1 s5n1", "s2n1 s3n1"})
+    void finishesEverySagaAfterRebootsWhileOneSiteStaysDown(String rebootedNames) {
+        load.stopSubmitting();
+        List<SimulatedNode> rebooted = scenario.getNodes(rebootedNames.split(" "));
+        long startNanos = scenario.cluster.getScheduler().getNowNanos();
+        scenario.getNode("s1n1").losePower();
+        rebooted.forEach(SimulatedNode::losePower);
+        rebooted.forEach(SimulatedNode::startProcess);
+
+        new HistoryChecker(scenario.cluster, scenario.client).awaitAllOutcomes(scenario.getNode("s4n1"));
+
+        assertThat(scenario.cluster.getScheduler().getNowNanos() - startNanos).isBetween(10 * SECOND, 30 * SECOND);
+        assertAcknowledgedTransfersAt("s2n1");
+        scenario.healCluster();
+        assertThat(scenario.getNode("s1n1").findProcess().listSetAsideDirectories())
+                .isEmpty();
     }
 
     @Test

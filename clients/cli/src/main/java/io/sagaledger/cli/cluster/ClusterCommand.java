@@ -193,7 +193,8 @@ public final class ClusterCommand {
             throws IOException, InterruptedException {
         if (!acceptDataLoss) {
             throw new IllegalArgumentException(
-                    "force-recovery can lose acknowledged transfers, so it needs --accept-data-loss");
+                    "force-recovery can lose acknowledged transfers, so it needs --accept-data-loss. If the absent machines are gone, start empty nodes in their place first: "
+                            + "that recovers without loss unless three disks were lost");
         }
         try (ClusterClient client = new ClusterClient(connection.createConfig())) {
             ClusterClient.Node node = getNode(client, nodeId);
@@ -206,7 +207,7 @@ public final class ClusterCommand {
             }
             client.forceRecovery(node);
             System.out.printf(
-                    "Forced the recovery of shards %s on %s. Their absent replicas must return with empty disks.%n",
+                    "Forced the recovery of shards %s on %s. Absent replicas set aside what was lost when they return. Run 'sagaledger audit --deep' now.%n",
                     shards, nodeId);
         }
     }

@@ -107,6 +107,7 @@ public final class ConfigLoader {
                 Objects.requireNonNullElse(dataDirectory, configuredDataDirectory)
                         .toAbsolutePath(),
                 nodeDirectory.resolve(root.getString("witness_directory", MappedWitness.DEFAULT_DIRECTORY.toString())),
+                nodeDirectory.resolve(root.getString("disk_witness_directory", ".")),
                 TimeUnit.HOURS.toMillis(
                         root.getInt("retention_hours", minRetentionHours, Integer.MAX_VALUE, minRetentionHours)),
                 root.hasKey("peer_proxy") ? parseProxy(root) : null,

@@ -22,6 +22,7 @@ public record NodeConfig(
         List<NodeAddress> nodes,
         Path dataDirectory,
         Path witnessDirectory,
+        Path diskWitnessDirectory,
         long retentionMillis,
         @Nullable InetSocketAddress peerProxy,
         boolean peerProxyWithinSite,

@@ -13,6 +13,7 @@ import java.nio.MappedByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,14 +42,22 @@ public final class MappedWitness implements Witness {
         return directory.resolve("sagaledger-%s-%s.witness".formatted(clusterId, NodeIds.format(node)));
     }
 
+    /** Returns the disk witness file of a node. */
+    public static Path getDiskPath(Path directory, String clusterId, int node) {
+        return directory.resolve("sagaledger-%s-%s.disk-witness".formatted(clusterId, NodeIds.format(node)));
+    }
+
+    public static MappedWitness open(Path directory, String clusterId, int node) throws IOException {
+        return open(getPath(directory, clusterId, node));
+    }
+
     /**
      * Opens or creates a witness file. Every write is synced, because an unsynced mark on a disk could be stale after a
      * power failure. On tmpfs a sync returns at once.
      */
-    public static MappedWitness open(Path directory, String clusterId, int node) throws IOException {
-        LocalFileSystem.createDirectoriesDurably(directory.toAbsolutePath());
-
-        Path path = getPath(directory, clusterId, node);
+    public static MappedWitness open(Path path) throws IOException {
+        Path directory = Objects.requireNonNull(path.toAbsolutePath().getParent());
+        LocalFileSystem.createDirectoriesDurably(directory);
         try (FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE, LinkOption.NOFOLLOW_LINKS)) {
             // Mapping would extend the file without allocating it, and a full file system would then raise SIGBUS.
             for (long size = channel.size(); size < FILE_BYTES; size = channel.size()) {

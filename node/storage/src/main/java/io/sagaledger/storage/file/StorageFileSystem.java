@@ -22,7 +22,7 @@ public interface StorageFileSystem {
     /** Returns the sorted names of the entries of a directory, or an empty list if it does not exist. */
     List<String> listDirectory(String path) throws IOException;
 
-    /** Atomically renames a file within its directory, replacing {@code targetPath}. */
+    /** Atomically renames a file or directory within its parent. A file replaces {@code targetPath}. */
     void renameFile(String sourcePath, String targetPath) throws IOException;
 
     /** Deletes a file or an empty directory, if it exists. */

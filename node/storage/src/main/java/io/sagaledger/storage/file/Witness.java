@@ -4,10 +4,21 @@ import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores the node's last synced WAL position outside the data directory, so that a restored copy of the directory is
- * recognized. It survives a crash of the process, and may be lost when the host reboots.
+ * Stores a synced WAL position outside the data directory, so that a restored copy of the directory is
+ * recognized. A node has one that is written at every sync and may be lost at a reboot, and a disk witness that is written every second.
  */
 public interface Witness {
+    /** Stores nothing. */
+    Witness NONE = new Witness() {
+        @Override
+        public @Nullable Mark readMark() {
+            return null;
+        }
+
+        @Override
+        public void writeMark(Mark mark) {}
+    };
+
     /** A WAL position and the nonce of the process run that wrote it. */
     record Mark(long bootNonce, long position) {}
 

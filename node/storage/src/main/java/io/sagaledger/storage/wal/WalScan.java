@@ -83,7 +83,7 @@ final class WalScan {
 
     /** Returns why synced records are missing, or null if there is no evidence of that. */
     @Nullable
-    String findLoss(Witness.@Nullable Mark mark) {
+    String findLoss(Witness.@Nullable Mark mark, Witness.@Nullable Mark diskMark) {
         if (damage != null) {
             return damage;
         }
@@ -91,6 +91,15 @@ final class WalScan {
                 && verifiedBatches.stream()
                         .noneMatch(batch -> batch.header().getMark().equals(mark))) {
             return "the WAL does not contain the witnessed position=" + mark.position();
+        }
+        // The disk witness lags, so its batch may have been released. A later batch of the same process proves that it
+        // was there.
+        if (diskMark != null
+                && verifiedBatches.stream()
+                        .map(Batch::header)
+                        .noneMatch(header -> header.bootNonce() == diskMark.bootNonce()
+                                && header.lastPosition() >= diskMark.position())) {
+            return "the WAL does not reach position=%d of the disk witness".formatted(diskMark.position());
         }
         return null;
     }

@@ -45,6 +45,7 @@ public final class WriteAheadLog implements WalWriter, Closeable {
     private final Executor commitQueue;
     private final WalFilePool pool;
     private final BatchWriter writer;
+    private final DiskWitnessWriter diskWitness;
 
     /** Bounded by the flow control of consensus, which holds the same arrays until they are synced. */
     private final Queue<SyncRequest> requests = new ConcurrentLinkedQueue<>();
@@ -71,6 +72,7 @@ public final class WriteAheadLog implements WalWriter, Closeable {
         Executor poolQueue = new SerialExecutor(ports.writeExecutor());
         this.pool = new WalFilePool(directory, config.bootNonce(), sizes, task -> scope.submitTask(poolQueue, task));
         this.writer = new BatchWriter(pool, config.bootNonce(), sizes, ports.monotonicNanos());
+        this.diskWitness = new DiskWitnessWriter(ports.diskWitness(), scope, ports.writeExecutor());
     }
 
     /** Writes and witnesses the empty batch that distinguishes a new member's WAL from a lost one. */
@@ -107,11 +109,15 @@ public final class WriteAheadLog implements WalWriter, Closeable {
     }
 
     private DiskState recordDiskState(WalScan scan, Witness.@Nullable Mark mark) throws IOException {
+        Witness.Mark diskMark = mark == null ? ports.diskWitness().readMark() : null;
         String loss = directory.listFiles().contains(LOST_MARKER)
                 ? "an earlier start found the WAL incomplete"
-                : scan.findLoss(mark);
+                : scan.findLoss(mark, diskMark);
         if (loss == null) {
-            return mark == null ? DiskState.REBOOTED : DiskState.INTACT;
+            if (mark != null) {
+                return DiskState.INTACT;
+            }
+            return diskMark != null ? DiskState.UNVERIFIED : DiskState.UNWITNESSED;
         }
         ports.listener().onWarning(loss + "; the node recovers from its peers");
         directory.closeFile(directory.createFile(LOST_MARKER));
@@ -144,6 +150,11 @@ public final class WriteAheadLog implements WalWriter, Closeable {
         }
     }
 
+    /** Brings the disk witness up to date in the background. Thread-safe. */
+    public void updateDiskWitness() {
+        diskWitness.startWrite();
+    }
+
     private void submitRequest() {
         requests.add(new SyncRequest(pendingRecords, releasePosition));
         pendingRecords = new ArrayList<>();
@@ -165,7 +176,8 @@ public final class WriteAheadLog implements WalWriter, Closeable {
             }
             batchReleasePosition = request.releasePosition();
         }
-        // The first commit ends a REBOOTED or LOST disk state, so it must contain the records that start the recovery.
+        // The first commit ends any other than an INTACT disk state, so it must contain the records that start the
+        // recovery.
         if (writer.hasRecords() || (hasCommitted && writer.canReleaseSegment(batchReleasePosition))) {
             commitBatch(batchReleasePosition);
         }
@@ -177,6 +189,10 @@ public final class WriteAheadLog implements WalWriter, Closeable {
         long startNanos = ports.monotonicNanos().getAsLong();
         BatchHeader batch = writer.commitBatch(batchReleasePosition);
         hasCommitted = true;
+        if (!scope.isActive()) {
+            return;
+        }
+        diskWitness.recordMark(batch.getMark());
         if (lostMarkerPresent) {
             directory.deleteFile(LOST_MARKER);
             directory.syncEntries();

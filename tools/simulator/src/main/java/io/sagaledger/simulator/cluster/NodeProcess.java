@@ -130,6 +130,23 @@ public final class NodeProcess {
                 .enqueueInput(host -> PaymentRequests.submitRequest(host, principal, request, callback));
     }
 
+    public List<Integer> listBlockedRecoveries() {
+        return consensus.listBlockedRecoveries();
+    }
+
+    /** Does what the operator's command does. */
+    public void forceRecovery() {
+        consensusLoop.execute(consensus::forceRecovery);
+    }
+
+    public List<String> listSetAsideDirectories() {
+        try {
+            return storage.listSetAsideDirectories();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
     public ClusterMap getClusterMap() {
         return placement.getMap();
     }
@@ -179,6 +196,7 @@ public final class NodeProcess {
         var ports = new StoragePorts(
                 node.getDisk().mount(tasks::isAlive),
                 node.getWitness(),
+                node.getDiskWitness(),
                 walThread.createExecutor(delayNanos),
                 writeThreads.createExecutor(delayNanos),
                 readThreads.createExecutor(delayNanos),

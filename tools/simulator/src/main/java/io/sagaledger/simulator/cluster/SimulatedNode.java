@@ -34,6 +34,7 @@ public final class SimulatedNode {
     private final SimulatedDisk disk;
     private final NodeClock clock;
     private SimulatedWitness witness = new SimulatedWitness();
+    private SimulatedWitness diskWitness = new SimulatedWitness();
     private @Nullable TaskGroup tasks;
     private FeatureLevelConfig featureLevels = FeatureLevelConfig.DEFAULT;
     private @Nullable NodeProcess process;
@@ -152,6 +153,17 @@ public final class SimulatedNode {
         disk.restoreImage(image);
     }
 
+    /** Copies the disk with its witness, and returns the action that reboots the host from that copy. */
+    public Runnable copyMachine() {
+        SimulatedDisk.Image image = disk.takeImage();
+        SimulatedWitness witnessCopy = diskWitness.copy();
+        return () -> {
+            losePower();
+            restoreDisk(image);
+            diskWitness = witnessCopy.copy();
+        };
+    }
+
     private void beginDataReplacement() {
         crashProcess();
         recovered = false;
@@ -197,6 +209,10 @@ public final class SimulatedNode {
         startProcess();
     }
 
+    Witness getDiskWitness() {
+        return diskWitness;
+    }
+
     Witness getWitness() {
         return witness;
     }
@@ -204,14 +220,14 @@ public final class SimulatedNode {
     void onStarted(DiskState diskState) {
         TraceEvent event = switch (diskState) {
             case INTACT -> TraceEvent.STARTED_INTACT;
-            case REBOOTED -> TraceEvent.STARTED_REBOOTED;
+            case UNVERIFIED, UNWITNESSED -> TraceEvent.STARTED_REBOOTED;
             case LOST -> TraceEvent.STARTED_LOST;
         };
         context.trace().recordEvent(event, this);
         if (diskState != DiskState.INTACT) {
             // A needless recovery would make progress depend on more than three sites.
             Invariant.DISK_VERDICT.checkCondition(
-                    isDamaged() || (diskState == DiskState.REBOOTED && !recovered),
+                    isDamaged() || (diskState != DiskState.LOST && !recovered),
                     "node=%s has diskState=%s for an undamaged disk",
                     this,
                     diskState);

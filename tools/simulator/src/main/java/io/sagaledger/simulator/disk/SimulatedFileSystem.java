@@ -56,7 +56,7 @@ final class SimulatedFileSystem implements StorageFileSystem {
     @Override
     public void renameFile(String sourcePath, String targetPath) throws IOException {
         beginModification();
-        FileInode file = getFile(sourcePath);
+        Inode file = root.findInode(sourcePath) instanceof DirectoryInode directory ? directory : getFile(sourcePath);
         getParent(sourcePath).changeEntries(entries -> {
             entries.remove(getName(sourcePath), file);
             entries.put(getName(targetPath), file);

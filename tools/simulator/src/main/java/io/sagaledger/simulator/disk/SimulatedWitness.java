@@ -3,7 +3,7 @@ package io.sagaledger.simulator.disk;
 import io.sagaledger.storage.file.Witness;
 import org.jspecify.annotations.Nullable;
 
-/** A witness on tmpfs: it survives a process crash, and a reboot replaces it with an empty one. */
+/** A witness whose writes are atomic and durable. A reboot replaces the one on tmpfs with an empty one. */
 public final class SimulatedWitness implements Witness {
     private @Nullable Mark mark;
 
@@ -15,5 +15,11 @@ public final class SimulatedWitness implements Witness {
     @Override
     public void writeMark(Mark newMark) {
         mark = newMark;
+    }
+
+    public SimulatedWitness copy() {
+        var copy = new SimulatedWitness();
+        copy.mark = mark;
+        return copy;
     }
 }

@@ -1,0 +1,124 @@
+package io.sagaledger.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.devcluster.ClusterFaults;
+import io.sagaledger.devcluster.ClusterFile;
+import io.sagaledger.devcluster.ClusterOptions;
+import io.sagaledger.devcluster.LocalCluster;
+import io.sagaledger.devcluster.NetworkProfile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Forces a recovery on node processes, and then starts the sites that hold the abandoned writes. */
+@Timeout(240)
+class ForcedRecoveryTest {
+    private static final int ACCOUNT_COUNT = 30;
+    private static final int SHARD_COUNT = 4;
+    private static final long POLL_INTERVAL_MILLIS = 200;
+
+    private LocalCluster cluster;
+
+    @BeforeEach
+    void startCluster() throws Exception {
+        cluster = LocalCluster.startTemporary(new ClusterOptions(1, SHARD_COUNT, NetworkProfile.NONE, 0, false));
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void returningSitesSetTheirDataAsideAndJoinTheNewGeneration() throws Exception {
+        ClusterFaults faults = cluster.getFaults();
+        for (int account = 1; account <= ACCOUNT_COUNT; account++) {
+            createCaller("s1").getResult("POST /v1/accounts", null, "{'id':%d,'currency':'EUR'}".formatted(account));
+        }
+        assertBalances("s4", 0);
+        faults.killNodes(List.of("s4", "s5"));
+        depositIntoAllAccounts("s1", 100);
+        assertBalances("s2", 100);
+        faults.killNodes(List.of("s1", "s2", "s3"));
+        faults.wipeNodes(List.of("s3"));
+        faults.restartNodes(List.of("s3", "s4", "s5"));
+        waitUntil(() -> Files.readString(cluster.getLogFile("s3n1")).contains("[0, 1, 2, 3, 4] is blocked"));
+        assertThat(runCommand("force-recovery", "s3n1", "--accept-data-loss")).isZero();
+        depositIntoAllAccounts("s3", 7);
+
+        faults.restartNodes(List.of("s1", "s2"));
+        cluster.waitUntilReady(List.of("s1", "s2"));
+
+        for (String site : List.of("s1", "s2", "s3")) {
+            assertBalances(site, 7);
+        }
+        assertThat(createCaller("s1")
+                        .getResult("POST /v1/accounts/1/withdrawals", "withdrawal", "{'amount':90}")
+                        .path("reason")
+                        .asText())
+                .isEqualTo("insufficient_funds");
+        for (String node : List.of("s1n1", "s2n1")) {
+            assertThat(listSetAsideDirectories(node)).hasSize(SHARD_COUNT);
+            assertThat(cluster.getLogFile(node)).content().contains("holds committed entries that generation=");
+        }
+        waitUntil(() -> runCommand("status") == 0);
+    }
+
+    private void depositIntoAllAccounts(String site, long amount) throws Exception {
+        for (int account = 1; account <= ACCOUNT_COUNT; account++) {
+            createCaller(site)
+                    .getResult(
+                            "POST /v1/accounts/%d/deposits".formatted(account),
+                            "deposit-" + amount,
+                            "{'amount':%d}".formatted(amount));
+        }
+    }
+
+    private void assertBalances(String site, long expectedBalance) throws Exception {
+        for (int account = 1; account <= ACCOUNT_COUNT; account++) {
+            assertThat(createCaller(site)
+                            .readJson("/v1/accounts/" + account)
+                            .path("balance")
+                            .asLong())
+                    .as("balance of account=%d at site=%s", account, site)
+                    .isEqualTo(expectedBalance);
+        }
+    }
+
+    private List<Path> listSetAsideDirectories(String node) throws IOException {
+        try (Stream<Path> entries = Files.list(getNode(node).dataDirectory())) {
+            return entries.filter(entry -> entry.getFileName().toString().startsWith("set-aside-"))
+                    .toList();
+        }
+    }
+
+    private ApiCaller createCaller(String site) throws IOException {
+        return new ApiCaller(
+                List.of(getNode(site).url()), cluster.readClusterFile().getOperatorToken());
+    }
+
+    private ClusterFile.Node getNode(String target) throws IOException {
+        return cluster.resolveTargets(List.of(target)).getFirst();
+    }
+
+    private int runCommand(String... arguments) {
+        return Main.executeCommand(
+                Stream.of(List.of("cluster"), List.of(arguments), List.of("--cluster=" + cluster.getDirectory()))
+                        .flatMap(List::stream)
+                        .toArray(String[]::new));
+    }
+
+    private static void waitUntil(Callable<Boolean> condition) throws Exception {
+        while (!condition.call()) {
+            Thread.sleep(POLL_INTERVAL_MILLIS);
+        }
+    }
+}

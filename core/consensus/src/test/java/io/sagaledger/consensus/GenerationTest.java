@@ -1,0 +1,204 @@
+package io.sagaledger.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.codec.ByteWriter;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Recoveries that finish without every site, and the return of the absent sites. */
+class GenerationTest {
+    private final TestCluster cluster = TestCluster.startBalanced(1, 1);
+    private final List<TestNode> members = cluster.getMemberNodes(0);
+
+    @ParameterizedTest
+    @CsvSource({"false,false,1", "false,true,1", "true,false,1", "true,true,1", "true,true,300", "false,false,300"})
+    void fencesReplicasThatHoldAbandonedEntries(boolean restarts, boolean hasCheckpoint, int newEntryCount) {
+        commitOnFirstThreeSites(100);
+        if (hasCheckpoint) {
+            members.subList(0, 2).forEach(node -> node.writeCheckpoint(0));
+        }
+        long abandonedIndex = cluster.checker.getCommitIndex(0);
+        forceRecoveryWithout(2, 0, 1);
+        cluster.commitEntries(0, newEntryCount);
+        members.subList(2, 5).forEach(node -> node.writeCheckpoint(0));
+
+        if (restarts) {
+            members.subList(0, 2).forEach(node -> node.restartWithDisk(node.disk, DiskState.INTACT));
+        }
+        cluster.healNetwork();
+
+        checkProgress();
+        for (TestNode node : members.subList(0, 2)) {
+            assertThat(node.fencedReplicas).singleElement().satisfies(fenced -> {
+                assertThat(fenced.committedIndex()).isEqualTo(abandonedIndex);
+                assertThat(fenced.entries()).hasSize(hasCheckpoint ? 0 : (int) abandonedIndex);
+            });
+        }
+        assertThat(members.subList(2, 5)).allMatch(node -> node.fencedReplicas.isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 300, 600, 800, 900, 1_000, 1_100, 1_200, 1_300, 1_400, 1_600})
+    void convergesWhenAbsentSitesReturnDuringForcedRecovery(int delayMillis) {
+        commitOnFirstThreeSites(100);
+        members.subList(0, 2).forEach(node -> node.writeCheckpoint(0));
+        forceRecoveryWithout(2, 0, 1);
+        cluster.runFor(delayMillis);
+
+        cluster.healNetwork();
+
+        checkProgress();
+    }
+
+    @Test
+    void prefersTheLaterOfTwoIndependentForcedRecoveries() {
+        commitOnFirstThreeSites(5);
+        forceRecoveryWithout(2, 0, 1);
+        cluster.commitEntries(0, 50);
+        cluster.runFor(30_000);
+        forceRecoveryWithout(2, 3, 4);
+        cluster.runUntil(() -> cluster.findOwner(0) != NodeIds.NONE);
+        cluster.runFor(1_000);
+
+        cluster.healNetwork();
+
+        checkProgress();
+        assertThat(members).map(node -> node.fencedReplicas.size()).containsExactly(0, 0, 0, 1, 1);
+    }
+
+    @Test
+    void resumesAfterTotalPowerLossWithoutOneSiteAndKeepsThatSitesData() {
+        commitOnFirstThreeSites(5);
+        cluster.healNetwork();
+        cluster.isolateNodes(0);
+        members.getFirst().proposeEntry(0);
+        cluster.runFor(10);
+        members.forEach(node -> node.restartWithDisk(node.disk, DiskState.UNVERIFIED));
+
+        cluster.runFor(9_000);
+        assertThat(cluster.findOwner(0)).isEqualTo(NodeIds.NONE);
+        assertThat(members.get(1).consensus.listBlockedRecoveries()).isEmpty();
+        assertThat(cluster.runUntil(() -> cluster.findOwner(0) != NodeIds.NONE)).isLessThan(5_000);
+        cluster.commitEntries(0, 300);
+        members.subList(1, 5).forEach(node -> node.writeCheckpoint(0));
+        cluster.healNetwork();
+
+        checkProgress();
+        assertThat(members).allMatch(node -> node.fencedReplicas.isEmpty() && node.consensus.getGeneration() > 0);
+    }
+
+    @Test
+    void keepsEntriesWhenOneSiteIsAbsentAndOneMachineWasRolledBackWithItsWitness() {
+        TestDisk oldCopy = members.get(1).disk.copyAfterCrash(0);
+        commitOnFirstThreeSites(5);
+        cluster.healNetwork();
+        cluster.isolateNodes(0);
+
+        members.get(1).restartWithDisk(oldCopy, DiskState.UNVERIFIED);
+        members.subList(2, 5).forEach(node -> node.restartWithDisk(node.disk, DiskState.UNVERIFIED));
+        cluster.runFor(1_000);
+        cluster.commitEntries(0, 1);
+        cluster.healNetwork();
+
+        checkProgress();
+    }
+
+    @Test
+    void fencesTheThirdSiteAfterTwoMachinesWereRolledBackWithTheirWitnesses() {
+        List<TestDisk> oldCopies =
+                members.stream().map(node -> node.disk.copyAfterCrash(0)).toList();
+        commitOnFirstThreeSites(5);
+        cluster.checker.allowsLoss = true;
+        members.getFirst().crashProcess();
+        cluster.healNetwork();
+        members.subList(1, 3).forEach(node -> node.restartWithDisk(oldCopies.get(node.id), DiskState.UNVERIFIED));
+        cluster.runUntil(() -> cluster.findOwner(0) != NodeIds.NONE);
+
+        members.getFirst().startProcess();
+
+        checkProgress();
+        assertThat(members).map(node -> node.fencedReplicas.size()).containsExactly(1, 0, 0, 0, 0);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"UNWITNESSED", "LOST"})
+    void waitsWhenOneSiteIsAbsentAndAnotherMayHaveLostData(DiskState diskState) {
+        cluster.isolateNodes(0);
+        members.get(1).restartWithDisk(members.get(1).disk, diskState);
+        members.get(2).restartWithDisk(members.get(2).disk, DiskState.UNVERIFIED);
+
+        cluster.runFor(20_000);
+
+        assertThat(members.subList(1, 3))
+                .allMatch(node -> !node.consensus.listBlockedRecoveries().isEmpty());
+    }
+
+    @Test
+    void waitsWhenTwoSitesAreAbsentUntilTheyStartEmpty() {
+        commitOnFirstThreeSites(5);
+        members.subList(0, 2).forEach(TestNode::crashProcess);
+        cluster.healNetwork();
+        members.get(2).restartWithDisk(members.get(2).disk, DiskState.UNVERIFIED);
+        cluster.runFor(20_000);
+        assertThat(members.get(2).consensus.listBlockedRecoveries()).containsExactly(0);
+
+        members.subList(0, 2).forEach(node -> node.restartWithDisk(new TestDisk(), DiskState.LOST));
+
+        checkProgress();
+        assertThat(members).allMatch(node -> node.consensus.getGeneration() == 0);
+    }
+
+    @Test
+    void pinsTheStoredBytes() {
+        var writer = new ByteWriter();
+        List.of(DiskState.INTACT, DiskState.UNWITNESSED, DiskState.LOST, DiskState.UNVERIFIED)
+                .forEach(state -> state.writeTo(writer));
+        List.of(
+                        WalRecordType.ENTRY,
+                        WalRecordType.HARD_STATES,
+                        WalRecordType.LOG_RESET,
+                        WalRecordType.GROUP_REMOVAL,
+                        WalRecordType.COMMIT_RECORDS)
+                .forEach(type -> type.writeTo(writer));
+        new CommitRecord(7, new EntryId(9, 8), Lineage.INITIAL.withFork(new Lineage.Fork(9, new EntryId(2, 5))))
+                .writeTo(writer);
+
+        assertThat(HexFormat.of().formatHex(writer.toByteArray()))
+                .isEqualTo("00010203" + "0001020304" + "07090801090205");
+    }
+
+    private void commitOnFirstThreeSites(int entryCount) {
+        cluster.isolateNodes(3, 4);
+        cluster.commitEntries(0, entryCount);
+        cluster.runFor(500);
+    }
+
+    private void forceRecoveryWithout(int wipedSite, Integer... absentSites) {
+        cluster.checker.allowsLoss = true;
+        TestNode wiped = members.get(wipedSite);
+        wiped.crashProcess();
+
+        members.forEach(node -> cluster.isolateNodes(node.id));
+        cluster.runFor(1_000);
+        cluster.healNetwork();
+        cluster.isolateNodes(absentSites);
+        wiped.restartWithDisk(new TestDisk(), DiskState.LOST);
+        cluster.runUntil(() -> !wiped.consensus.listBlockedRecoveries().isEmpty());
+        wiped.consensus.forceRecovery();
+    }
+
+    private void checkProgress() {
+        cluster.runUntil(() -> cluster.isConverged() && cluster.isBalanced());
+        cluster.commitEntries(0, 1);
+        cluster.runUntil(cluster::isConverged);
+        assertThat(members)
+                .map(node -> node.delivered.get(0))
+                .containsOnly(members.get(2).delivered.get(0));
+    }
+}
