@@ -45,6 +45,27 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Shard {{ $labels.shard }} changed its epoch more than 5 times in 10 minutes"
+      - alert: SagaledgerRecoveryBlocked
+        expr: sagaledger_blocked_shards > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} rebooted or lost its disk while other sites are away; start them, with empty disks if need be"
+      - alert: SagaledgerReplicaSetAside
+        expr: sagaledger_set_aside_replicas > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} holds committed writes that the cluster lost"
+      - alert: SagaledgerClockWrong
+        expr: abs(sagaledger_clock_error_seconds) > 2
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from the majority of the sites"
+      - alert: SagaledgerLogTimeAhead
+        expr: max(sagaledger_log_time_lead_seconds) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: "Timestamps are ahead, because the clocks of three sites were"
       - alert: SagaledgerNodeUnreachable
         expr: max(sagaledger_unreachable_nodes) > 0
         for: 1m

@@ -36,6 +36,8 @@ replica kept the entries beyond the gap and asked for a snapshot that reached th
 so the recovery never ended. A gap at startup now discards the log, counts as a loss, and copies whatever checkpoint
 and log a peer has.
 
+Recovering without every site is in [generations.md](generations.md).
+
 ## Limits
 
 - If a peer supplies a snapshot older than the start of the local log, the replica keeps its log and votes, but applies

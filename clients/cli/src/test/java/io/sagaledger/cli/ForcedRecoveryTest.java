@@ -51,7 +51,7 @@ class ForcedRecoveryTest {
         faults.wipeNodes(List.of("s3"));
         faults.restartNodes(List.of("s3", "s4", "s5"));
         waitUntil(() -> Files.readString(cluster.getLogFile("s3n1")).contains("[0, 1, 2, 3, 4] is blocked"));
-        assertThat(runCommand("force-recovery", "s3n1", "--accept-data-loss")).isZero();
+        assertThat(runCommand("force-recovery", "--accept-data-loss")).isZero();
         depositIntoAllAccounts("s3", 7);
 
         faults.restartNodes(List.of("s1", "s2"));
@@ -66,7 +66,15 @@ class ForcedRecoveryTest {
                         .asText())
                 .isEqualTo("insufficient_funds");
         for (String node : List.of("s1n1", "s2n1")) {
-            assertThat(listSetAsideDirectories(node)).hasSize(SHARD_COUNT);
+            for (int shard = 0; shard < SHARD_COUNT; shard++) {
+                String prefix = "set-aside-shard-" + shard;
+                assertThat(listSetAsideDirectories(node))
+                        .filteredOn(
+                                directory -> directory.getFileName().toString().startsWith(prefix))
+                        .singleElement()
+                        .satisfies(directory ->
+                                assertThat(directory.resolve("log")).isNotEmptyFile());
+            }
             assertThat(cluster.getLogFile(node)).content().contains("holds committed entries that generation=");
         }
         waitUntil(() -> runCommand("status") == 0);

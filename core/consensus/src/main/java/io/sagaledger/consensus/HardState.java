@@ -35,7 +35,7 @@ record HardState(
                 Fields.readCounter(reader),
                 (int) reader.readSignedVarLong(),
                 Incarnations.readFrom(reader),
-                DiskState.readFrom(reader),
+                reader.readCode(DiskState.CODES),
                 Fields.readCounter(reader));
     }
 
@@ -47,7 +47,7 @@ record HardState(
         writer.writeVarLong(term);
         writer.writeSignedVarLong(votedSite);
         incarnations.writeTo(writer);
-        diskState.writeTo(writer);
+        writer.writeCode(diskState);
         writer.writeVarLong(checkpointIndex);
     }
 }

@@ -42,7 +42,8 @@ final class MessageCodec {
             case READ_REPLY -> new Message.ReadReply(reader.readLong(), EntryId.readFrom(reader));
             case RECOVERY_REQUEST -> new Message.RecoveryRequest(reader.readLong());
             case RECOVERY_REPLY ->
-                new Message.RecoveryReply(reader.readLong(), DiskState.readFrom(reader), EntryId.readFrom(reader));
+                new Message.RecoveryReply(
+                        reader.readLong(), reader.readCode(DiskState.CODES), EntryId.readFrom(reader));
             case FETCH_REQUEST -> new Message.FetchRequest(reader.readLong(), EntryId.readFrom(reader));
             case FETCH_REPLY ->
                 new Message.FetchReply(
@@ -101,7 +102,7 @@ final class MessageCodec {
             case Message.RecoveryReply(long nonce, DiskState diskState, EntryId last) -> {
                 writer.writeByte(RECOVERY_REPLY);
                 writer.writeLong(nonce);
-                diskState.writeTo(writer);
+                writer.writeCode(diskState);
                 last.writeTo(writer);
             }
             case Message.FetchRequest(long nonce, EntryId previous) -> {

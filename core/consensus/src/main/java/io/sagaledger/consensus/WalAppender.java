@@ -28,7 +28,7 @@ final class WalAppender {
     }
 
     long appendEntry(int group, EntryId previous, LogEntry entry) {
-        WalRecordType.ENTRY.writeTo(header);
+        header.writeCode(WalRecordType.ENTRY);
         header.writeVarLong(group);
         previous.writeTo(header);
         Fields.writeEntryHeader(entry, header);
@@ -36,26 +36,26 @@ final class WalAppender {
     }
 
     long appendHardStates(List<HardState> states) {
-        WalRecordType.HARD_STATES.writeTo(header);
+        header.writeCode(WalRecordType.HARD_STATES);
         header.writeList(states, HardState::writeTo);
         return appendRecord(NO_PAYLOAD);
     }
 
     long appendCommitRecords(List<CommitRecord> records) {
-        WalRecordType.COMMIT_RECORDS.writeTo(header);
+        header.writeCode(WalRecordType.COMMIT_RECORDS);
         header.writeList(records, CommitRecord::writeTo);
         return appendRecord(NO_PAYLOAD);
     }
 
     void appendLogReset(int group, EntryId base) {
-        WalRecordType.LOG_RESET.writeTo(header);
+        header.writeCode(WalRecordType.LOG_RESET);
         header.writeVarLong(group);
         base.writeTo(header);
         appendRecord(NO_PAYLOAD);
     }
 
     void appendGroupRemoval(int group) {
-        WalRecordType.GROUP_REMOVAL.writeTo(header);
+        header.writeCode(WalRecordType.GROUP_REMOVAL);
         header.writeVarLong(group);
         appendRecord(NO_PAYLOAD);
     }

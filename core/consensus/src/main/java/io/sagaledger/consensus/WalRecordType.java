@@ -1,11 +1,10 @@
 package io.sagaledger.consensus;
 
-import io.sagaledger.codec.ByteReader;
-import io.sagaledger.codec.ByteWriter;
-import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.codec.CodeTable;
+import io.sagaledger.codec.Coded;
 
 /** The first byte of a WAL record. A new layout gets a new code. */
-enum WalRecordType {
+enum WalRecordType implements Coded {
     /** One entry, which replaces any entries at or after its index. */
     ENTRY(0),
     /** The {@link HardState} of any number of groups, changed atomically. */
@@ -16,23 +15,16 @@ enum WalRecordType {
     /** The {@link CommitRecord} of any number of groups. */
     COMMIT_RECORDS(4);
 
+    static final CodeTable<WalRecordType> CODES = CodeTable.of(WalRecordType.class);
+
     private final int code;
 
     WalRecordType(int code) {
         this.code = code;
     }
 
-    static WalRecordType readFrom(ByteReader reader) {
-        int code = reader.readByte();
-        for (WalRecordType type : values()) {
-            if (type.code == code) {
-                return type;
-            }
-        }
-        throw new MalformedDataException("unknown WAL record type code=" + code);
-    }
-
-    void writeTo(ByteWriter writer) {
-        writer.writeByte(code);
+    @Override
+    public int getCode() {
+        return code;
     }
 }

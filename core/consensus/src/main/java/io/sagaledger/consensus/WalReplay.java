@@ -15,7 +15,7 @@ final class WalReplay {
     void replayRecord(long position, byte[] record) {
         empty = false;
         var reader = new ByteReader(record);
-        switch (WalRecordType.readFrom(reader)) {
+        switch (reader.readCode(WalRecordType.CODES)) {
             case ENTRY -> replayEntry(getLog(reader.readVarInt()), position, reader);
             case HARD_STATES ->
                 reader.readList(HardState::readFrom).forEach(state -> hardStates.put(state.group(), state));

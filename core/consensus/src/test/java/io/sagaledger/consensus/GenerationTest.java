@@ -62,6 +62,7 @@ class GenerationTest {
         forceRecoveryWithout(2, 0, 1);
         cluster.commitEntries(0, 50);
         cluster.runFor(30_000);
+        cluster.checker.forgetEntries();
         forceRecoveryWithout(2, 3, 4);
         cluster.runUntil(() -> cluster.findOwner(0) != NodeIds.NONE);
         cluster.runFor(1_000);
@@ -158,14 +159,14 @@ class GenerationTest {
     void pinsTheStoredBytes() {
         var writer = new ByteWriter();
         List.of(DiskState.INTACT, DiskState.UNWITNESSED, DiskState.LOST, DiskState.UNVERIFIED)
-                .forEach(state -> state.writeTo(writer));
+                .forEach(writer::writeCode);
         List.of(
                         WalRecordType.ENTRY,
                         WalRecordType.HARD_STATES,
                         WalRecordType.LOG_RESET,
                         WalRecordType.GROUP_REMOVAL,
                         WalRecordType.COMMIT_RECORDS)
-                .forEach(type -> type.writeTo(writer));
+                .forEach(writer::writeCode);
         new CommitRecord(7, new EntryId(9, 8), Lineage.INITIAL.withFork(new Lineage.Fork(9, new EntryId(2, 5))))
                 .writeTo(writer);
 

@@ -20,6 +20,11 @@ final class SafetyChecker {
         return committed.computeIfAbsent(group, _ -> new TreeMap<>());
     }
 
+    /** For a recovery that continues an already abandoned log. */
+    void forgetEntries() {
+        committed.clear();
+    }
+
     long getCommitIndex(int group) {
         return getEntries(group).isEmpty() ? 0 : getEntries(group).lastKey();
     }
@@ -33,7 +38,7 @@ final class SafetyChecker {
         }
         if (allowsLoss
                 && Generations.startsGeneration(previous.term(), entry.term())
-                && entry.term() > getEntries(group).lastEntry().getValue().term()) {
+                && getEntries(group).values().stream().allMatch(known -> known.term() < entry.term())) {
             getEntries(group).tailMap(entry.index()).clear();
         }
         LogEntry expected = getEntries(group).putIfAbsent(entry.index(), entry);

@@ -40,6 +40,7 @@ import io.sagaledger.server.health.BackgroundAudit;
 import io.sagaledger.server.health.ChangeLogger;
 import io.sagaledger.server.health.DivergenceMarkers;
 import io.sagaledger.server.health.HealthMonitor;
+import io.sagaledger.server.health.RecoveryMonitor;
 import io.sagaledger.server.metrics.NodeMetrics;
 import io.sagaledger.server.placement.ClusterRoutes;
 import io.sagaledger.server.placement.Membership;
@@ -143,8 +144,9 @@ public final class Node implements AutoCloseable {
     public static Node start(NodeConfig config, Consumer<Throwable> onFatalError) throws IOException {
         Node node = new Node(config, onFatalError);
         try {
-            node.startReplicas(node.openStorage());
-            node.startMonitoring();
+            NodeStorage storage = node.openStorage();
+            node.startReplicas(storage);
+            node.startMonitoring(storage);
             node.startGateway();
             return node;
         } catch (IOException exception) {
@@ -295,13 +297,16 @@ public final class Node implements AutoCloseable {
         threads.placement.postTask(agent -> agent.onSettings(settings));
     }
 
-    private void startMonitoring() {
+    private void startMonitoring(NodeStorage storage) {
         BackgroundAudit audit = new BackgroundAudit(topology.sharding().getControlShard(), health, requests);
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, health::pollHealth);
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, new ChangeLogger(health)::logChanges);
         threads.scheduleTask(Duration.ofNanos(config.tuning().auditIntervalNanos()), audit::startAudit);
         LoadReporter reporter = new LoadReporter(node, shedder, transport);
         threads.scheduleTask(LoadReporter.INTERVAL, () -> reporter.reportLoad(membership.getMap()));
+        RecoveryMonitor recovery = new RecoveryMonitor(threads.consensus, storage);
+        threads.scheduleTask(HealthMonitor.POLL_INTERVAL, recovery::pollState);
+        metrics.registerRecovery(recovery);
         metrics.registerHealth(health);
         metrics.registerAudit(audit);
         metrics.registerApprovals(approvals);

@@ -19,6 +19,7 @@ import io.sagaledger.simulator.workload.RandomWorkload;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One seeded run: a random cluster under a random workload and random faults, then the liveness and history checks. */
@@ -95,18 +96,32 @@ public final class Simulation {
         cluster.getApprovalEndpoint().setFailureProbability(0);
     }
 
-    /** Heals three recovered sites and requires progress there, while the other two keep their faults. */
+    /**
+     * Heals three recovered sites and requires progress there, while the other two keep their faults. If too many sites have rebooted for
+     * that, it requires the same of four sites with undamaged disks while the fifth stays down.
+     */
     private void runMajorityPhase(List<Integer> movingSites) {
-        List<Integer> recoveredSites = SimulatedCluster.SITES.stream()
-                .filter(site -> !movingSites.contains(site))
-                .filter(site -> cluster.getNodesOfSites(List.of(site)).stream()
-                        .allMatch(node -> node.isRecovered() && !node.isDamaged()))
-                .toList();
-        if (recoveredSites.size() < NodeIds.QUORUM_SIZE) {
-            return;
+        List<Integer> recoveredSites = listSites(movingSites, node -> node.isRecovered() && !node.isDamaged());
+        List<Integer> undamagedSites = listSites(movingSites, node -> !node.isDamaged());
+        if (recoveredSites.size() >= NodeIds.QUORUM_SIZE) {
+            checkMajority(cluster.getNodesOfSites(Randoms.chooseElements(random, recoveredSites, NodeIds.QUORUM_SIZE)));
+        } else if (undamagedSites.size() > NodeIds.QUORUM_SIZE) {
+            List<SimulatedNode> majority =
+                    cluster.getNodesOfSites(Randoms.chooseElements(random, undamagedSites, NodeIds.QUORUM_SIZE + 1));
+            cluster.getNodes().stream().filter(node -> !majority.contains(node)).forEach(SimulatedNode::losePower);
+            checkMajority(majority);
+            trace.recordEvent(TraceEvent.REBOOTED_MAJORITY_CHECKED);
         }
-        List<SimulatedNode> majority =
-                cluster.getNodesOfSites(Randoms.chooseElements(random, recoveredSites, NodeIds.QUORUM_SIZE));
+    }
+
+    private List<Integer> listSites(List<Integer> excludedSites, Predicate<SimulatedNode> condition) {
+        return SimulatedCluster.SITES.stream()
+                .filter(site -> !excludedSites.contains(site))
+                .filter(site -> cluster.getNodesOfSites(List.of(site)).stream().allMatch(condition))
+                .toList();
+    }
+
+    private void checkMajority(List<SimulatedNode> majority) {
         trace.recordEvent(TraceEvent.PHASE_STARTED, "majority", majority);
         cluster.healNodes(majority);
         checkLiveness(majority);

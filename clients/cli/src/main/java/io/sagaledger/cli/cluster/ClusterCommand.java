@@ -184,31 +184,42 @@ public final class ClusterCommand {
 
     @Command(
             name = "force-recovery",
-            description = "Finish a node's blocked recoveries with only the connected sites. Read the runbook first.")
+            description = "Finish the blocked recoveries with only the connected sites. Read the runbook first.")
     void forceRecovery(
             @Mixin ConnectionOptions connection,
-            @Parameters(paramLabel = "NODE") String nodeId,
+            @Parameters(paramLabel = "NODE", arity = "0..1", description = "Default: every node that answers.")
+                    @Nullable
+                    String nodeId,
             @Option(names = "--accept-data-loss", description = "Accept the loss of what only the absent sites hold.")
                     boolean acceptDataLoss)
             throws IOException, InterruptedException {
         if (!acceptDataLoss) {
             throw new IllegalArgumentException(
-                    "force-recovery can lose acknowledged transfers, so it needs --accept-data-loss. If the absent machines are gone, start empty nodes in their place first: "
+                    "force-recovery can lose acknowledged transfers, so it needs --accept-data-loss. "
+                            + "If the absent machines are gone, first start empty nodes for them: "
                             + "that recovers without loss unless three disks were lost");
         }
         try (ClusterClient client = new ClusterClient(connection.createConfig())) {
-            ClusterClient.Node node = getNode(client, nodeId);
-            List<Integer> shards = client.findLocalState(node)
-                    .orElseThrow(() -> new IOException("node=%s does not answer".formatted(nodeId)))
-                    .blockedShards();
-            if (shards.isEmpty()) {
-                System.out.printf("%s has no blocked recovery.%n", nodeId);
-                return;
+            List<ClusterClient.Node> nodes =
+                    nodeId == null ? client.getPlacement().nodes() : List.of(getNode(client, nodeId));
+            int forcedCount = 0;
+            for (ClusterClient.Node node : nodes) {
+                Optional<ClusterClient.LocalState> state = client.findLocalState(node);
+                if (state.isEmpty() && nodeId != null) {
+                    throw new IOException("node=%s does not answer".formatted(nodeId));
+                }
+                List<Integer> shards =
+                        state.map(ClusterClient.LocalState::blockedShards).orElse(List.of());
+                if (!shards.isEmpty()) {
+                    client.forceRecovery(node);
+                    forcedCount++;
+                    System.out.printf("Forced the recovery of shards %s on %s.%n", shards, node.id());
+                }
             }
-            client.forceRecovery(node);
-            System.out.printf(
-                    "Forced the recovery of shards %s on %s. Absent replicas set aside what was lost when they return. Run 'sagaledger audit --deep' now.%n",
-                    shards, nodeId);
+            System.out.println(
+                    forcedCount > 0
+                            ? "Run 'sagaledger audit --deep' to see what was lost."
+                            : Objects.requireNonNullElse(nodeId, "The cluster") + " has no blocked recovery.");
         }
     }
 

@@ -40,8 +40,9 @@ record ClusterReport(ClusterClient.Placement placement, Map<String, ClusterClien
         }
         states.values().stream()
                 .filter(state -> !state.blockedShards().isEmpty())
-                .forEach(state -> text.append("\n%s: shards %s wait for absent sites or for 'cluster force-recovery'"
-                        .formatted(state.id(), state.blockedShards())));
+                .forEach(state ->
+                        text.append("\n%s: shards %s wait for absent sites; see 'A recovery is blocked' in the runbook"
+                                .formatted(state.id(), state.blockedShards())));
         return text.toString();
     }
 

@@ -5,7 +5,6 @@ import io.sagaledger.gateway.ClusterView;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.replica.ShardStatus;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,7 +15,6 @@ public final class ChangeLogger {
 
     private final HealthMonitor health;
     private final Map<Integer, ShardStatus> previousByShard = new HashMap<>();
-    private List<Integer> blockedShards = List.of();
     private boolean hadQuorum;
     private boolean wasReady;
 
@@ -36,21 +34,10 @@ public final class ChangeLogger {
                 logReplicaChanges(previous, status);
             }
         }
-        logBlockedShards(health.getBlockedShards());
         if (health.isReady() != wasReady) {
             wasReady = !wasReady;
             LOG.info(wasReady ? "The node is ready" : "The node is not ready");
         }
-    }
-
-    private void logBlockedShards(List<Integer> shards) {
-        if (!blockedShards.containsAll(shards)) {
-            LOG.warn(
-                    "The recovery of shards={} is blocked: it needs three recovered peers, or all four peers and at most two lost disks. "
-                            + "Restore the absent sites, or see 'cluster force-recovery' in the runbook",
-                    shards);
-        }
-        blockedShards = shards;
     }
 
     private static void logReplicaChanges(ShardStatus previous, ShardStatus current) {

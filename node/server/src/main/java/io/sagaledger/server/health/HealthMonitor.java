@@ -28,7 +28,6 @@ public final class HealthMonitor {
     private final PeerTransport transport;
     private final RequestDispatcher requests;
     private final Membership membership;
-    private final Poller<List<Integer>> blockedShards = new Poller<>(List.of(), this::queryBlockedShards);
     private final Poller<ClusterView> clusterView =
             new Poller<>(new ClusterView(false, List.of()), this::queryClusterView);
     private final Poller<List<ShardStatus>> replicas = new Poller<>(List.of(), this::queryReplicas);
@@ -55,8 +54,7 @@ public final class HealthMonitor {
     }
 
     public void pollHealth() {
-        List.of(clusterView, replicas, anyGroupHasQuorum, settingsCurrent, blockedShards)
-                .forEach(Poller::refreshResult);
+        List.of(clusterView, replicas, anyGroupHasQuorum, settingsCurrent).forEach(Poller::refreshResult);
         long nowNanos = System.nanoTime();
         shards.pollShards(anyGroupHasQuorum.getLatestResult(), nowNanos);
         if (!settingsCurrent.getLatestResult()
@@ -82,11 +80,6 @@ public final class HealthMonitor {
 
     public List<ShardStatus> getReplicaStatuses() {
         return replicas.getLatestResult();
-    }
-
-    /** Returns the local shards whose recovery waits for absent sites or for the operator. */
-    List<Integer> getBlockedShards() {
-        return blockedShards.getLatestResult();
     }
 
     /** Returns whether this node is worth sending requests to. A fault that every node would meet does not count. */
@@ -136,10 +129,6 @@ public final class HealthMonitor {
         ClusterMap map = membership.getMap();
         return map.isMovingTo(shard, config.self().node())
                 || !map.hasReplica(shard, config.self().node());
-    }
-
-    private CompletableFuture<List<Integer>> queryBlockedShards() {
-        return threads.consensus.postQuery(ConsensusNode::listBlockedRecoveries);
     }
 
     private CompletableFuture<Boolean> queryAnyGroupQuorum() {

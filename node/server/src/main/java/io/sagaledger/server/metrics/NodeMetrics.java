@@ -16,6 +16,7 @@ import io.sagaledger.server.adapter.FrameDispatcher;
 import io.sagaledger.server.approval.ApprovalPoster;
 import io.sagaledger.server.health.BackgroundAudit;
 import io.sagaledger.server.health.HealthMonitor;
+import io.sagaledger.server.health.RecoveryMonitor;
 import io.sagaledger.storage.StorageMetrics;
 import io.sagaledger.transport.PeerTransport;
 import java.io.File;
@@ -61,6 +62,29 @@ public final class NodeMetrics {
         replicas.addGauge(
                 "shard_recovering", "1 while the replica recovers from peers", status -> status.recovering() ? 1 : 0);
         registerSagas(replicas);
+    }
+
+    public void registerRecovery(RecoveryMonitor recovery) {
+        addGauge(
+                "blocked_shards",
+                "Replicas whose recovery waits for absent sites or the operator",
+                () -> recovery.getSample().blockedShards().size());
+        addGauge(
+                "generation",
+                "Id of the newest generation of any local replica",
+                () -> recovery.getSample().generation());
+        addGauge(
+                "set_aside_replicas",
+                "Directories with committed entries that a newer generation lacks",
+                recovery::countSetAsideReplicas);
+        addGauge(
+                "clock_error_seconds",
+                "This host's clock minus the majority's",
+                () -> recovery.getSample().clock().localErrorMillis() / 1e3);
+        addGauge(
+                "log_time_lead_seconds",
+                "How far log time is ahead of the majority's clocks",
+                () -> recovery.getSample().clock().logLeadMillis() / 1e3);
     }
 
     private static void registerSagas(ReplicaMetrics replicas) {

@@ -89,6 +89,10 @@ public final class FaultSchedule {
             case CLUSTER_KILL -> hosts.killCluster();
             case OLD_DISK_RESTORE -> hosts.restoreOldDisk();
             case CLOCK_JUMP -> hosts.shiftClock();
+            case TWO_SITE_CLOCK_JUMP -> hosts.shiftTwoClocksInPartition();
+            case POWER_LOSS_WITH_SITE_DOWN -> new RecoveryFaults(context).rebootWithSiteDown(4);
+            case TWO_REBOOTS_WITH_SITE_DOWN -> new RecoveryFaults(context).rebootWithSiteDown(2);
+            case FORCED_RECOVERY -> new RecoveryFaults(context).forceRecovery();
             case SHARD_MOVE -> new PlacementFaults(context).moveShards();
         }
     }

@@ -124,6 +124,15 @@ final class HostFaults {
         cluster.setClockOffset(context.getSite(0), Duration.ZERO);
     }
 
+    /** Puts two clocks an hour ahead while two other sites are cut off for longer than their clock samples live. */
+    void shiftTwoClocksInPartition() throws IOException, InterruptedException {
+        cluster.getFaults().partitionNodes(sites.subList(3, 5));
+        cluster.setClockOffset(sites.subList(0, 2), Duration.ofHours(1));
+        context.waitForFaultDuration(Duration.ofSeconds(15), sites.subList(3, 5));
+        cluster.setClockOffset(sites.subList(0, 2), Duration.ZERO);
+        cluster.getFaults().setCutLinks(Set.of());
+    }
+
     private static Path getCopyDirectory(ClusterFile.Node node) {
         return node.dataDirectory().resolveSibling("data-copy");
     }

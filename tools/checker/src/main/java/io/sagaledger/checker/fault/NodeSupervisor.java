@@ -26,6 +26,10 @@ final class NodeSupervisor {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
     private static final String DIVERGENCE_MESSAGE = "state hash mismatch";
 
+    private interface NodeCondition {
+        boolean isSatisfied(ClusterFile.Node node) throws InterruptedException;
+    }
+
     private final LocalCluster cluster;
     private final HttpApi api;
     private final HistoryFile history;
@@ -57,15 +61,37 @@ final class NodeSupervisor {
 
     /** Waits until each of {@code sites} has a recovered, serving replica of every shard. */
     void waitUntilRecovered(List<String> sites) throws IOException, InterruptedException {
+        waitForNodes(sites, "recover", this::isRecovered);
+    }
+
+    /** Waits until every replica of {@code sites} waits for absent sites. */
+    void waitUntilBlocked(List<String> sites) throws IOException, InterruptedException {
+        waitForNodes(sites, "report its blocked recovery", this::isBlocked);
+    }
+
+    private void waitForNodes(List<String> sites, String expectation, NodeCondition condition)
+            throws IOException, InterruptedException {
         Instant deadline = Instant.now().plus(RECOVERY_TIMEOUT);
         for (ClusterFile.Node node : cluster.resolveTargets(sites)) {
-            while (!isRecovered(node)) {
+            while (!condition.isSatisfied(node)) {
                 checkProcesses();
                 if (Instant.now().isAfter(deadline)) {
-                    throw new IOException("node=%s did not recover within %s".formatted(node.id(), RECOVERY_TIMEOUT));
+                    throw new IOException(
+                            "node=%s did not %s within %s".formatted(node.id(), expectation, RECOVERY_TIMEOUT));
                 }
                 Thread.sleep(POLL_INTERVAL);
             }
+        }
+    }
+
+    private boolean isBlocked(ClusterFile.Node node) throws InterruptedException {
+        try {
+            JsonNode state =
+                    Json.MAPPER.readTree(sendGet(node, "/v1/cluster/local").body());
+            return !state.path("blocked_shards").isEmpty()
+                    && state.path("blocked_shards").equals(state.path("recovering_shards"));
+        } catch (IOException _) {
+            return false;
         }
     }
 

@@ -26,14 +26,14 @@ final class HostFaults {
     private final SimulatedCluster cluster;
     private final SplittableRandom random;
     private final TaskGroup timers;
-    /** The design tolerates wrong clocks at one site. */
-    private final int wrongClockSite;
+    /** The design tolerates wrong clocks at two sites. */
+    private final List<Integer> wrongClockSites;
 
     HostFaults(SimulatedCluster cluster, SplittableRandom random, TaskGroup timers) {
         this.cluster = cluster;
         this.random = random;
         this.timers = timers;
-        wrongClockSite = random.nextInt(NodeIds.SITE_COUNT);
+        wrongClockSites = Randoms.chooseElements(random, SimulatedCluster.SITES, 1 + random.nextInt(2));
     }
 
     List<Fault> listFaults() {
@@ -93,7 +93,7 @@ final class HostFaults {
     private Runnable jumpClocks() {
         long jumpMillis =
                 Randoms.generateLogUniform(random, 100, MAX_CLOCK_JUMP_MILLIS) * (random.nextBoolean() ? 1 : -1);
-        List<SimulatedNode> nodes = cluster.getNodesOfSites(List.of(wrongClockSite));
+        List<SimulatedNode> nodes = cluster.getNodesOfSites(wrongClockSites);
         cluster.getTrace().recordEvent(TraceEvent.CLOCK_JUMPED, nodes, jumpMillis, "ms");
         nodes.forEach(node -> node.getClock().setJumpMillis(jumpMillis));
         long finalJumpMillis = random.nextBoolean() ? 0 : jumpMillis;
