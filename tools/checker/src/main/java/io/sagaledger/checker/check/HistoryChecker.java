@@ -17,7 +17,7 @@ public final class HistoryChecker {
             new EntryOrderCheck(),
             new ApiContractCheck(),
             new EventStreamCheck(),
-            new NodeHealthCheck(),
+            new LogTimeCheck(), new NodeHealthCheck(),
             new WorkloadCoverageCheck());
 
     private HistoryChecker() {}

@@ -1,14 +1,11 @@
 package io.sagaledger.checker.check;
 
 import io.sagaledger.checker.history.Call;
-import io.sagaledger.checker.history.Micros;
 import io.sagaledger.checker.history.Operation;
 import io.sagaledger.checker.history.Result;
 
 /** P4: no saga holds money for more than 30 s after its deadline. */
 final class HoldExpiryCheck implements Check {
-    private static final long MAX_CLOCK_LEAD_MICROS = 10 * Micros.PER_SECOND;
-
     @Override
     public String getName() {
         return "P4 holds end by their deadline";
@@ -17,13 +14,6 @@ final class HoldExpiryCheck implements Check {
     @Override
     public void checkHistory(History history, Violations violations) {
         history.forEachObservation((call, transfer) -> {
-            // Log time that jumps ahead ends holds early, and hides late ones from the checks below.
-            violations.requireThat(
-                    transfer.steps().stream()
-                            .allMatch(step -> step.parseTimeMicros() <= call.endMicros() + MAX_CLOCK_LEAD_MICROS),
-                    "a step's time is ahead of the checker's clock",
-                    call,
-                    transfer);
             long limitMicros = history.computeCompletionLimit(transfer.parseDeadlineMicros());
             if (transfer.hasTerminated() && transfer.hasTwoAccounts()) {
                 violations.requireThat(
