@@ -17,7 +17,8 @@ public final class HistoryChecker {
             new EntryOrderCheck(),
             new ApiContractCheck(),
             new EventStreamCheck(),
-            new LogTimeCheck(), new NodeHealthCheck(),
+            new LogTimeCheck(),
+            new NodeHealthCheck(),
             new WorkloadCoverageCheck());
 
     private HistoryChecker() {}

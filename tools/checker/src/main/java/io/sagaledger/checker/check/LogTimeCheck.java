@@ -14,7 +14,8 @@ final class LogTimeCheck implements Check {
     @Override
     public void checkHistory(History history, Violations violations) {
         history.forEachObservation((call, transfer) -> violations.requireThat(
-                transfer.steps().stream().allMatch(step -> step.parseTimeMicros() <= call.endMicros() + MAX_LEAD_MICROS),
+                transfer.steps().stream()
+                        .allMatch(step -> step.parseTimeMicros() <= call.endMicros() + MAX_LEAD_MICROS),
                 "a step's time is ahead of the checker's clock",
                 call,
                 transfer));

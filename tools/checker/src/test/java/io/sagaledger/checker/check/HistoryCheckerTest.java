@@ -88,13 +88,13 @@ class HistoryCheckerTest {
     }
 
     @Test
-void detectsLogTimeThatIsAhead() {
-history = new ForgedHistory(ForgedHistory.createTransfer("t1", "completed", 3_600, "hold", "check", "settle"));
-assertViolation("a step's time is ahead");
-}
+    void detectsLogTimeThatIsAhead() {
+        history = new ForgedHistory(ForgedHistory.createTransfer("t1", "completed", 3_600, "hold", "check", "settle"));
+        assertViolation("a step's time is ahead");
+    }
 
-@Test
-void detectsDuplicateCredit() {
+    @Test
+    void detectsDuplicateCredit() {
         history.addFinalAccount("s1", ForgedHistory.PAYEE, new Entry(3, "t1", "credit", 30, 160, 0, ""));
         assertViolation("P3: an account's entries differ");
     }
