@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 import java.util.zip.*;
 
 /**
- * Writes level1-replay.zip from a seeded run of three shards and the control shard. It compiles only against release 0.1.0; see
+ * Writes level1-replay.zip from a seeded run of three shards and the control shard. It compiles only against the level 1 release; see
  * docs/storage-format.md for the command and the line format.
  */
 final class ReplayFixtureGenerator {

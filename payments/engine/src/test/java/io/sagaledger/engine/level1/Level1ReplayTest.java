@@ -32,7 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Applies the logs that release 0.1.0 committed. Replicas upgrade at different log positions, so a level 1 entry must give the history
+ * Applies the logs that the level 1 release committed. Replicas upgrade at different log positions, so a level 1 entry must give the history
  * records and channel messages that it gave then. docs/storage-format.md describes the fixture.
  */
 class Level1ReplayTest {
