@@ -46,7 +46,9 @@ final class ApiClient {
         HttpResponse<byte[]> response = HTTP_CLIENT.send(builder.build(), HttpResponse.BodyHandlers.ofByteArray());
         return new ApiResponse(
                 response.statusCode(),
-                MAPPER.readerFor(JsonNode.class).<JsonNode>readValues(response.body()).readAll());
+                MAPPER.readerFor(JsonNode.class)
+                        .<JsonNode>readValues(response.body())
+                        .readAll());
     }
 
     /** Sends {@code key} as UTF-8. The JDK's client keeps header bytes above 127 only on an established HTTP/2 connection. */
@@ -54,7 +56,8 @@ final class ApiClient {
         String headerValue = new String(key.getBytes(StandardCharsets.UTF_8), StandardCharsets.ISO_8859_1);
         builder.header("Idempotency-Key", headerValue);
         if (!headerValue.equals(key)) {
-            HTTP_CLIENT.send(HttpRequest.newBuilder(url.resolve("/healthz")).build(), HttpResponse.BodyHandlers.discarding());
+            HTTP_CLIENT.send(
+                    HttpRequest.newBuilder(url.resolve("/healthz")).build(), HttpResponse.BodyHandlers.discarding());
             builder.version(HttpClient.Version.HTTP_2);
         }
     }

@@ -46,11 +46,13 @@ final class ApprovingEndpoint implements AutoCloseable {
                 return;
             }
             StringBuilder verdicts = new StringBuilder();
-            for (JsonNode line : MAPPER.readerFor(JsonNode.class).<JsonNode>readValues(body).readAll()) {
+            for (JsonNode line :
+                    MAPPER.readerFor(JsonNode.class).<JsonNode>readValues(body).readAll()) {
                 if (line.get("type").asText().equals("cancel")) {
                     cancelledIds.add(line.get("transfer_id").asText());
                 } else {
-                    verdicts.append("{\"transfer_id\":%s,\"verdict\":\"approved\"}\n".formatted(line.get("transfer_id")));
+                    verdicts.append(
+                            "{\"transfer_id\":%s,\"verdict\":\"approved\"}\n".formatted(line.get("transfer_id")));
                 }
             }
             exchange.sendResponseHeaders(200, 0);

@@ -26,7 +26,8 @@ final class JsonSubset {
             });
         } else if (expected.isArray() && actual.isArray() && expected.size() == actual.size()) {
             compareElements(path, expected, actual, differences);
-        } else if (!expected.equals(actual) && !(path.endsWith("/next_cursor") && expected.isTextual() && actual.isTextual())) {
+        } else if (!expected.equals(actual)
+                && !(path.endsWith("/next_cursor") && expected.isTextual() && actual.isTextual())) {
             // A cursor is opaque, so only its presence must match.
             differences.add("%s=%s, expected %s".formatted(path, actual, expected));
         }

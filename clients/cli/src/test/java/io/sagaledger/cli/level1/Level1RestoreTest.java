@@ -25,7 +25,8 @@ class Level1RestoreTest extends StoredStateChecks {
 
     @Test
     void refusesEventCursorThatCoversWritesAfterBackup() throws Exception {
-        Expectations.EventCursor later = readExpectations("cluster.json").eventCursors().getLast();
+        Expectations.EventCursor later =
+                readExpectations("cluster.json").eventCursors().getLast();
 
         ApiRequest request = ApiRequest.createGet(later.caller(), "/v1/events?follow=false&cursor=" + later.cursor());
 

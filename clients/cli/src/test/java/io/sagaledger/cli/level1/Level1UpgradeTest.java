@@ -34,7 +34,8 @@ class Level1UpgradeTest extends StoredStateChecks {
     LocalCluster createCluster(Path directory) throws Exception {
         Path source = fixtureDirectory.resolve("cluster");
         LocalCluster cluster = LocalCluster.create(directory, OPTIONS);
-        List<String> nodeIds = cluster.getNodes().stream().map(ClusterFile.Node::id).toList();
+        List<String> nodeIds =
+                cluster.getNodes().stream().map(ClusterFile.Node::id).toList();
         cluster.getFaults().deleteWitnesses(nodeIds);
         int portOffset = cluster.getNodes().getFirst().url().getPort()
                 - ClusterFile.readFrom(source).getNodes().getFirst().url().getPort();

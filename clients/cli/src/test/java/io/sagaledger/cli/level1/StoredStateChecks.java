@@ -80,7 +80,8 @@ abstract class StoredStateChecks {
         extractFixture();
         expectations = readExpectations(getExpectationsFileName());
         cluster = createCluster(directory.resolve("cluster"));
-        // The same log time in every run keeps deadlines, keys, daily limits and refund windows independent of today's date.
+        // The same log time in every run keeps deadlines, keys, daily limits and refund windows independent of today's
+        // date.
         cluster.enableClockOffsets();
         cluster.setClockOffset(
                 cluster.getNodes().stream().map(ClusterFile.Node::id).toList(),
@@ -117,7 +118,8 @@ abstract class StoredStateChecks {
             if (expected.acknowledgedId() != null) {
                 waitForState(expected.acknowledgedId(), "completed");
             }
-            JsonNode transfer = sites.get(Math.floorMod(expected.request().key().hashCode(), sites.size())).fetchJson(expected.request());
+            JsonNode transfer = sites.get(Math.floorMod(expected.request().key().hashCode(), sites.size()))
+                    .fetchJson(expected.request());
             assertThat(getOutcome(transfer)).isEqualTo("completed");
             assertThat(expected.acknowledgedId()).isIn(null, transfer.get("id").asText());
             return transfer;
@@ -141,7 +143,9 @@ abstract class StoredStateChecks {
         for (ApiClient site : sites) {
             mapConcurrently(expectations.exchanges(), expected -> {
                 ApiResponse response = site.sendUntilDefinite(expected.request());
-                assertThat(response.status()).as("%s got %s", expected.request(), response).isEqualTo(expected.status());
+                assertThat(response.status())
+                        .as("%s got %s", expected.request(), response)
+                        .isEqualTo(expected.status());
                 assertThat(JsonSubset.listDifferences(expected.response(), response.getBody()))
                         .as("%s at site index=%d", expected.request(), sites.indexOf(site))
                         .isEmpty();
@@ -154,7 +158,8 @@ abstract class StoredStateChecks {
     @Order(4)
     void continuesFromStoredEventCursorsAtEverySite() throws Exception {
         for (Expectations.EventCursor stored : expectations.eventCursors()) {
-            List<String> uncoveredIds = new ArrayList<>(readEvents(api, stored.caller(), "").keySet());
+            List<String> uncoveredIds =
+                    new ArrayList<>(readEvents(api, stored.caller(), "").keySet());
             if (stored.caller().equals(OPERATOR)) {
                 assertThat(uncoveredIds).containsAll(stored.coveredIds());
             }
@@ -172,9 +177,12 @@ abstract class StoredStateChecks {
         long balance = readAccountField(6, "balance");
         long held = readAccountField(6, "held");
         for (String prefix : expectations.keyPrefixes()) {
-            assertThat(decideHold("beta", prefix + "hold-to-accept", "accept", "{'amount':400}")).isEqualTo("completed");
-            assertThat(decideHold("alpha", prefix + "hold-within-participant", "accept", "")).isEqualTo("completed");
-            assertThat(decideHold("alpha", prefix + "hold-to-reject", "reject", "")).isEqualTo("rejected");
+            assertThat(decideHold("beta", prefix + "hold-to-accept", "accept", "{'amount':400}"))
+                    .isEqualTo("completed");
+            assertThat(decideHold("alpha", prefix + "hold-within-participant", "accept", ""))
+                    .isEqualTo("completed");
+            assertThat(decideHold("alpha", prefix + "hold-to-reject", "reject", ""))
+                    .isEqualTo("rejected");
         }
 
         // Each hold keeps the fee schedule of its creation, 2 plus 1%: 1,012 and 204 were held, and 406 and 204 settle.
@@ -189,7 +197,8 @@ abstract class StoredStateChecks {
         for (long payer : List.of(7L, 17L, 27L)) {
             JsonNode account = api.fetchJson("/v1/accounts/" + payer);
 
-            assertThat(account.get("balance").asLong() + account.get("held").asLong()).isEqualTo(100_000);
+            assertThat(account.get("balance").asLong() + account.get("held").asLong())
+                    .isEqualTo(100_000);
         }
     }
 
@@ -227,25 +236,30 @@ abstract class StoredStateChecks {
 
     @Test
     void issuesExactlyTheRemainingAllowance() throws Exception {
-        assertThat(submitKeyed(OPERATOR, "/v1/accounts/19/deposits", "{'amount':1001}")).isEqualTo("issuance_limit_exceeded");
-        assertThat(submitKeyed(OPERATOR, "/v1/accounts/19/deposits", "{'amount':1000}")).isEqualTo("completed");
+        assertThat(submitKeyed(OPERATOR, "/v1/accounts/19/deposits", "{'amount':1001}"))
+                .isEqualTo("issuance_limit_exceeded");
+        assertThat(submitKeyed(OPERATOR, "/v1/accounts/19/deposits", "{'amount':1000}"))
+                .isEqualTo("completed");
     }
 
     @Test
     void deliversStoredApprovalsAndCancelNoticesWithStoredSecret() throws Exception {
         try (ApprovingEndpoint endpoint = new ApprovingEndpoint(expectations.signingSecret())) {
-            api.fetchJson(createWrite(OPERATOR, "PUT", "/v1/participants/gamma", null, "{'approval_url':'%s'}", endpoint.getUrl()));
+            api.fetchJson(createWrite(
+                    OPERATOR, "PUT", "/v1/participants/gamma", null, "{'approval_url':'%s'}", endpoint.getUrl()));
 
             List<String> undeliveredIds = new ArrayList<>();
             for (String prefix : expectations.keyPrefixes()) {
                 waitForState(getId(prefix + "approving-hold"), "held");
-                assertThat(decideHold("beta", prefix + "approving-hold", "accept", "")).isEqualTo("completed");
+                assertThat(decideHold("beta", prefix + "approving-hold", "accept", ""))
+                        .isEqualTo("completed");
                 for (String key : List.of("declined-with-notice", "expired-with-notice", "expiring-approval")) {
                     undeliveredIds.add(getId(prefix + key));
                 }
             }
             await().atMost(CONVERGENCE_TIMEOUT)
-                    .untilAsserted(() -> assertThat(endpoint.getCancelledIds()).containsExactlyInAnyOrderElementsOf(undeliveredIds));
+                    .untilAsserted(() ->
+                            assertThat(endpoint.getCancelledIds()).containsExactlyInAnyOrderElementsOf(undeliveredIds));
         }
     }
 
@@ -253,8 +267,11 @@ abstract class StoredStateChecks {
     @Order(Integer.MAX_VALUE)
     void endsWithBalancedAuditAndEqualHistoryAtEverySite() throws Exception {
         JsonNode currencies = api.fetchJson("/v1/audit?deep=true").get("currencies");
-        assertThat(currencies).hasSize(4).allSatisfy(totals -> assertThat(totals.get("balances").asLong() + totals.get("open_holds").asLong())
-                .isEqualTo(totals.get("issued").asLong()));
+        assertThat(currencies)
+                .hasSize(4)
+                .allSatisfy(totals -> assertThat(totals.get("balances").asLong()
+                                + totals.get("open_holds").asLong())
+                        .isEqualTo(totals.get("issued").asLong()));
 
         Map<String, JsonNode> events = readEvents(api, OPERATOR, "");
         List<String> entryPaths = events.values().stream()
@@ -272,11 +289,18 @@ abstract class StoredStateChecks {
     }
 
     Expectations readExpectations(String fileName) throws IOException {
-        return new ObjectMapper().readValue(fixtureDirectory.resolve("expectations").resolve(fileName).toFile(), Expectations.class);
+        return new ObjectMapper()
+                .readValue(
+                        fixtureDirectory
+                                .resolve("expectations")
+                                .resolve(fileName)
+                                .toFile(),
+                        Expectations.class);
     }
 
     private void extractFixture() throws IOException {
-        try (ZipInputStream input = new ZipInputStream(StoredStateChecks.class.getResourceAsStream("/level1-cluster.zip"))) {
+        try (ZipInputStream input =
+                new ZipInputStream(StoredStateChecks.class.getResourceAsStream("/level1-cluster.zip"))) {
             for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
                 Path file = fixtureDirectory.resolve(entry.getName());
                 Files.createDirectories(file.getParent());
@@ -297,7 +321,9 @@ abstract class StoredStateChecks {
     private JsonNode waitForState(String id, String state) {
         return await().atMost(CONVERGENCE_TIMEOUT)
                 .pollDelay(Duration.ZERO)
-                .until(() -> api.fetchJson("/v1/transfers/" + id), transfer -> transfer.get("state").asText().equals(state));
+                .until(
+                        () -> api.fetchJson("/v1/transfers/" + id),
+                        transfer -> transfer.get("state").asText().equals(state));
     }
 
     private long readAccountField(long account, String fieldName) throws Exception {
@@ -305,11 +331,13 @@ abstract class StoredStateChecks {
     }
 
     private ApiResponse reopenAccount(long account) throws Exception {
-        return api.sendUntilDefinite(createWrite("alpha", "PATCH", "/v1/accounts/" + account, null, "{'status':'open'}"));
+        return api.sendUntilDefinite(
+                createWrite("alpha", "PATCH", "/v1/accounts/" + account, null, "{'status':'open'}"));
     }
 
     private String decideHold(String caller, String key, String decision, String body) throws Exception {
-        return getOutcome(api.fetchJson(createWrite(caller, "POST", "/v1/transfers/" + getId(key) + "/" + decision, null, body)));
+        return getOutcome(
+                api.fetchJson(createWrite(caller, "POST", "/v1/transfers/" + getId(key) + "/" + decision, null, body)));
     }
 
     private String refundTransfer(String key, long amount) throws Exception {
@@ -317,12 +345,14 @@ abstract class StoredStateChecks {
     }
 
     private String transferFunds(String caller, long payer, long payee, long amount) throws Exception {
-        return submitKeyed(caller, "/v1/transfers", "{'payer':%d,'payee':%d,'amount':%d}".formatted(payer, payee, amount));
+        return submitKeyed(
+                caller, "/v1/transfers", "{'payer':%d,'payee':%d,'amount':%d}".formatted(payer, payee, amount));
     }
 
     /** Sends a write with a new key, and returns its outcome. */
     private String submitKeyed(String caller, String path, String body) throws Exception {
-        return getOutcome(api.fetchJson(createWrite(caller, "POST", path, UUID.randomUUID().toString(), body)));
+        return getOutcome(api.fetchJson(
+                createWrite(caller, "POST", path, UUID.randomUUID().toString(), body)));
     }
 
     /** Returns the reason of a compensated transfer, and the state of any other. */
@@ -345,17 +375,21 @@ abstract class StoredStateChecks {
 
     /** Returns the transfers after {@code cursor} by id, and fails on a duplicate. */
     private static Map<String, JsonNode> readEvents(ApiClient site, String caller, String cursor) throws Exception {
-        List<JsonNode> lines = site.sendSuccessfully(createGet(caller, "/v1/events?follow=false&cursor=" + cursor)).lines();
+        List<JsonNode> lines = site.sendSuccessfully(createGet(caller, "/v1/events?follow=false&cursor=" + cursor))
+                .lines();
         assertThat(lines).noneMatch(line -> line.has("error"));
         return lines.stream()
                 .filter(line -> line.has("transfer"))
                 .collect(Collectors.toMap(line -> line.at("/transfer/id").asText(), line -> line.get("transfer")));
     }
 
-    private static <T, R> List<R> mapConcurrently(Collection<T> inputs, ThrowingFunction<T, R> function) throws Exception {
+    private static <T, R> List<R> mapConcurrently(Collection<T> inputs, ThrowingFunction<T, R> function)
+            throws Exception {
         List<R> results = new ArrayList<>();
         try (ExecutorService executor = Executors.newFixedThreadPool(CONCURRENT_REQUEST_COUNT)) {
-            List<Callable<R>> tasks = inputs.stream().<Callable<R>>map(input -> () -> function.apply(input)).toList();
+            List<Callable<R>> tasks = inputs.stream()
+                    .<Callable<R>>map(input -> () -> function.apply(input))
+                    .toList();
             for (Future<R> result : executor.invokeAll(tasks)) {
                 results.add(result.get());
             }
