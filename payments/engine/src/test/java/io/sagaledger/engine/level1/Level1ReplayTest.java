@@ -40,7 +40,7 @@ class Level1ReplayTest {
     private static final HexFormat HEX = HexFormat.of();
     private static final String EMPTY_FIELD = "-";
 
-    /** A log entry with the {@code record} and {@code message} lines that it produced. */
+    /** A log entry with the transcript lines of its outputs. */
     private record RecordedEntry(LogEntry entry, List<String> records, List<String> messages) {}
 
     private record RecordedSnapshot(LogPosition position, long nextOffset, List<byte[]> chunks) {}
