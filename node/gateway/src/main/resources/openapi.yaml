@@ -305,6 +305,7 @@ paths:
                   key_hash_seed: {type: string}
                   shard_count: {type: integer}
                   heap_bytes: {type: integer, format: int64, description: The node's maximum heap.}
+                  configuration: {type: object, additionalProperties: true, description: The keys of the node's configuration file that a backup records.}
                   replicas:
                     type: array
                     items:

@@ -1,5 +1,6 @@
 package io.sagaledger.cli;
 
+import io.sagaledger.server.config.NodeConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -68,6 +69,7 @@ class BackupTest {
     private SagaledgerClient client;
     private ApiCaller operator;
     private Path backupDirectory;
+    private NodeConfig sourceConfig;
     private List<Transfer> acknowledgedBeforeBackup;
     private Transfer approvingHold;
     private JsonNode participants;
@@ -83,8 +85,18 @@ class BackupTest {
         backupDirectory = directory.resolve("backup");
         startApprovalEndpoint();
         // WAN delays keep messages in the channels at the cut.
-        startCluster(LocalCluster.create(
-                directory.resolve("source"), new ClusterOptions(1, SHARD_COUNT, NetworkProfile.WAN)));
+        LocalCluster source = LocalCluster.create(
+                directory.resolve("source"), new ClusterOptions(1, SHARD_COUNT, NetworkProfile.WAN));
+        Files.writeString(source.getConfigFile(), Files.readString(source.getConfigFile()).replace("worker_threads: 2", "worker_threads: 3") + """
+                retention_hours: 720
+                approval_hosts: any
+                witness_directory: ../witnesses
+                limits:
+                  max_body_bytes: 70000
+                tuning: {audit_interval_s: 45}
+                """);
+        sourceConfig = ConfigLoader.loadConfig(source.getConfigFile(), 0, null);
+        startCluster(source);
         createContent();
         cursorBeforeBackup = readCurrentCursor();
         backUpUnderLoad();
@@ -167,6 +179,22 @@ class BackupTest {
     void restrictsApprovalCallsOfLocalRestoreToLoopbackHosts() {
         assertThat(ConfigLoader.loadConfig(cluster.getConfigFile(), 0, null).approvalHosts())
                 .isEqualTo(ApprovalHosts.LOOPBACK);
+    }
+
+    @Test
+    void carriesConfigurationExceptThatOfTheSourceHosts(@TempDir Path directory) throws IOException {
+        assertThat(Main.executeCommand("restore", "--backup=" + backupDirectory, "--directory=" + directory, "--nodes-per-site=1", "--hosts=a.example", "--no-tls"))
+                .isZero();
+
+        Path file = directory.resolve("s1n1/sagaledger.yaml");
+        NodeConfig restored = ConfigLoader.loadConfig(file, 0, null);
+        assertThat(restored).usingRecursiveComparison()
+                .comparingOnlyFields("retentionMillis", "approvalHosts", "limits", "tuning", "cluster.workerCount")
+                .isEqualTo(sourceConfig);
+        assertThat(restored.cluster().workerCount()).isEqualTo(3);
+        assertThat(restored.peerProxy()).isNull();
+        assertThat(restored.witnessDirectory()).isEqualTo(Path.of("/dev/shm"));
+        assertThat(file).content().contains("# The source cluster had witness_directory: \"../witnesses\"");
     }
 
     @Test

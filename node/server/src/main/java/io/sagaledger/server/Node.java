@@ -129,7 +129,7 @@ public final class Node implements AutoCloseable {
                 metrics,
                 Stream.of(
                                 ConsoleRoutes.createRoutes(latencies),
-                                new BackupRoutes(config.cluster(), threads.workers).createRoutes(),
+                                new BackupRoutes(config, threads.workers).createRoutes(),
                                 new ClusterRoutes(config, membership, threads.placement, threads.consensus)
                                         .createRoutes())
                         .flatMap(List::stream)

@@ -50,7 +50,8 @@ public final class LocalCluster implements AutoCloseable {
         LocalCluster cluster = new LocalCluster(Files.createDirectories(directory), options.assignPorts());
         cluster.initializeNodes("restore", "--backup=" + backupDirectory.toAbsolutePath());
         // The backup's participants have the approval URLs and signing secrets of a cluster that may still run.
-        Files.writeString(cluster.getConfigFile(), "approval_hosts: loopback\n", StandardOpenOption.APPEND);
+        String config = Files.readString(cluster.getConfigFile()).replaceAll("(?m)^approval_hosts:.*\n", "");
+        Files.writeString(cluster.getConfigFile(), config + "approval_hosts: loopback\n");
         return cluster;
     }
 

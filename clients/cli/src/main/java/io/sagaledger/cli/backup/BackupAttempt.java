@@ -1,5 +1,7 @@
 package io.sagaledger.cli.backup;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.Objects;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sagaledger.client.ClientConfig;
 import io.sagaledger.client.admin.AdminClient;
@@ -34,7 +36,7 @@ final class BackupAttempt implements AutoCloseable {
     private static final int CONCURRENT_SHARDS = 8;
     private static final long RENEWAL_INTERVAL_SECONDS = BackupSource.IDLE_TIMEOUT.toSeconds() / 6;
 
-    /** The answer of one node to {@code GET /v1/backup}, and the selected replicas. */
+    /** The answer of the first node to {@code GET /v1/backup}, and the selected replicas. */
     private record Selection(JsonNode cluster, Map<Integer, URI> nodesByShard, long maxCutNumber) {}
 
     @FunctionalInterface
@@ -77,12 +79,14 @@ final class BackupAttempt implements AutoCloseable {
                     TimeUnit.SECONDS);
             runOnAllShards(download -> files.putAll(download.copyFiles(outputDirectory, clusterId, limiter)), true);
         }
+        // A node of format 1 reports no configuration, and its own release must be able to restore the backup.
+        ObjectNode configuration = cluster.get("configuration") instanceof ObjectNode reported ? reported : null;
         return new BackupManifest(
-                BackupManifest.FORMAT_VERSION,
+                configuration == null ? BackupManifest.OLDEST_FORMAT_VERSION : BackupManifest.FORMAT_VERSION,
                 clusterId,
                 cluster.path("key_hash_seed").asText(),
                 cluster.path("shard_count").asInt(),
-                startedAt.toString(),
+                startedAt.toString(), configuration,
                 files);
     }
 
@@ -94,9 +98,10 @@ final class BackupAttempt implements AutoCloseable {
         JsonNode description = null;
         for (URI node : nodes) {
             try {
-                description = describeNode(node);
-                selector.addNode(node, description);
-                for (JsonNode replica : description.path("replicas")) {
+                JsonNode nodeDescription = describeNode(node);
+                description = Objects.requireNonNullElse(description, nodeDescription);
+                selector.addNode(node, nodeDescription);
+                for (JsonNode replica : nodeDescription.path("replicas")) {
                     maxCutNumber = Math.max(maxCutNumber, replica.path("cut").asLong());
                 }
                 if (selector.getAssignedCount() == getGroupCount(description)) {

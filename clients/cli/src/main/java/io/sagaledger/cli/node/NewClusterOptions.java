@@ -1,5 +1,8 @@
 package io.sagaledger.cli.node;
 
+import io.sagaledger.server.config.CarriedSettings;
+import java.util.Objects;
+import picocli.CommandLine;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.server.config.ClusterIdentity;
 import io.sagaledger.server.config.ClusterInitializer;
@@ -26,8 +29,9 @@ public final class NewClusterOptions {
     @Option(names = "--nodes-per-site", paramLabel = "N", description = "Nodes in each of the five sites.")
     private int nodesPerSite = 3;
 
-    @Option(names = "--worker-threads", paramLabel = "N", description = "Shard worker threads of each node.")
-    private int workerCount = ClusterIdentity.DEFAULT_WORKERS;
+    @Option(names = "--worker-threads", paramLabel = "N", description = "Shard worker threads of each node. Default: " + ClusterIdentity.DEFAULT_WORKERS + ", or that of the backup.",
+ showDefaultValue = CommandLine.Help.Visibility.NEVER)
+    private @Nullable Integer workerCount;
 
     @Option(
             names = "--base-port",
@@ -51,7 +55,8 @@ public final class NewClusterOptions {
     /** Creates the cluster and prints how to start it. */
     public void createCluster(int shardCount, ClusterInitializer.@Nullable InitialData initialData)
             throws IOException, GeneralSecurityException {
-        InitOptions options = new InitOptions(nodesPerSite, shardCount, workerCount, basePort, hosts, tls, proxyPort);
+        CarriedSettings carried = initialData == null ? CarriedSettings.createEmpty() : initialData.getCarriedSettings();
+        InitOptions options = new InitOptions(nodesPerSite, shardCount, Objects.requireNonNullElse(workerCount, carried.getWorkerCount()), basePort, hosts, tls, proxyPort);
         ClusterInitializer.initializeCluster(directory, options, initialData);
         System.out.printf(
                 "Created %d nodes with %d shards, TLS %s.%n",

@@ -1,5 +1,8 @@
 package io.sagaledger.server.backup;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -27,22 +30,24 @@ import java.util.Map;
  * The file that completes a backup. It is written last, once all other files are durable and verified.
  *
  * @param startedAt an RFC 3339 time; the backup has every write acknowledged before it
+ * @param configuration the {@link io.sagaledger.server.config.CarriedSettings} of one node; null in format 1
  * @param files by name
  */
 public record BackupManifest(
         int formatVersion,
-        String clusterId,
-        String keyHashSeed,
+        @JsonProperty(required = true) String clusterId,
+        @JsonProperty(required = true) String keyHashSeed,
         int shardCount,
-        String startedAt,
-        Map<String, FileSummary> files) {
+        @JsonProperty(required = true) String startedAt,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ObjectNode configuration,
+        @JsonProperty(required = true) Map<String, FileSummary> files) {
     public static final String FILE_NAME = "manifest.json";
-    public static final int FORMAT_VERSION = 1;
+    public static final int FORMAT_VERSION = 2;
+    public static final int OLDEST_FORMAT_VERSION = 1;
 
     private static final String CHECKSUM_FIELD = "manifest_sha256";
     private static final ObjectMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-            .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
             .build();
 
     public record FileSummary(long bytes, String sha256) {
@@ -68,9 +73,10 @@ public record BackupManifest(
                     || !root.remove(CHECKSUM_FIELD).asText().equals(computeChecksum(root))) {
                 throw new IOException("backup file=%s is damaged: %s does not match".formatted(file, CHECKSUM_FIELD));
             }
-            if (root.path("format_version").asInt() != FORMAT_VERSION) {
-                throw new IOException("backup file=%s has format_version=%s, but this release supports %d"
-                        .formatted(file, root.path("format_version"), FORMAT_VERSION));
+            int version = root.path("format_version").asInt();
+            if (version < OLDEST_FORMAT_VERSION || version > FORMAT_VERSION) {
+                throw new IOException("backup file=%s has format_version=%s, but this release supports %d to %d"
+                        .formatted(file, root.path("format_version"), OLDEST_FORMAT_VERSION, FORMAT_VERSION));
             }
             return MAPPER.treeToValue(root, BackupManifest.class);
         } catch (JacksonException error) {

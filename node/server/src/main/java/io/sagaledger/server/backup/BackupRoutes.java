@@ -1,5 +1,7 @@
 package io.sagaledger.server.backup;
 
+import io.sagaledger.server.config.CarriedSettings;
+import io.sagaledger.server.config.NodeConfig;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -40,11 +42,13 @@ public final class BackupRoutes {
     private record BackupRequest(int shard, long cutNumber, Map<String, String> parameters) {}
 
     private final ClusterIdentity cluster;
+    private final CarriedSettings carriedSettings;
     private final Topology topology;
     private final List<? extends Mailbox<ShardHost>> workers;
 
-    public BackupRoutes(ClusterIdentity cluster, List<? extends Mailbox<ShardHost>> workers) {
-        this.cluster = cluster;
+    public BackupRoutes(NodeConfig config, List<? extends Mailbox<ShardHost>> workers) {
+        this.cluster = config.cluster();
+        this.carriedSettings = config.carriedSettings();
         this.topology = cluster.createInitialTopology();
         this.workers = workers;
     }
@@ -68,6 +72,7 @@ public final class BackupRoutes {
                 .put("key_hash_seed", HexFormat.of().toHexDigits(cluster.keyHashSeed()))
                 .put("shard_count", cluster.shardCount())
                 .put("heap_bytes", Runtime.getRuntime().maxMemory());
+        body.set("configuration", carriedSettings.values());
         CompletableFuture<ArrayNode> replicas = CompletableFuture.completedFuture(body.putArray("replicas"));
         for (Mailbox<ShardHost> worker : workers) {
             replicas = replicas.thenCompose(list -> worker.postQuery(host -> addServingReplicas(host, list)));

@@ -1,5 +1,7 @@
 package io.sagaledger.server.backup;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sagaledger.server.config.CarriedSettings;
 import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.engine.SagaConfig;
@@ -75,6 +77,12 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
     @Override
     public RestorePoint getRestorePoint() {
         return new RestorePoint(manifest.clusterId(), List.copyOf(historyEndOffsets.subList(0, sharding.shardCount())));
+    }
+
+    @Override
+    public CarriedSettings getCarriedSettings() {
+        ObjectNode configuration = manifest.configuration();
+        return configuration == null ? CarriedSettings.createEmpty() : new CarriedSettings(configuration);
     }
 
     @Override

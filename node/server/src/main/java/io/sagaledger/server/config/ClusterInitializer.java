@@ -41,6 +41,8 @@ public final class ClusterInitializer {
 
         RestorePoint getRestorePoint();
 
+        CarriedSettings getCarriedSettings();
+
         /** Adds the replicas of {@code node} to its formatted data directory. */
         void writeReplicas(ClusterIdentity cluster, int node, StorageFileSystem fileSystem) throws IOException;
     }
@@ -174,6 +176,9 @@ public final class ClusterInitializer {
             RestorePoint restorePoint = initialData.getRestorePoint();
             text.append("restored_from: {cluster_id: \"%s\", history_end_offsets: %s}\n"
                     .formatted(restorePoint.sourceClusterId(), restorePoint.endOffsets()));
+            CarriedSettings carried = initialData.getCarriedSettings();
+            carried.formatPortableSettings().forEach(line -> text.append(line).append('\n'));
+            carried.formatHostSettings().forEach(line -> text.append("# The source cluster had ").append(line).append('\n'));
         }
         if (options.proxyPort() != null) {
             text.append("peer_proxy: \"127.0.0.1:%s\"\n".formatted(options.proxyPort()));

@@ -115,7 +115,8 @@ public final class ConfigLoader {
                 parseApprovalHosts(root),
                 usesTls ? root.getSection("tls", tls -> parseTls(tls, nodeDirectory)) : null,
                 root.getSection("limits", ConfigLoader::parseLimits),
-                root.getSection("tuning", ConfigLoader::parseTuning));
+                root.getSection("tuning", ConfigLoader::parseTuning),
+ CarriedSettings.selectFrom(root.getMapping()));
     }
 
     private static ClusterIdentity parseIdentity(ConfigSection root) {

@@ -1,5 +1,6 @@
 package io.sagaledger.server.config;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BooleanNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -12,23 +13,27 @@ import java.util.stream.IntStream;
 /** One YAML mapping. It records which keys were read, so that the remaining ones can be reported as unknown. */
 final class ConfigSection {
     private final String path;
-    private final JsonNode mapping;
+    private final ObjectNode mapping;
     private final Set<String> knownKeys = new TreeSet<>();
 
-    private ConfigSection(String path, JsonNode mapping) {
+    private ConfigSection(String path, ObjectNode mapping) {
         this.path = path;
         this.mapping = mapping;
     }
 
     /** Applies {@code parser} to the mapping at {@code path}, which is empty for the root, and rejects keys it did not read. */
     static <T> T parseMapping(String path, JsonNode mapping, Function<ConfigSection, T> parser) {
-        if (!mapping.isObject()) {
+        if (!(mapping instanceof ObjectNode object)) {
             throw new ConfigException((path.isEmpty() ? "the file" : path) + " must be a YAML mapping");
         }
-        ConfigSection section = new ConfigSection(path, mapping);
+        ConfigSection section = new ConfigSection(path, object);
         T result = parser.apply(section);
         mapping.fieldNames().forEachRemaining(section::checkKnownKey);
         return result;
+    }
+
+    ObjectNode getMapping() {
+        return mapping;
     }
 
     boolean hasKey(String key) {

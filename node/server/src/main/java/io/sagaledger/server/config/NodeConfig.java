@@ -29,7 +29,8 @@ public record NodeConfig(
         ApprovalHosts approvalHosts,
         @Nullable TlsFiles tls,
         GatewayLimits limits,
-        Tuning tuning) {
+        Tuning tuning,
+ CarriedSettings carriedSettings) {
     public NodeConfig {
         if (witnessDirectory.normalize().startsWith(dataDirectory.normalize())) {
             throw new ConfigException(
