@@ -32,11 +32,16 @@ record BloomFilter(long[] words) {
         return matchesBlock(block, 0, fingerprint);
     }
 
+    /** Reads both cache lines that the block of {@code fingerprint} can span. The result has no meaning. */
+    long prefetchBlock(long fingerprint) {
+        int blockStart = getBlockStart(fingerprint, words.length);
+        return words[blockStart] + words[blockStart + WORDS_PER_BLOCK - 1];
+    }
+
     boolean mightContain(long fingerprint) {
         return matchesBlock(words, getBlockStart(fingerprint, words.length), fingerprint);
     }
 
-    /** Has no branch on the loaded words, so that the cache misses of several filters overlap. */
     private static boolean matchesBlock(long[] words, int blockStart, long fingerprint) {
         long bitIndexes = Fingerprints.mixBits(fingerprint);
         long match = 1;

@@ -25,6 +25,10 @@ public final class IndexView {
     /** The end of the newest history range that is not indexed, or 0. */
     private final long unindexedEndOffset;
 
+    /** Keeps the compiler from eliminating the prefetch of {@link #mightContain}. */
+    @SuppressWarnings("unused")
+    private long prefetchSink;
+
     /** {@code firstKeyOffset} is the offset below which all keys have expired. */
     IndexView(List<RecentKeys> tables, List<Run> runs, long unindexedEndOffset, long firstKeyOffset) {
         this.tables = tables.toArray(RecentKeys[]::new);
@@ -52,6 +56,13 @@ public final class IndexView {
     /** Returns false if no unexpired key has {@code keyHash}. Uses memory only. */
     boolean mightContain(long keyHash) {
         long fingerprint = Fingerprints.computeFingerprint(keyHash);
+        // A loop this short lets the cache misses of all filters overlap (journal/key-index.md).
+        long sum = 0;
+        for (BloomFilter filter : filters) {
+            sum += filter.prefetchBlock(fingerprint);
+        }
+        prefetchSink = sum;
+
         boolean found = !coveredInMemory;
         for (BloomFilter filter : filters) {
             found |= filter.mightContain(fingerprint);
