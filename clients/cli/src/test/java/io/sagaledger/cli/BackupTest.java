@@ -1,6 +1,5 @@
 package io.sagaledger.cli;
 
-import io.sagaledger.server.config.NodeConfig;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +18,7 @@ import io.sagaledger.devcluster.NetworkProfile;
 import io.sagaledger.server.backup.ClusterRestorer;
 import io.sagaledger.server.config.ApprovalHosts;
 import io.sagaledger.server.config.ConfigLoader;
+import io.sagaledger.server.config.NodeConfig;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -87,7 +87,9 @@ class BackupTest {
         // WAN delays keep messages in the channels at the cut.
         LocalCluster source = LocalCluster.create(
                 directory.resolve("source"), new ClusterOptions(1, SHARD_COUNT, NetworkProfile.WAN));
-        Files.writeString(source.getConfigFile(), Files.readString(source.getConfigFile()).replace("worker_threads: 2", "worker_threads: 3") + """
+        Files.writeString(
+                source.getConfigFile(),
+                Files.readString(source.getConfigFile()).replace("worker_threads: 2", "worker_threads: 3") + """
                 retention_hours: 720
                 approval_hosts: any
                 witness_directory: ../witnesses
@@ -183,12 +185,19 @@ class BackupTest {
 
     @Test
     void carriesConfigurationExceptThatOfTheSourceHosts(@TempDir Path directory) throws IOException {
-        assertThat(Main.executeCommand("restore", "--backup=" + backupDirectory, "--directory=" + directory, "--nodes-per-site=1", "--hosts=a.example", "--no-tls"))
+        assertThat(Main.executeCommand(
+                        "restore",
+                        "--backup=" + backupDirectory,
+                        "--directory=" + directory,
+                        "--nodes-per-site=1",
+                        "--hosts=a.example",
+                        "--no-tls"))
                 .isZero();
 
         Path file = directory.resolve("s1n1/sagaledger.yaml");
         NodeConfig restored = ConfigLoader.loadConfig(file, 0, null);
-        assertThat(restored).usingRecursiveComparison()
+        assertThat(restored)
+                .usingRecursiveComparison()
                 .comparingOnlyFields("retentionMillis", "approvalHosts", "limits", "tuning", "cluster.workerCount")
                 .isEqualTo(sourceConfig);
         assertThat(restored.cluster().workerCount()).isEqualTo(3);

@@ -1,8 +1,7 @@
 package io.sagaledger.cli.backup;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.Objects;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sagaledger.client.ClientConfig;
 import io.sagaledger.client.admin.AdminClient;
 import io.sagaledger.client.admin.AdminRequest;
@@ -17,6 +16,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -86,7 +86,8 @@ final class BackupAttempt implements AutoCloseable {
                 clusterId,
                 cluster.path("key_hash_seed").asText(),
                 cluster.path("shard_count").asInt(),
-                startedAt.toString(), configuration,
+                startedAt.toString(),
+                configuration,
                 files);
     }
 

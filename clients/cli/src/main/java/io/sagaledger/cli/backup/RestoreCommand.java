@@ -33,9 +33,11 @@ public final class RestoreCommand implements Callable<Integer> {
                 "Verified the backup of cluster %s from %s. Epochs continue above %d.%n",
                 manifest.clusterId(), manifest.startedAt(), restorer.getEpoch());
         if (manifest.configuration() == null) {
-            System.out.println("This backup does not record the configuration. Copy limits, tuning and other keys from the old file.");
+            System.out.println(
+                    "This backup does not record the configuration. Copy limits, tuning and other keys from the old file.");
         }
-        restorer.getCarriedSettings().formatHostSettings()
+        restorer.getCarriedSettings()
+                .formatHostSettings()
                 .forEach(line -> System.out.println("Not applied, because it describes the source's hosts: " + line));
         cluster.createCluster(manifest.shardCount(), restorer);
         return 0;

@@ -1,9 +1,7 @@
 package io.sagaledger.cli.node;
 
-import io.sagaledger.server.config.CarriedSettings;
-import java.util.Objects;
-import picocli.CommandLine;
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.server.config.CarriedSettings;
 import io.sagaledger.server.config.ClusterIdentity;
 import io.sagaledger.server.config.ClusterInitializer;
 import io.sagaledger.server.config.InitOptions;
@@ -11,7 +9,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
 /** The options that {@code init} and {@code restore} share. */
@@ -29,8 +29,12 @@ public final class NewClusterOptions {
     @Option(names = "--nodes-per-site", paramLabel = "N", description = "Nodes in each of the five sites.")
     private int nodesPerSite = 3;
 
-    @Option(names = "--worker-threads", paramLabel = "N", description = "Shard worker threads of each node. Default: " + ClusterIdentity.DEFAULT_WORKERS + ", or that of the backup.",
- showDefaultValue = CommandLine.Help.Visibility.NEVER)
+    @Option(
+            names = "--worker-threads",
+            paramLabel = "N",
+            description = "Shard worker threads of each node. Default: " + ClusterIdentity.DEFAULT_WORKERS
+                    + ", or that of the backup.",
+            showDefaultValue = CommandLine.Help.Visibility.NEVER)
     private @Nullable Integer workerCount;
 
     @Option(
@@ -55,8 +59,16 @@ public final class NewClusterOptions {
     /** Creates the cluster and prints how to start it. */
     public void createCluster(int shardCount, ClusterInitializer.@Nullable InitialData initialData)
             throws IOException, GeneralSecurityException {
-        CarriedSettings carried = initialData == null ? CarriedSettings.createEmpty() : initialData.getCarriedSettings();
-        InitOptions options = new InitOptions(nodesPerSite, shardCount, Objects.requireNonNullElse(workerCount, carried.getWorkerCount()), basePort, hosts, tls, proxyPort);
+        CarriedSettings carried =
+                initialData == null ? CarriedSettings.createEmpty() : initialData.getCarriedSettings();
+        InitOptions options = new InitOptions(
+                nodesPerSite,
+                shardCount,
+                Objects.requireNonNullElse(workerCount, carried.getWorkerCount()),
+                basePort,
+                hosts,
+                tls,
+                proxyPort);
         ClusterInitializer.initializeCluster(directory, options, initialData);
         System.out.printf(
                 "Created %d nodes with %d shards, TLS %s.%n",

@@ -1,7 +1,5 @@
 package io.sagaledger.server.backup;
 
-import io.sagaledger.server.config.CarriedSettings;
-import io.sagaledger.server.config.NodeConfig;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -14,7 +12,9 @@ import io.sagaledger.replica.ShardExport;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.replica.cut.BackupSource;
 import io.sagaledger.replica.host.ShardHost;
+import io.sagaledger.server.config.CarriedSettings;
 import io.sagaledger.server.config.ClusterIdentity;
+import io.sagaledger.server.config.NodeConfig;
 import io.sagaledger.server.thread.Mailbox;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;

@@ -1,7 +1,6 @@
 package io.sagaledger.server.backup;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.sagaledger.server.config.CarriedSettings;
 import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.engine.SagaConfig;
@@ -9,6 +8,7 @@ import io.sagaledger.engine.runtime.RestoredState;
 import io.sagaledger.gateway.HistoryOrigin.RestorePoint;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.replica.machine.Sharding;
+import io.sagaledger.server.config.CarriedSettings;
 import io.sagaledger.server.config.ClusterIdentity;
 import io.sagaledger.server.config.ClusterInitializer;
 import io.sagaledger.storage.backup.ShardArchive;

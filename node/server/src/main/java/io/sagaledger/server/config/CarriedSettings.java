@@ -14,7 +14,8 @@ import java.util.Set;
 public record CarriedSettings(ObjectNode values) {
     private static final String WORKER_THREADS = "worker_threads";
     private static final String TLS = "tls";
-    private static final Set<String> GENERATED_TLS_FILES = Set.of(TlsFiles.CA_CERTIFICATE_FILE, TlsFiles.CERTIFICATE_FILE, TlsFiles.PRIVATE_KEY_FILE);
+    private static final Set<String> GENERATED_TLS_FILES =
+            Set.of(TlsFiles.CA_CERTIFICATE_FILE, TlsFiles.CERTIFICATE_FILE, TlsFiles.PRIVATE_KEY_FILE);
 
     /** The keys that every new cluster gets from {@code init} or from its own field of the manifest. */
     private static final Set<String> IDENTITY_KEYS = Set.of(
@@ -54,7 +55,8 @@ public record CarriedSettings(ObjectNode values) {
     /** Returns the other settings as YAML lines, except the worker count, which every configuration states. */
     List<String> formatPortableSettings() {
         return values.propertyStream()
-                .filter(setting -> !isHostKey(setting.getKey()) && !setting.getKey().equals(WORKER_THREADS))
+                .filter(setting ->
+                        !isHostKey(setting.getKey()) && !setting.getKey().equals(WORKER_THREADS))
                 .map(CarriedSettings::formatLine)
                 .toList();
     }

@@ -178,7 +178,10 @@ public final class ClusterInitializer {
                     .formatted(restorePoint.sourceClusterId(), restorePoint.endOffsets()));
             CarriedSettings carried = initialData.getCarriedSettings();
             carried.formatPortableSettings().forEach(line -> text.append(line).append('\n'));
-            carried.formatHostSettings().forEach(line -> text.append("# The source cluster had ").append(line).append('\n'));
+            carried.formatHostSettings()
+                    .forEach(line -> text.append("# The source cluster had ")
+                            .append(line)
+                            .append('\n'));
         }
         if (options.proxyPort() != null) {
             text.append("peer_proxy: \"127.0.0.1:%s\"\n".formatted(options.proxyPort()));

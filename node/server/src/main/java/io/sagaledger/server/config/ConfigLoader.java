@@ -116,7 +116,7 @@ public final class ConfigLoader {
                 usesTls ? root.getSection("tls", tls -> parseTls(tls, nodeDirectory)) : null,
                 root.getSection("limits", ConfigLoader::parseLimits),
                 root.getSection("tuning", ConfigLoader::parseTuning),
- CarriedSettings.selectFrom(root.getMapping()));
+                CarriedSettings.selectFrom(root.getMapping()));
     }
 
     private static ClusterIdentity parseIdentity(ConfigSection root) {

@@ -30,7 +30,7 @@ public record NodeConfig(
         @Nullable TlsFiles tls,
         GatewayLimits limits,
         Tuning tuning,
- CarriedSettings carriedSettings) {
+        CarriedSettings carriedSettings) {
     public NodeConfig {
         if (witnessDirectory.normalize().startsWith(dataDirectory.normalize())) {
             throw new ConfigException(

@@ -113,7 +113,8 @@ public final class KeyIndexBenchmark {
         };
         store.readHistory(
                 reader -> keyHashes.stream()
-                        .allMatch(keyHash -> reader.findByKeyHash(keyHash, Long.MIN_VALUE).size() == expectedRecordCount),
+                        .allMatch(keyHash ->
+                                reader.findByKeyHash(keyHash, Long.MIN_VALUE).size() == expectedRecordCount),
                 correct -> {
                     if (!correct) {
                         onFailure.run();
