@@ -185,6 +185,13 @@
   </build>
 
   <profiles>
+    <!-- Only bin/test needs the generator, which is a large download. -->
+    <profile>
+      <id>generated-clients</id>
+      <modules>
+        <module>tools/generated-client-test</module>
+      </modules>
+    </profile>
     <!-- Error Prone on all code and NullAway on main sources. Any warning fails the build. -->
     <profile>
       <id>lint</id>

@@ -1002,11 +1002,19 @@ components:
         index: {type: integer, format: int64, description: Counts the non-blank lines from 0.}
         status: {type: integer}
         body:
-          oneOf:
-            - $ref: '#/components/schemas/Transfer'
-            - $ref: '#/components/schemas/Account'
-            - $ref: '#/components/schemas/EntryPage'
-            - $ref: '#/components/schemas/Problem'
+          type: object
+          description: >-
+            One of the schemas in BatchBodies. Decode it as a Problem unless status is 200, and otherwise as the result
+            of the line's op.
+    BatchBodies:
+      description: >-
+        BatchResult does not refer to this schema, because the alternatives have no discriminator and generated
+        clients cannot tell them apart.
+      oneOf:
+        - $ref: '#/components/schemas/Transfer'
+        - $ref: '#/components/schemas/Account'
+        - $ref: '#/components/schemas/EntryPage'
+        - $ref: '#/components/schemas/Problem'
     EventLine:
       type: object
       description: Has exactly one property. An error is the last line of its stream.

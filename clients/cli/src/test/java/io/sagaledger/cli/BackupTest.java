@@ -13,6 +13,7 @@ import io.sagaledger.client.NewTransfer;
 import io.sagaledger.client.SagaledgerClient;
 import io.sagaledger.client.Transfer;
 import io.sagaledger.devcluster.ClusterOptions;
+import io.sagaledger.devcluster.FileTrees;
 import io.sagaledger.devcluster.LocalCluster;
 import io.sagaledger.devcluster.NetworkProfile;
 import io.sagaledger.server.backup.ClusterRestorer;
@@ -25,6 +26,7 @@ import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -124,6 +126,27 @@ class BackupTest {
         approvalEndpoint.stop(0);
         cluster.close();
         client.close();
+    }
+
+    @Test
+    void backupAndClusterFilesAreOnlyAccessibleToTheirOwner() throws Exception {
+        List<Path> roots = new ArrayList<>(List.of(
+                backupDirectory, cluster.getConfigFile(), cluster.getDirectory().resolve("cluster.json")));
+        cluster.getNodes().forEach(node -> roots.add(node.dataDirectory()));
+        // A running node could delete a file between the listing and the check.
+        List<String> sites = List.of("s1", "s2", "s3", "s4", "s5");
+        cluster.getFaults().pauseNodes(sites);
+        try {
+            for (Path root : roots) {
+                assertThat(FileTrees.listTree(root))
+                        .allSatisfy(
+                                path -> assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+                                        .as("mode of %s", path)
+                                        .endsWith("------"));
+            }
+        } finally {
+            cluster.getFaults().resumeNodes(sites);
+        }
     }
 
     @Test

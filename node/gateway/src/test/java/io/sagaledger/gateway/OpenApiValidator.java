@@ -47,8 +47,15 @@ final class OpenApiValidator {
     }
 
     private static void checkContent(JsonNode content, JsonNode value) {
-        Schema schema = REGISTRY.getSchema(SchemaLocation.of(
-                "classpath:openapi.yaml" + content.requiredAt("/schema/$ref").asText()));
+        String reference = content.requiredAt("/schema/$ref").asText();
+        checkValue(reference, value);
+        if (reference.endsWith("/BatchResult")) {
+            checkValue("#/components/schemas/BatchBodies", value.get("body"));
+        }
+    }
+
+    private static void checkValue(String reference, JsonNode value) {
+        Schema schema = REGISTRY.getSchema(SchemaLocation.of("classpath:openapi.yaml" + reference));
         assertThat(schema.validate(value)).as("schema violations of %s", value).isEmpty();
     }
 

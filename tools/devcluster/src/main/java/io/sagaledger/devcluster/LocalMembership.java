@@ -10,7 +10,7 @@ public record LocalMembership(LocalCluster cluster) {
     /** Registers and starts nodes without shards, and waits until they are ready. */
     public void addNodes(List<String> nodeIds) throws IOException, InterruptedException {
         for (String nodeId : nodeIds) {
-            registerNode("add-node", nodeId);
+            registerNode("add-node", nodeId, findFreeApiPort());
         }
         cluster.getFaults().restartNodes(nodeIds);
         cluster.waitUntilReady(nodeIds);
@@ -21,22 +21,27 @@ public record LocalMembership(LocalCluster cluster) {
         if (cluster.getNodes().stream().noneMatch(node -> node.id().equals(nodeId))) {
             throw new IllegalArgumentException("node=%s is not in the cluster".formatted(nodeId));
         }
+        int apiPort = findFreeApiPort();
         List<String> targets = List.of(nodeId);
         cluster.getFaults().killNodes(targets);
         cluster.getFaults().wipeNodes(targets);
         cluster.getFaults().deleteWitnesses(targets);
-        registerNode("replace-node", nodeId);
+        registerNode("replace-node", nodeId, apiPort);
         cluster.getFaults().restartNodes(targets);
         cluster.waitUntilReady(targets);
     }
 
-    private void registerNode(String command, String nodeId) throws IOException, InterruptedException {
+    private int findFreeApiPort() throws IOException {
         int apiPort = PORTS_PER_NODE
                 + cluster.getNodes().stream()
                         .mapToInt(node -> node.url().getPort())
                         .max()
                         .orElseThrow();
         PortRanges.checkFree(apiPort);
+        return apiPort;
+    }
+
+    private void registerNode(String command, String nodeId, int apiPort) throws IOException, InterruptedException {
         cluster.runCommand(List.of(
                 "cluster",
                 command,

@@ -6,9 +6,11 @@ import io.sagaledger.client.admin.AdminRequest;
 import io.sagaledger.replica.ShardExport;
 import io.sagaledger.server.backup.BackupManifest;
 import io.sagaledger.storage.backup.ShardArchive;
+import io.sagaledger.storage.file.OwnerOnly;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -87,6 +89,8 @@ final class ShardDownload {
 
     private void copyPart(ShardExport.Part part, long sizeBytes, Path file, RateLimiter limiter)
             throws IOException, InterruptedException {
+        Files.deleteIfExists(file);
+        Files.createFile(file, OwnerOnly.FILE);
         try (FileOutputStream output = new FileOutputStream(file.toFile())) {
             for (long position = 0; position < sizeBytes; position += ShardExport.BLOCK_BYTES) {
                 limiter.acquireBytes((int) Math.min(ShardExport.BLOCK_BYTES, sizeBytes - position));

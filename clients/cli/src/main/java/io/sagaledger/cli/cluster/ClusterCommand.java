@@ -8,7 +8,6 @@ import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.server.config.ClusterDirectory;
 import io.sagaledger.server.config.NodeAddress;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.Objects;
@@ -22,6 +21,8 @@ import picocli.CommandLine.Parameters;
 /** The {@code cluster} commands. Each may be interrupted and repeated. */
 @Command(name = "cluster", description = "Add, replace, drain and remove nodes, and move shards between them.")
 public final class ClusterCommand {
+    private static final int DEFAULT_API_PORT = 7100;
+
     static final class AddressOptions {
         @Parameters(paramLabel = "NODE", description = "The node's id, such as s1n4.")
         private String node;
@@ -33,15 +34,23 @@ public final class ClusterCommand {
                 description = "The machine's name or IP address.")
         private String host;
 
-        @Option(names = "--api-port", paramLabel = "PORT", description = "Default: ${DEFAULT-VALUE}.")
-        private int apiPort = 7100;
+        @Option(
+                names = "--api-port",
+                paramLabel = "PORT",
+                description = "Default: the node's current port, or " + DEFAULT_API_PORT + " for a new node.")
+        private @Nullable Integer apiPort;
 
-        @Option(names = "--peer-port", paramLabel = "PORT", description = "Default: the API port plus 1.")
+        @Option(
+                names = "--peer-port",
+                paramLabel = "PORT",
+                description = "Default: the node's current port if its API port stays, otherwise the API port plus 1.")
         private @Nullable Integer peerPort;
 
-        NodeAddress createAddress() {
+        NodeAddress createAddress(int currentApiPort, int currentPeerPort) {
+            int newApiPort = Objects.requireNonNullElse(apiPort, currentApiPort);
+            int defaultPeerPort = newApiPort == currentApiPort ? currentPeerPort : newApiPort + 1;
             return NodeAddress.createValidated(
-                    NodeIds.parse(node), host, apiPort, Objects.requireNonNullElse(peerPort, apiPort + 1));
+                    NodeIds.parse(node), host, newApiPort, Objects.requireNonNullElse(peerPort, defaultPeerPort));
         }
     }
 
@@ -73,18 +82,22 @@ public final class ClusterCommand {
             description = "Write the directory of a new node, and register the node without shards.")
     void addNode(@Mixin ConnectionOptions connection, @Mixin AddressOptions options)
             throws IOException, InterruptedException, GeneralSecurityException {
-        NodeAddress address = options.createAddress();
+        NodeAddress address = options.createAddress(DEFAULT_API_PORT, DEFAULT_API_PORT + 1);
         ClusterDirectory directory = new ClusterDirectory(connection.getClusterDirectory());
-        Optional<NodeAddress> listedAddress = directory.findAddress(address.node());
         try (ClusterClient client = new ClusterClient(connection.createConfig())) {
-            if (findNode(client, options.node).isEmpty()) {
-                directory.putNode(address);
-            } else if (!listedAddress.equals(Optional.of(address))) {
+            Optional<ClusterClient.Node> existing = findNode(client, options.node);
+            if (existing.isPresent() && !hasAddress(existing.get(), address)) {
                 throw new IllegalArgumentException(
                         "node=%s exists at another address; use replace-node".formatted(options.node));
             }
-            registerNode(client, directory, address);
+            // An earlier run may have ended between the registration and the files.
+            if (existing.isEmpty() || directory.findAddress(address.node()).isEmpty()) {
+                ClusterDirectory.Change change = directory.prepareNode(address);
+                client.putNode(address);
+                change.writeFiles();
+            }
         }
+        printNextSteps(directory, address);
     }
 
     @Command(
@@ -92,14 +105,25 @@ public final class ClusterCommand {
             description = "Write a new directory for a dead node, and register its new address.")
     void replaceNode(@Mixin ConnectionOptions connection, @Mixin AddressOptions options)
             throws IOException, InterruptedException, GeneralSecurityException {
-        NodeAddress address = options.createAddress();
         ClusterDirectory directory = new ClusterDirectory(connection.getClusterDirectory());
         try (ClusterClient client = new ClusterClient(connection.createConfig())) {
-            if (client.findLocalState(getNode(client, options.node)).isPresent()) {
+            ClusterClient.Node node = getNode(client, options.node);
+            NodeAddress address = options.createAddress(node.apiPort(), node.peerPort());
+            if (client.findLocalState(node).isPresent()) {
                 throw new IllegalArgumentException("node=%s still runs; stop it first".formatted(options.node));
             }
-            directory.putNode(address);
-            registerNode(client, directory, address);
+            ClusterDirectory.Change change = directory.prepareNode(address);
+            try {
+                client.putNode(address);
+            } catch (IOException failure) {
+                // A cluster that has lost its quorum regains it only through nodes at their registered addresses.
+                if (!hasAddress(node, address)) {
+                    throw failure;
+                }
+                System.err.println("The address is unchanged, so it needs no confirmation: " + failure.getMessage());
+            }
+            change.writeFiles();
+            printNextSteps(directory, address);
         }
     }
 
@@ -110,9 +134,9 @@ public final class ClusterCommand {
             @Mixin ConnectionOptions connection,
             @Mixin MoveOptions options,
             @Parameters(paramLabel = "NODE") String node)
-            throws IOException, InterruptedException {
+            throws IOException, InterruptedException, GeneralSecurityException {
         int nodeId = NodeIds.parse(node);
-        Path directory = connection.getClusterDirectory();
+        ClusterDirectory.Change change = new ClusterDirectory(connection.getClusterDirectory()).prepareRemoval(nodeId);
         try (ClusterClient client = new ClusterClient(connection.createConfig())) {
             if (findNode(client, node).isPresent()) {
                 new MoveRunner(client, options.concurrency)
@@ -122,7 +146,7 @@ public final class ClusterCommand {
             }
             client.removeNode(node);
         }
-        new ClusterDirectory(directory).removeNode(nodeId);
+        change.writeFiles();
         System.out.printf("%s is not in the cluster. Stop its process and delete its data directory.%n", node);
     }
 
@@ -236,12 +260,20 @@ public final class ClusterCommand {
         System.out.printf("%s is %s.%n", target, drained ? "drained" : "in service");
     }
 
-    private static void registerNode(ClusterClient client, ClusterDirectory directory, NodeAddress address)
-            throws IOException, InterruptedException {
-        client.putNode(address);
+    private static boolean hasAddress(ClusterClient.Node node, NodeAddress address) {
+        return node.host().equals(address.host())
+                && node.apiPort() == address.apiPort()
+                && node.peerPort() == address.peerPort();
+    }
+
+    private static void printNextSteps(ClusterDirectory directory, NodeAddress address) {
         System.out.printf(
-                "Registered %s. Move %s to %s and start the node there.%n",
-                NodeIds.format(address.node()), directory.getNodeDirectory(address.node()), address.host());
+                "%s has api_port=%d and peer_port=%d. Move %s to %s and start the node there.%n",
+                NodeIds.format(address.node()),
+                address.apiPort(),
+                address.peerPort(),
+                directory.getNodeDirectory(address.node()),
+                address.host());
         if (directory.needsSuppliedCertificate()) {
             System.out.println("The cluster directory has no ca.key: supply the node's TLS files before starting it.");
         }

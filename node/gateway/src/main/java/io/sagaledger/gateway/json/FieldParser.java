@@ -17,6 +17,7 @@ import java.util.Arrays;
  */
 public final class FieldParser {
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+    private static final byte[] NULL_LITERAL = {'n', 'u', 'l', 'l'};
     private static final String LIMITS_PREFIX = Field.LIMITS.getName() + ".";
 
     private final JsonFactory factory = new JsonFactory();
@@ -31,6 +32,10 @@ public final class FieldParser {
         }
         if (contentStart == contentEnd) {
             return false;
+        }
+        // Generated clients send an omitted optional body as null.
+        if (Arrays.equals(bytes, contentStart, contentEnd, NULL_LITERAL, 0, NULL_LITERAL.length)) {
+            return true;
         }
         try {
             readRootObject(bytes, contentStart, contentEnd, fields);

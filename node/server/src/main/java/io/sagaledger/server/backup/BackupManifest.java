@@ -11,6 +11,7 @@ import io.sagaledger.replica.ShardExport;
 import io.sagaledger.replica.machine.Sharding;
 import io.sagaledger.storage.backup.ShardArchive;
 import io.sagaledger.storage.file.LocalFileSystem;
+import io.sagaledger.storage.file.OwnerOnly;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -88,9 +89,8 @@ public record BackupManifest(
         root.put(CHECKSUM_FIELD, computeChecksum(root));
         String temporaryName = FILE_NAME + ".tmp";
         Files.writeString(
-                directory.resolve(temporaryName),
+                Files.createFile(directory.resolve(temporaryName), OwnerOnly.FILE),
                 root.toPrettyString() + "\n",
-                StandardOpenOption.CREATE_NEW,
                 StandardOpenOption.SYNC);
         LocalFileSystem fileSystem = new LocalFileSystem(directory);
         // The entries of the other files must be durable before that of the manifest.

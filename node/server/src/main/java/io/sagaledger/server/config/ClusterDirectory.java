@@ -1,23 +1,36 @@
 package io.sagaledger.server.config;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.storage.file.OwnerOnly;
 import io.sagaledger.transport.CertificateAuthority;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Keeps the directory that {@code init} wrote current as nodes are added, replaced and removed. */
+/**
+ * Keeps the directory that {@code init} wrote current as nodes are added, replaced and removed. Each change is first
+ * prepared, which validates it and writes nothing, so that a command can write it after the cluster has accepted it.
+ */
 public final class ClusterDirectory {
+    /** A validated change. */
+    @FunctionalInterface
+    public interface Change {
+        void writeFiles() throws IOException, GeneralSecurityException;
+    }
+
     private final Path directory;
     private final Path configFile;
     private final Path clusterFile;
@@ -29,8 +42,8 @@ public final class ClusterDirectory {
         this.directory = directory.toAbsolutePath().normalize();
         configFile = this.directory.resolve(ClusterInitializer.CONFIG_FILE);
         clusterFile = this.directory.resolve(ClusterInitializer.CLUSTER_FILE);
-        configLines = new ArrayList<>(Files.readAllLines(configFile));
-        clusterRoot = new ObjectMapper().readValue(clusterFile.toFile(), ObjectNode.class);
+        configLines = Files.readAllLines(configFile);
+        clusterRoot = readClusterFile();
         addresses = ConfigLoader.loadAddresses(configFile);
     }
 
@@ -48,57 +61,84 @@ public final class ClusterDirectory {
         return usesTls() && !Files.exists(directory.resolve(ClusterInitializer.CA_KEY_FILE));
     }
 
-    /** Writes the directory of a new or replaced node, and lists the node. Its data directory is empty, so it recovers. */
-    public void putNode(NodeAddress address) throws IOException, GeneralSecurityException {
+    /** The change writes the directory of a new or replaced node, and lists the node. Its data directory is empty, so it recovers. */
+    public Change prepareNode(NodeAddress requested) throws IOException, GeneralSecurityException {
+        int node = requested.node();
+        NodeAddress address =
+                findAddress(node).map(requested::inheritListenHost).orElse(requested);
         address.checkUnused(addresses);
-        if (findAddress(address.node()).isPresent()) {
-            configLines.set(findConfigLine(address.node()), address.formatConfigLine());
+        checkWritable();
+        checkEmpty(getDataDirectory(node));
+        CertificateAuthority authority = usesTls() && !needsSuppliedCertificate() ? loadAuthority() : null;
+        List<String> lines = new ArrayList<>(configLines);
+        if (findAddress(node).isPresent()) {
+            int index = findConfigLine(node);
+            String comment = lines.get(index).substring(lines.get(index).indexOf('}') + 1);
+            lines.set(index, address.formatConfigLine() + comment);
         } else {
-            configLines.add(findConfigLine(addresses.getLast().node()) + 1, address.formatConfigLine());
+            lines.add(findConfigLine(addresses.getLast().node()) + 1, address.formatConfigLine());
         }
-        Path dataDirectory = writeNodeDirectory(address);
-        removeClusterEntry(address.node());
-        clusterRoot.withArray("nodes").add(address.createClusterEntry(usesTls(), dataDirectory));
-        saveFiles();
+        return () -> {
+            writeNodeDirectory(address, authority, lines);
+            saveFiles(lines, root -> putClusterEntry(root.withArray("nodes"), address));
+        };
     }
 
-    /** Unlists {@code node} and keeps its directory. */
-    public void removeNode(int node) throws IOException {
+    /** The change unlists {@code node} and keeps its directory. */
+    public Change prepareRemoval(int node) throws IOException {
+        checkWritable();
+        List<String> lines = new ArrayList<>(configLines);
         // The initial nodes stay in the configuration, because a node with an empty disk starts from the initial
         // placement.
         if (findAddress(node).isPresent()
                 && NodeIds.getIndexInSite(node) >= ConfigLoader.loadInitialNodesPerSite(configFile)) {
-            configLines.remove(findConfigLine(node));
+            lines.remove(findConfigLine(node));
         }
-        clusterRoot
-                .path("nodes")
-                .valueStream()
-                .filter(entry -> isEntryOf(entry, node))
-                .forEach(clusterRoot.withArray("removed_nodes")::add);
-        removeClusterEntry(node);
-        saveFiles();
+        return () -> saveFiles(lines, root -> {
+            ArrayNode entries = root.withArray("nodes");
+            findClusterEntry(entries, node)
+                    .ifPresent(index -> root.withArray("removed_nodes").add(entries.remove(index)));
+        });
     }
 
-    private Path writeNodeDirectory(NodeAddress address) throws IOException, GeneralSecurityException {
-        Path nodeDirectory = Files.createDirectories(getNodeDirectory(address.node()), OwnerOnly.DIRECTORY);
-        Path dataDirectory = Files.createDirectories(nodeDirectory.resolve(ConfigLoader.DATA_DIRECTORY));
-        try (Stream<Path> entries = Files.list(dataDirectory)) {
-            if (entries.findAny().isPresent()) {
-                throw new ConfigException(
-                        "%s is not empty; a new machine must start without data".formatted(dataDirectory));
+    private Path getDataDirectory(int node) {
+        return getNodeDirectory(node).resolve(ConfigLoader.DATA_DIRECTORY);
+    }
+
+    private void checkWritable() throws IOException {
+        if (!Files.isWritable(directory)) {
+            throw new AccessDeniedException(directory.toString(), null, "the cluster directory is not writable");
+        }
+    }
+
+    private static void checkEmpty(Path dataDirectory) throws IOException {
+        if (Files.exists(dataDirectory)) {
+            try (Stream<Path> entries = Files.list(dataDirectory)) {
+                if (entries.findAny().isPresent()) {
+                    throw new ConfigException(
+                            "%s is not empty; a new machine must start without data".formatted(dataDirectory));
+                }
             }
         }
-        if (usesTls() && !needsSuppliedCertificate()) {
-            var credentials = new CertificateAuthority.Credentials(
-                    Files.readString(directory.resolve(TlsFiles.CA_CERTIFICATE_FILE)),
-                    Files.readString(directory.resolve(ClusterInitializer.CA_KEY_FILE)));
-            ClusterInitializer.writeNodeCertificate(CertificateAuthority.load(credentials), address, nodeDirectory);
+    }
+
+    private CertificateAuthority loadAuthority() throws IOException, GeneralSecurityException {
+        return CertificateAuthority.load(new CertificateAuthority.Credentials(
+                Files.readString(directory.resolve(TlsFiles.CA_CERTIFICATE_FILE)),
+                Files.readString(directory.resolve(ClusterInitializer.CA_KEY_FILE))));
+    }
+
+    private void writeNodeDirectory(NodeAddress address, @Nullable CertificateAuthority authority, List<String> lines)
+            throws IOException, GeneralSecurityException {
+        Files.createDirectories(getDataDirectory(address.node()), OwnerOnly.DIRECTORY);
+        Path nodeDirectory = getNodeDirectory(address.node());
+        if (authority != null) {
+            ClusterInitializer.writeNodeCertificate(authority, address, nodeDirectory);
         }
         if (!address.isLoopback()) {
             ClusterInitializer.writePrivateFile(
-                    nodeDirectory.resolve(ClusterInitializer.CONFIG_FILE), formatConfig() + "node_directory: .\n");
+                    nodeDirectory.resolve(ClusterInitializer.CONFIG_FILE), formatConfig(lines) + "node_directory: .\n");
         }
-        return dataDirectory;
     }
 
     /** The file is edited by line, which preserves the operator's comments. */
@@ -111,24 +151,36 @@ public final class ClusterDirectory {
                 .orElseThrow(() -> new ConfigException("%s has no line '%s ...}'".formatted(configFile, prefix)));
     }
 
-    private void removeClusterEntry(int node) {
-        clusterRoot.withArray("nodes").removeIf(entry -> isEntryOf(entry, node));
+    /** A replaced node keeps its position, which is the clients' order of preference. */
+    private void putClusterEntry(ArrayNode entries, NodeAddress address) {
+        ObjectNode entry = address.createClusterEntry(usesTls(), getDataDirectory(address.node()));
+        findClusterEntry(entries, address.node())
+                .ifPresentOrElse(index -> entries.set(index, entry), () -> entries.add(entry));
     }
 
-    private static boolean isEntryOf(JsonNode entry, int node) {
-        return entry.path("id").asText().equals(NodeIds.format(node));
+    private static OptionalInt findClusterEntry(ArrayNode entries, int node) {
+        return IntStream.range(0, entries.size())
+                .filter(index -> entries.get(index).path("id").asText().equals(NodeIds.format(node)))
+                .findFirst();
     }
 
     private boolean usesTls() {
         return clusterRoot.path("nodes").path(0).path("url").asText().startsWith("https:");
     }
 
-    private String formatConfig() {
-        return String.join("\n", configLines) + "\n";
+    private ObjectNode readClusterFile() throws IOException {
+        return new ObjectMapper().readValue(clusterFile.toFile(), ObjectNode.class);
     }
 
-    private void saveFiles() throws IOException {
-        ClusterInitializer.writePrivateFile(clusterFile, clusterRoot.toPrettyString() + "\n");
-        ClusterInitializer.writePrivateFile(configFile, formatConfig());
+    private static String formatConfig(List<String> lines) {
+        return String.join("\n", lines) + "\n";
+    }
+
+    /** Reads the cluster file again, because a local cluster records pids in it while a command waits. */
+    private void saveFiles(List<String> lines, Consumer<ObjectNode> update) throws IOException {
+        ObjectNode root = readClusterFile();
+        update.accept(root);
+        ClusterInitializer.writePrivateFile(clusterFile, root.toPrettyString() + "\n");
+        ClusterInitializer.writePrivateFile(configFile, formatConfig(lines));
     }
 }

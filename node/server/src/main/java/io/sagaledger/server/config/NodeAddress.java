@@ -55,6 +55,14 @@ public record NodeAddress(int node, String host, String listenHost, int apiPort,
         }
     }
 
+    /** Takes over the {@code listenHost} of {@code previous}, unless that is an address of another machine. */
+    NodeAddress inheritListenHost(NodeAddress previous) {
+        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(previous.listenHost);
+        return previous.host.equals(host) || (literal != null && literal.isAnyLocalAddress())
+                ? new NodeAddress(node, host, previous.listenHost, apiPort, peerPort)
+                : this;
+    }
+
     /** Decides from the text alone, because a name can resolve differently on the node's own host. */
     static boolean isLoopbackHost(String host) {
         InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
@@ -71,8 +79,9 @@ public record NodeAddress(int node, String host, String listenHost, int apiPort,
 
     /** Returns the node's line in the configuration file. */
     String formatConfigLine() {
-        return "  - {id: %s, host: \"%s\", api_port: %s, peer_port: %s}"
-                .formatted(NodeIds.format(node), host, apiPort, peerPort);
+        String listenField = listenHost.equals(host) ? "" : ", listen_host: \"%s\"".formatted(listenHost);
+        return "  - {id: %s, host: \"%s\", api_port: %s, peer_port: %s%s}"
+                .formatted(NodeIds.format(node), host, apiPort, peerPort, listenField);
     }
 
     /** Returns the node's entry in cluster.json. */

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -30,16 +31,16 @@ public final class LocalFileSystem implements StorageFileSystem {
     /** Creates {@code root} if it does not exist. */
     public LocalFileSystem(Path root) throws IOException {
         this.root = root;
-        createDirectoriesDurably(root.toAbsolutePath());
+        createDirectoriesDurably(root.toAbsolutePath(), OwnerOnly.DIRECTORY);
         syncDirectory("..");
     }
 
-    /** Creates the absolute path {@code directory} and its missing ancestors, and syncs their entries. */
-    public static void createDirectoriesDurably(Path directory) throws IOException {
+    /** Creates the absolute path {@code directory} with {@code attributes}, and its missing ancestors without, and syncs their entries. */
+    public static void createDirectoriesDurably(Path directory, FileAttribute<?>... attributes) throws IOException {
         Path parent = directory.getParent();
         if (parent != null && !Files.isDirectory(directory)) {
             createDirectoriesDurably(parent);
-            Files.createDirectories(directory);
+            Files.createDirectories(directory, attributes);
             syncEntries(parent);
         }
     }
@@ -102,7 +103,7 @@ public final class LocalFileSystem implements StorageFileSystem {
         Path realRoot = root.toRealPath();
         synchronized (LOCKED_ROOTS) {
             if (!LOCKED_ROOTS.contains(realRoot)) {
-                FileChannel channel = FileChannel.open(root.resolve(LOCK_FILE), CREATE, WRITE);
+                FileChannel channel = FileChannel.open(root.resolve(LOCK_FILE), Set.of(CREATE, WRITE), OwnerOnly.FILE);
                 if (channel.tryLock() != null) {
                     LOCKED_ROOTS.add(realRoot);
                     return () -> unlockRoot(realRoot, channel);

@@ -14,6 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +59,8 @@ public final class MappedWitness implements Witness {
     public static MappedWitness open(Path path) throws IOException {
         Path directory = Objects.requireNonNull(path.toAbsolutePath().getParent());
         LocalFileSystem.createDirectoriesDurably(directory);
-        try (FileChannel channel = FileChannel.open(path, CREATE, READ, WRITE, LinkOption.NOFOLLOW_LINKS)) {
+        try (FileChannel channel =
+                FileChannel.open(path, Set.of(CREATE, READ, WRITE, LinkOption.NOFOLLOW_LINKS), OwnerOnly.FILE)) {
             // Mapping would extend the file without allocating it, and a full file system would then raise SIGBUS.
             for (long size = channel.size(); size < FILE_BYTES; size = channel.size()) {
                 channel.write(ByteBuffer.allocate(FILE_BYTES - (int) size), size);
