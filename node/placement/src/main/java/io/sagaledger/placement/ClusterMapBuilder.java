@@ -101,6 +101,13 @@ public final class ClusterMapBuilder {
         return true;
     }
 
+    /** Starts a move of {@code shard} and makes {@code destination} the voter at once. */
+    void replaceVoter(int shard, int destination) {
+        if (startMove(shard, destination)) {
+            members[shard][NodeIds.getSite(destination)] = destination;
+        }
+    }
+
     void switchVoter(ClusterMap.Move move) {
         if (move.equals(moves.get(move.shard()))) {
             members[move.shard()][NodeIds.getSite(move.destination())] = move.destination();

@@ -1,6 +1,8 @@
 package io.sagaledger.placement;
 
 import io.sagaledger.engine.runtime.PaymentRequests;
+import io.sagaledger.replica.BackupSource;
+import java.util.Optional;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -59,6 +61,15 @@ final class ControlClient {
         return this.<List<ShardStatus>>callWorker(
                         shard, (host, callback) -> host.collectReplicaStatuses(shard, callback))
                 .thenApply(replicas -> new ShardHealth(shard, replicas));
+    }
+
+    /** Returns the heap size of the local replica's tables. The result is empty unless that replica serves. */
+    CompletableFuture<Optional<Long>> queryTableBytes(int shard) {
+        return callWorker(
+                shard,
+                (host, callback) -> callback.accept(Optional.ofNullable(host.findBackupSource(shard))
+                        .filter(BackupSource::isServing)
+                        .map(BackupSource::estimateTableBytes)));
     }
 
     private CompletableFuture<Response> executeRequest(Request request) {

@@ -23,9 +23,7 @@ final class MoveDriver {
 
     /** Starts a round if {@code map} has moves to this node and the previous round has ended. */
     void advanceMoves(ClusterMap map, Consumer<ClusterMap> onCommitted) {
-        if (round.isCompletedExceptionally() && !(round.exceptionNow() instanceof PlacementException)) {
-            throw new IllegalStateException("cannot advance moves=" + map.moves(), round.exceptionNow());
-        }
+        PlacementException.rethrowUnexpected(round, "a move");
         if (round.isDone() && !listIncomingMoves(map).isEmpty()) {
             round = control.readSettings().thenCompose(this::runRound).thenAccept(onCommitted);
         }

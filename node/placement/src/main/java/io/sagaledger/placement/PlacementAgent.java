@@ -1,5 +1,6 @@
 package io.sagaledger.placement;
 
+import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.ConsensusNode;
@@ -30,8 +31,13 @@ public final class PlacementAgent {
 
     private static final Logger LOG = LoggerFactory.getLogger(PlacementAgent.class);
 
-    /** {@code initialMap} applies until the node has stored or received another. */
-    public record Config(String clusterId, int node, ClusterMap initialMap) {}
+    /**
+     * The agent's settings.
+     *
+     * @param initialMap applies until the node has stored or received another
+     * @param rereplicationDelay how long a node of this site must be silent before this one takes its replicas; zero for never
+     */
+    public record Config(String clusterId, int node, ClusterMap initialMap, Duration rereplicationDelay) {}
 
     private final int node;
     /** From the configuration. A stored or received map has the count that applied when it was written. */
@@ -42,6 +48,10 @@ public final class PlacementAgent {
     private final ReplicaSet replicas;
     private final ControlClient control;
     private final MoveDriver moves;
+private final FailureDetector failures;
+private final FootprintMeter meter;
+private final RereplicationDriver rereplication;
+private CompletableFuture<?> footprintReply = CompletableFuture.completedFuture(null);
     private volatile ClusterMap map;
     private long settingsVersion;
     private int gossipIndex;
@@ -57,6 +67,9 @@ public final class PlacementAgent {
         replicas = new ReplicaSet(node, storage, environment, this::getMap);
         control = new ControlClient(config.clusterId(), environment, this::getMap);
         moves = new MoveDriver(node, control);
+failures = new FailureDetector(node);
+meter = new FootprintMeter(node, storage, control, environment);
+rereplication = new RereplicationDriver(config, failures, meter, control, environment);
         gossipIndex = node;
     }
 
@@ -105,32 +118,45 @@ public final class PlacementAgent {
         }
     }
 
-    /** Handles a gossip frame, which holds its sender's map or only the version of that map. */
+    /** Handles a frame from the agent of {@code sourceNode}. */
     public void onFrame(int sourceNode, byte[] frame) {
-        ByteReader reader = new ByteReader(frame);
-        long version = reader.readVarLong();
-        if (reader.hasRemaining()) {
-            adoptMap(ClusterMapCodec.readMap(reader));
-        } else if (version != map.version()) {
-            sendGossip(sourceNode, version < map.version());
+        failures.recordFrame(sourceNode);
+        switch (AgentMessage.decodeFrame(frame)) {
+            case AgentMessage.Gossip(long mapVersion, List<Integer> heardNodes) -> {
+                failures.recordReport(heardNodes);
+                if (mapVersion < map.version()) {
+                    environment.sendFrame(sourceNode, new AgentMessage.NewerMap(map).encodeFrame());
+                } else if (mapVersion > map.version()) {
+                    sendGossip(sourceNode);
+                }
+            }
+            case AgentMessage.NewerMap(ClusterMap newerMap) -> adoptMap(newerMap);
+            case AgentMessage.FootprintQuery(int shard) -> sendFootprint(sourceNode, shard);
+            case AgentMessage.FootprintReply(int shard, Footprint footprint) ->
+                rereplication.onFootprint(map, shard, footprint, this::adoptMap);
         }
     }
 
-    /** Gossips with one peer and advances the moves to this node. Call it every {@link #TICK_INTERVAL}. */
+    /** Gossips with one peer, and starts and advances the moves to this node. Call it every {@link #TICK_INTERVAL}. */
     public void onTick() {
+        failures.onTick(map.nodes());
         List<Integer> peers = map.nodes().stream().filter(peer -> peer != node).toList();
         gossipIndex = (gossipIndex + 1) % peers.size();
-        sendGossip(peers.get(gossipIndex), false);
+        sendGossip(peers.get(gossipIndex));
         moves.advanceMoves(map, this::adoptMap);
+        rereplication.onTick(map);
     }
 
-    private void sendGossip(int peer, boolean includeMap) {
-        ByteWriter writer = new ByteWriter();
-        writer.writeVarLong(map.version());
-        if (includeMap) {
-            ClusterMapCodec.writeMap(map, writer);
-        }
-        environment.sendFrame(peer, writer.toByteArray());
+    private void sendGossip(int peer) {
+        environment.sendFrame(
+                peer, new AgentMessage.Gossip(map.version(), failures.listHeardNodes(NodeIds.getSite(peer))).encodeFrame());
+    }
+
+    private void sendFootprint(int peer, int shard) {
+        PlacementException.rethrowUnexpected(footprintReply, "a footprint query");
+        footprintReply = meter.measureReplica(map, shard)
+                .thenAccept(result -> result.ifPresent(footprint ->
+                        environment.sendFrame(peer, new AgentMessage.FootprintReply(shard, footprint).encodeFrame())));
     }
 
     private void adoptMap(ClusterMap candidate) {

@@ -17,6 +17,12 @@ public interface PlacementEnvironment {
     /** Sends {@code frame} to the agent of {@code node}. It may be lost. */
     void sendFrame(int node, byte[] frame);
 
+    /** Returns the maximum heap of this node and the free space of its data volume. */
+    Footprint measureCapacity();
+
+    /** Returns the size of the files of the local replica of {@code shard}. */
+    long measureDiskBytes(int shard);
+
     /** Reports a newer map, before the replicas follow it. */
     void onMapChanged(ClusterMap map);
 

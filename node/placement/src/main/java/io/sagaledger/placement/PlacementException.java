@@ -1,5 +1,6 @@
 package io.sagaledger.placement;
 
+import java.util.concurrent.CompletableFuture;
 import io.sagaledger.model.ErrorCode;
 
 /** A change of the cluster map that was refused or not confirmed. */
@@ -15,5 +16,12 @@ public final class PlacementException extends RuntimeException {
 
     public ErrorCode getCode() {
         return code;
+    }
+
+    /** Throws if {@code future} has failed with anything but a refusal, which a background task would otherwise hide. */
+    static void rethrowUnexpected(CompletableFuture<?> future, String taskName) {
+        if (future.isCompletedExceptionally() && !(future.exceptionNow() instanceof PlacementException)) {
+            throw new IllegalStateException(taskName + " failed", future.exceptionNow());
+        }
     }
 }

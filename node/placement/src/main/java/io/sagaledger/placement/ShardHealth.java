@@ -17,6 +17,13 @@ record ShardHealth(int shard, List<ShardStatus> replicas) {
                 .toList();
     }
 
+    /** Returns whether the replica in {@code site} shows no sign of life, and enough others serve for a new one to recover. */
+    boolean canRebuildSite(int site) {
+        return replicas.stream().noneMatch(replica -> NodeIds.getSite(replica.node()) == site)
+                && !isOwnedBySite(site)
+                && replicas.stream().filter(ShardHealth::isHealthy).count() >= NodeIds.QUORUM_SIZE;
+    }
+
     boolean isHealthyOn(int node) {
         return replicas.stream().anyMatch(replica -> replica.node() == node && isHealthy(replica));
     }

@@ -1,5 +1,6 @@
 package io.sagaledger.server.config;
 
+import java.time.Duration;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -43,6 +44,9 @@ public final class ConfigLoader {
     private static final int MAX_INTERVAL_MICROS = 20_000;
     private static final int DEFAULT_BATCH_INTERVAL_MICROS = 1_000;
     private static final int DEFAULT_AUDIT_INTERVAL_SECONDS = 60;
+
+    /** Outlasts a reboot or the installation of an upgrade, after which a node needs only the end of the log. */
+    private static final int DEFAULT_REREPLICATION_DELAY_SECONDS = 600;
 
     private ConfigLoader() {}
 
@@ -110,6 +114,7 @@ public final class ConfigLoader {
                 nodeDirectory.resolve(root.getString("disk_witness_directory", ".")),
                 TimeUnit.HOURS.toMillis(
                         root.getInt("retention_hours", minRetentionHours, Integer.MAX_VALUE, minRetentionHours)),
+Duration.ofSeconds(root.getInt("rereplication_delay_s", 0, Integer.MAX_VALUE, DEFAULT_REREPLICATION_DELAY_SECONDS)),
                 root.hasKey("peer_proxy") ? parseProxy(root) : null,
                 root.getBoolean("peer_proxy_within_site", true),
                 parseApprovalHosts(root),

@@ -1,5 +1,6 @@
 package io.sagaledger.server.config;
 
+import java.time.Duration;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.gateway.GatewayLimits;
 import io.sagaledger.gateway.HistoryOrigin.RestorePoint;
@@ -24,6 +25,7 @@ public record NodeConfig(
         Path witnessDirectory,
         Path diskWitnessDirectory,
         long retentionMillis,
+Duration rereplicationDelay,
         @Nullable InetSocketAddress peerProxy,
         boolean peerProxyWithinSite,
         ApprovalHosts approvalHosts,

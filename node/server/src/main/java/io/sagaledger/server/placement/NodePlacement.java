@@ -1,5 +1,10 @@
 package io.sagaledger.server.placement;
 
+import java.nio.file.Path;
+import java.io.File;
+import java.util.Arrays;
+import io.sagaledger.placement.Footprint;
+import io.sagaledger.storage.NodeStorage;
 import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.placement.ClusterMap;
 import io.sagaledger.placement.PlacementAgent;
@@ -16,6 +21,7 @@ public final class NodePlacement implements PlacementEnvironment {
     /** Gossip uses the shard lane, the only one that always connects all pairs of nodes, with a number that no worker has. */
     public static final int GOSSIP_WORKER = Integer.MAX_VALUE;
 
+private final Path dataDirectory;
     private final NodeThreads threads;
     private final PeerTransport transport;
     private final Membership membership;
@@ -23,7 +29,8 @@ public final class NodePlacement implements PlacementEnvironment {
     private long nextTickNanos = System.nanoTime();
 
     public NodePlacement(
-            NodeThreads threads, PeerTransport transport, Membership membership, Consumer<Throwable> onFatalError) {
+            Path dataDirectory, NodeThreads threads, PeerTransport transport, Membership membership, Consumer<Throwable> onFatalError) {
+this.dataDirectory = dataDirectory;
         this.threads = threads;
         this.transport = transport;
         this.membership = membership;
@@ -58,6 +65,22 @@ public final class NodePlacement implements PlacementEnvironment {
     @Override
     public void sendFrame(int node, byte[] frame) {
         transport.sendFrame(node, Lane.SHARD, GOSSIP_WORKER, frame);
+    }
+
+    @Override
+    public Footprint measureCapacity() {
+        return new Footprint(Runtime.getRuntime().maxMemory(), dataDirectory.toFile().getUsableSpace());
+    }
+
+    @Override
+    public long measureDiskBytes(int shard) {
+        return measureTreeBytes(dataDirectory.resolve(NodeStorage.getShardPath(shard)).toFile());
+    }
+
+    /** Unlike {@code Files.walk}, this treats a file that storage deletes meanwhile as empty. */
+    private static long measureTreeBytes(File file) {
+        File[] children = file.listFiles();
+        return children == null ? file.length() : Arrays.stream(children).mapToLong(NodePlacement::measureTreeBytes).sum();
     }
 
     @Override

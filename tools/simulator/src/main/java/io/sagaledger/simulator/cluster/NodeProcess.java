@@ -1,5 +1,6 @@
 package io.sagaledger.simulator.cluster;
 
+import io.sagaledger.placement.Footprint;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 
 import io.sagaledger.codec.MalformedDataException;
@@ -253,7 +254,7 @@ public final class NodeProcess {
         ClusterMap initialMap =
                 ClusterMap.createInitial(context.topology(), context.config().nodesPerSite());
         return new PlacementAgent(
-                new PlacementAgent.Config(ClusterContext.CLUSTER_ID, node.getId(), initialMap),
+                new PlacementAgent.Config(ClusterContext.CLUSTER_ID, node.getId(), initialMap, SimulatedCluster.REREPLICATION_DELAY),
                 node.getDisk().mount(tasks::isAlive),
                 storage,
                 new AgentEnvironment());
@@ -349,6 +350,16 @@ public final class NodeProcess {
         }
 
         @Override
+public Footprint measureCapacity() {
+return node.getCapacity();
+}
+
+@Override
+public long measureDiskBytes(int shard) {
+return SimulatedNode.REPLICA_DISK_BYTES;
+}
+
+@Override
         public void onMapChanged(ClusterMap map) {
             context.trace()
                     .recordEvent(

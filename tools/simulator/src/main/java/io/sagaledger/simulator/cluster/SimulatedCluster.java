@@ -1,5 +1,6 @@
 package io.sagaledger.simulator.cluster;
 
+import java.time.Duration;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 
@@ -24,6 +25,9 @@ public final class SimulatedCluster {
             IntStream.range(0, NodeIds.SITE_COUNT).boxed().toList();
     /** The time within which the product promises progress once a majority is up. */
     public static final long LIVENESS_TIMEOUT_NANOS = 30 * SECOND;
+
+    /** Short enough for the faults of a random run to outlast it. */
+    public static final Duration REREPLICATION_DELAY = Duration.ofSeconds(3);
 
     private static final long POLL_INTERVAL_NANOS = 50 * MILLISECOND;
 

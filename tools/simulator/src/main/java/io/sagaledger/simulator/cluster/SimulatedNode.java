@@ -1,5 +1,6 @@
 package io.sagaledger.simulator.cluster;
 
+import io.sagaledger.placement.Footprint;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 
 import io.sagaledger.codec.MalformedDataException;
@@ -24,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A host: its disk, witness and clocks, and the process that currently runs on it. */
 public final class SimulatedNode {
+    /** The size that every replica reports to a node that wants to re-replicate it. */
+    public static final long REPLICA_DISK_BYTES = 10L << 30;
+
+    public static final Footprint AMPLE_CAPACITY = new Footprint(16L << 30, 100 * REPLICA_DISK_BYTES);
+
     private static final long TYPICAL_STARTUP_NANOS = 5 * MILLISECOND;
     /** How long the service manager waits before it restarts a process that a storage error stopped. */
     private static final long RESTART_DELAY_NANOS = 500 * MILLISECOND;
@@ -39,6 +45,7 @@ public final class SimulatedNode {
     private FeatureLevelConfig featureLevels = FeatureLevelConfig.DEFAULT;
     private @Nullable NodeProcess process;
     private Runnable transitionListener = () -> {};
+private Footprint capacity = Footprint.ZERO;
     private boolean recovered = true;
     private boolean dataReplaced;
     private boolean corrupted;
@@ -80,6 +87,15 @@ public final class SimulatedNode {
 
     public NodeClock getClock() {
         return clock;
+    }
+
+    Footprint getCapacity() {
+        return capacity;
+    }
+
+    /** Sets the maximum heap and free disk that re-replication sees. At first the node has no room. */
+    public void setCapacity(Footprint capacity) {
+        this.capacity = capacity;
     }
 
     /** Returns null while the node is down or starting. */

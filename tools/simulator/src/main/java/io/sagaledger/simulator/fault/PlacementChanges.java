@@ -17,7 +17,8 @@ import java.util.stream.IntStream;
 
 /**
  * An operator who moves replicas and drains nodes at random while the faults run. A moving replica counts as a lost one, so a
- * run either moves and damages replicas in the same two sites, or moves them in all sites and damages one.
+ * run either moves and damages replicas in the same two sites, or moves them in all sites and damages one. Nodes have room for
+ * re-replication only in the sites that move.
  */
 final class PlacementChanges {
     private static final long MAX_INTERVAL_NANOS = 600 * Nanos.MILLISECOND;
@@ -40,6 +41,7 @@ final class PlacementChanges {
         boolean movesInAllSites = random.nextBoolean();
         damageableSites = Randoms.chooseElements(random, SimulatedCluster.SITES, movesInAllSites ? 1 : 2);
         movingSites = movesInAllSites ? SimulatedCluster.SITES : damageableSites;
+cluster.getNodesOfSites(movingSites).forEach(node -> node.setCapacity(SimulatedNode.AMPLE_CAPACITY));
         int groupCount = cluster.getTopology().sharding().getGroupCount();
         shards = Randoms.chooseElements(
                 random, IntStream.range(0, groupCount).boxed().toList(), random.nextInt(groupCount) + 1);

@@ -1,0 +1,61 @@
+package io.sagaledger.placement;
+
+import java.util.List;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.MalformedDataException;
+/** A frame between two placement agents. Any may be lost. */
+sealed interface AgentMessage {
+    int GOSSIP_CODE = 1;
+    int MAP_CODE = 2;
+    int FOOTPRINT_QUERY_CODE = 3;
+    int FOOTPRINT_REPLY_CODE = 4;
+
+    /** The version of the sender's map, and the nodes of the receiver's site from which the sender has recently had a frame. */
+    record Gossip(long mapVersion, List<Integer> heardNodes) implements AgentMessage {}
+
+    record NewerMap(ClusterMap map) implements AgentMessage {}
+
+    record FootprintQuery(int shard) implements AgentMessage {}
+
+    record FootprintReply(int shard, Footprint footprint) implements AgentMessage {}
+
+    default byte[] encodeFrame() {
+        ByteWriter writer = new ByteWriter();
+        switch (this) {
+            case Gossip(long mapVersion, List<Integer> heardNodes) -> {
+                writer.writeByte(GOSSIP_CODE);
+                writer.writeVarLong(mapVersion);
+                writer.writeList(heardNodes, (node, target) -> target.writeVarLong(node));
+            }
+            case NewerMap(ClusterMap map) -> {
+                writer.writeByte(MAP_CODE);
+                ClusterMapCodec.writeMap(map, writer);
+            }
+            case FootprintQuery(int shard) -> {
+                writer.writeByte(FOOTPRINT_QUERY_CODE);
+                writer.writeVarLong(shard);
+            }
+            case FootprintReply(int shard, Footprint footprint) -> {
+                writer.writeByte(FOOTPRINT_REPLY_CODE);
+                writer.writeVarLong(shard);
+                writer.writeVarLong(footprint.heapBytes());
+                writer.writeVarLong(footprint.diskBytes());
+            }
+        }
+        return writer.toByteArray();
+    }
+
+    static AgentMessage decodeFrame(byte[] frame) {
+        ByteReader reader = new ByteReader(frame);
+        int code = reader.readByte();
+        return switch (code) {
+            case GOSSIP_CODE -> new Gossip(reader.readVarLong(), reader.readList(ByteReader::readVarInt));
+            case MAP_CODE -> new NewerMap(ClusterMapCodec.readMap(reader));
+            case FOOTPRINT_QUERY_CODE -> new FootprintQuery(reader.readVarInt());
+            case FOOTPRINT_REPLY_CODE ->
+                new FootprintReply(reader.readVarInt(), new Footprint(reader.readVarLong(), reader.readVarLong()));
+            default -> throw new MalformedDataException("placement frame has unknown code=" + code);
+        };
+    }
+}

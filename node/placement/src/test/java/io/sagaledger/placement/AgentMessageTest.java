@@ -1,0 +1,24 @@
+package io.sagaledger.placement;
+
+import java.util.List;
+import java.util.HexFormat;
+import org.junit.jupiter.api.Test;
+import io.sagaledger.replica.Topology;
+import java.util.Map;
+import static org.assertj.core.api.Assertions.assertThat;
+class AgentMessageTest {
+    @Test
+    void encodesPinnedBytes() {
+        Map<AgentMessage, String> hexByMessage = Map.of(
+                new AgentMessage.Gossip(7, List.of(0, 5)), "0107020005",
+                new AgentMessage.FootprintQuery(9), "0309",
+                new AgentMessage.FootprintReply(9, new Footprint(1, 2)), "04090102");
+
+        hexByMessage.forEach((message, hex) -> {
+            assertThat(HexFormat.of().formatHex(message.encodeFrame())).isEqualTo(hex);
+            assertThat(AgentMessage.decodeFrame(HexFormat.of().parseHex(hex))).isEqualTo(message);
+        });
+        ClusterMap map = ClusterMap.createInitial(Topology.createUniform(5, 1, 1), 1);
+        assertThat(new AgentMessage.NewerMap(map).encodeFrame()).startsWith(2);
+    }
+}

@@ -1,0 +1,200 @@
+package io.sagaledger.simulator;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.sagaledger.simulator.cluster.SimulatedNode;
+import io.sagaledger.placement.Footprint;
+import io.sagaledger.placement.ClusterMap;
+import io.sagaledger.simulator.runtime.Nanos;
+import org.junit.jupiter.params.provider.EnumSource;
+import io.sagaledger.simulator.cluster.ClusterConfig;
+import org.junit.jupiter.api.Test;
+import io.sagaledger.simulator.cluster.SimulatedCluster;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+class RereplicationScenarioTest {
+    private static final long DELAY_NANOS = SimulatedCluster.REREPLICATION_DELAY.toNanos();
+    private static final List<Integer> FIRST_NODE_SHARDS = List.of(0, 1, 2, 3, 4, 10);
+
+    private static final ClusterConfig THREE_NODES_PER_SITE = new ClusterConfig(3, 15, 1, ClusterConfig.Delays.WAN, ClusterConfig.Capacities.DEFAULT);
+
+    /** What hides s1n1 from the cluster, and the state in which it returns. */
+    enum Outage {
+        CRASH,
+        POWER_LOSS,
+        EMPTY_DISK,
+        PAUSE,
+        PARTITION
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void replacesSilentNodeAndKeepsEveryWriteWhenItReturns(Outage outage) {
+        try (var scenario = createScenario(Scenario.TWO_NODES_PER_SITE)) {
+            long payer = scenario.createAccount(0);
+            long payee = scenario.createAccount(6);
+            scenario.executeTransfer("s1n1", scenario.createTransfer(payer, payee, 10));
+
+            SimulatedNode lost = scenario.getNode("s1n1");
+            switch (outage) {
+                case CRASH -> lost.crashProcess();
+                case POWER_LOSS -> lost.losePower();
+                case EMPTY_DISK -> lost.wipeDisk();
+                case PAUSE -> lost.pauseProcess();
+                case PARTITION -> scenario.isolateNodes("s1n1");
+            }
+            waitUntilReplaced(scenario, "s1n1");
+
+            // Without the new replica, only two of this shard's five would remain.
+            scenario.getNodes("s2n1", "s2n2", "s3n1", "s3n2").forEach(SimulatedNode::crashProcess);
+            scenario.executeTransfer("s1n2", scenario.createTransfer(payer, payee, 5));
+            scenario.healCluster();
+
+            assertThat(listShards(scenario, "s1n1")).isEmpty();
+            assertThat(scenario.getBalance("s1n1", payer)).isEqualTo(Scenario.OPENING_BALANCE - 15);
+        }
+    }
+
+    @Test
+    void replacesNodesOfTheSameShardsInTwoSites() {
+        try (var scenario = createScenario(Scenario.TWO_NODES_PER_SITE)) {
+            long account = scenario.createAccount(0);
+            scenario.getNodes("s1n1", "s2n1").forEach(SimulatedNode::wipeDisk);
+
+            waitUntilReplaced(scenario, "s1n1");
+            waitUntilReplaced(scenario, "s2n1");
+
+            assertThat(scenario.getBalance("s1n2", account)).isEqualTo(Scenario.OPENING_BALANCE);
+        }
+    }
+
+    @Test
+    void spreadsReplicasOverTheSurvivors() {
+        try (var scenario = createScenario(THREE_NODES_PER_SITE)) {
+            scenario.getNode("s1n1").crashProcess();
+            waitUntilReplaced(scenario, "s1n1");
+
+            assertThat(listShards(scenario, "s1n2")).hasSize(8);
+        }
+    }
+
+    @Test
+    void passesOverEmptierSurvivorWithoutRoom() {
+        try (var scenario = createScenario(THREE_NODES_PER_SITE)) {
+            scenario.getNode("s1n2").setCapacity(Footprint.ZERO);
+            scenario.getNode("s1n1").crashProcess();
+            waitUntilReplaced(scenario, "s1n1");
+
+            assertThat(listShards(scenario, "s1n3")).hasSize(11);
+        }
+    }
+
+    @Test
+    void replacesDestinationThatDiesWhileItCopies() {
+        try (var scenario = createScenario(THREE_NODES_PER_SITE)) {
+            SimulatedNode destination = scenario.getNode("s1n2");
+            scenario.getNode("s1n1").crashProcess();
+            scenario.runUntil(
+                    () -> getMap(scenario).moves().values().stream().anyMatch(move -> move.destination() == destination.getId()),
+                    Scenario.TIMEOUT_NANOS);
+            destination.crashProcess();
+
+            waitUntilReplaced(scenario, "s1n1");
+            waitUntilReplaced(scenario, "s1n2");
+
+            assertThat(listShards(scenario, "s1n3")).hasSize(16);
+        }
+    }
+
+    @Test
+    void keepsNodeThatReturnsWithinTheDelay() {
+        checkNothingMoves(scenario -> {
+            scenario.getNode("s1n1").crashProcess();
+            scenario.runFor(DELAY_NANOS - Nanos.SECOND / 2);
+            scenario.getNode("s1n1").startProcess();
+        });
+    }
+
+    @Test
+    void keepsNodesThatOnlyTheirOwnSiteCannotReach() {
+        checkNothingMoves(scenario -> {
+            scenario.cutOneWay("s1n1", "s1n2");
+            scenario.cutOneWay("s1n2", "s1n1");
+        });
+    }
+
+    @Test
+    void nodeThatWasCutOffDoesNotBlameItsNeighbor() {
+        checkNothingMoves(scenario -> {
+            scenario.getNode("s1n1").setCapacity(Footprint.ZERO);
+            Runnable reconnect = scenario.isolateNodes("s1n2");
+            scenario.runFor(5 * DELAY_NANOS);
+            reconnect.run();
+        });
+    }
+
+    @Test
+    void keepsDrainedNode() {
+        checkNothingMoves(scenario -> {
+            SimulatedNode drained = scenario.getNode("s1n1");
+            drained.findProcess().changePlacement(agent -> agent.changeMap(builder -> builder.drainNodes(List.of(drained.getId()))));
+            scenario.runUntil(() -> !getMap(scenario).drainedNodes().isEmpty(), Scenario.TIMEOUT_NANOS);
+            drained.crashProcess();
+        });
+    }
+
+    @Test
+    void keepsReplicasOfShardWithoutMajority() {
+        checkNothingMoves(scenario -> scenario.getNodes("s1n2", "s2n2", "s3n2").forEach(SimulatedNode::crashProcess));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void waitsForRoom(boolean lacksHeap) {
+        try (var scenario = createScenario(Scenario.TWO_NODES_PER_SITE)) {
+            scenario.createAccount(5);
+            Footprint ample = SimulatedNode.AMPLE_CAPACITY;
+            scenario.getNode("s1n2")
+                    .setCapacity(lacksHeap
+                            ? new Footprint(100, ample.diskBytes())
+                            : new Footprint(ample.heapBytes(), 2 * SimulatedNode.REPLICA_DISK_BYTES));
+            scenario.getNode("s1n1").crashProcess();
+            scenario.runFor(5 * DELAY_NANOS);
+            assertThat(listShards(scenario, "s1n1")).isEqualTo(FIRST_NODE_SHARDS);
+
+            scenario.getNode("s1n2").setCapacity(ample);
+            waitUntilReplaced(scenario, "s1n1");
+        }
+    }
+
+    private static void checkNothingMoves(Consumer<Scenario> fault) {
+        try (var scenario = createScenario(Scenario.TWO_NODES_PER_SITE)) {
+            int[][] members = getMap(scenario).topology().members();
+
+            fault.accept(scenario);
+            scenario.runFor(5 * DELAY_NANOS);
+
+            assertThat(getMap(scenario).topology().members()).isDeepEqualTo(members);
+        }
+    }
+
+    private static Scenario createScenario(ClusterConfig config) {
+        var scenario = new Scenario(1, config);
+        scenario.cluster.getNodes().forEach(node -> node.setCapacity(SimulatedNode.AMPLE_CAPACITY));
+        return scenario;
+    }
+
+    private static void waitUntilReplaced(Scenario scenario, String node) {
+        scenario.runUntil(
+                () -> listShards(scenario, node).isEmpty() && getMap(scenario).moves().isEmpty(), 2 * Scenario.TIMEOUT_NANOS);
+    }
+
+    private static List<Integer> listShards(Scenario scenario, String node) {
+        return getMap(scenario).listShards(scenario.getNode(node).getId());
+    }
+
+    private static ClusterMap getMap(Scenario scenario) {
+        return scenario.getNode("s5n1").findProcess().getClusterMap();
+    }
+}
