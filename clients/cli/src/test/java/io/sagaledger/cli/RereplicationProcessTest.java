@@ -1,21 +1,23 @@
 package io.sagaledger.cli;
 
-import io.sagaledger.client.NewAccount;
-import io.sagaledger.client.Transfer;
-import java.nio.file.Files;
-import org.junit.jupiter.api.Timeout;
-import java.time.Duration;
-import io.sagaledger.devcluster.LocalCluster;
-import java.util.List;
-import io.sagaledger.client.NewTransfer;
-import io.sagaledger.devcluster.ClusterOptions;
-import io.sagaledger.devcluster.NetworkProfile;
-import org.junit.jupiter.api.Test;
-import java.io.File;
-import io.sagaledger.client.SagaledgerClient;
-import io.sagaledger.devcluster.LocalMembership;
-import java.nio.file.StandardOpenOption;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.client.NewAccount;
+import io.sagaledger.client.NewTransfer;
+import io.sagaledger.client.SagaledgerClient;
+import io.sagaledger.client.Transfer;
+import io.sagaledger.devcluster.ClusterOptions;
+import io.sagaledger.devcluster.LocalCluster;
+import io.sagaledger.devcluster.LocalMembership;
+import io.sagaledger.devcluster.NetworkProfile;
+import java.io.File;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
 @Timeout(300)
 class RereplicationProcessTest {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
@@ -40,7 +42,9 @@ class RereplicationProcessTest {
 
                 // The new replicas are now needed for a majority.
                 cluster.getFaults().killNodes(List.of("s4", "s5"));
-                assertThat(client.createTransfer(new NewTransfer("key", 1, 2, 30)).join().state())
+                assertThat(client.createTransfer(new NewTransfer("key", 1, 2, 30))
+                                .join()
+                                .state())
                         .isEqualTo(Transfer.State.COMPLETED);
                 assertThat(client.getAccount(1).join().balance()).isEqualTo(70);
             }
@@ -48,7 +52,8 @@ class RereplicationProcessTest {
     }
 
     private static void waitUntilShardCount(LocalCluster cluster, String node, int shardCount) throws Exception {
-        File directory = cluster.resolveTargets(List.of(node)).getFirst().dataDirectory().toFile();
+        File directory =
+                cluster.resolveTargets(List.of(node)).getFirst().dataDirectory().toFile();
         while (directory.list((_, name) -> name.startsWith("shard-")).length != shardCount) {
             Thread.sleep(POLL_INTERVAL);
         }

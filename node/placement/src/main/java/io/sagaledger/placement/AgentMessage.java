@@ -1,9 +1,10 @@
 package io.sagaledger.placement;
 
-import java.util.List;
-import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
+import java.util.List;
+
 /** A frame between two placement agents. Any may be lost. */
 sealed interface AgentMessage {
     int GOSSIP_CODE = 1;

@@ -1,16 +1,16 @@
 package io.sagaledger.placement;
 
 import io.sagaledger.engine.runtime.PaymentRequests;
-import io.sagaledger.replica.BackupSource;
-import java.util.Optional;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.replica.BackupSource;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.replica.machine.Principal;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;

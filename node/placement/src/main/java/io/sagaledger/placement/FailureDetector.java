@@ -1,11 +1,12 @@
 package io.sagaledger.placement;
 
-import java.util.List;
 import io.sagaledger.consensus.NodeIds;
-import java.util.Set;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+
 /**
  * Measures how long each node has been silent towards the whole cluster. It counts ticks instead of reading a clock, so a pause of
  * this process adds nothing, and it restarts the count while this node is cut off from the majority of sites.
@@ -55,7 +56,10 @@ final class FailureDetector {
 
     /** Returns the nodes of {@code site} that have recently sent a frame to this node. */
     List<Integer> listHeardNodes(int site) {
-        return frameTicks.keySet().stream().filter(node -> NodeIds.getSite(node) == site).sorted().toList();
+        return frameTicks.keySet().stream()
+                .filter(node -> NodeIds.getSite(node) == site)
+                .sorted()
+                .toList();
     }
 
     /** Returns whether neither this node nor a peer has heard {@code node}, of this site, for {@code duration}. */

@@ -1,8 +1,9 @@
 package io.sagaledger.placement;
 
+import io.sagaledger.storage.NodeStorage;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import io.sagaledger.storage.NodeStorage;
+
 /** Measures this node's replicas. Results complete on the agent's thread. */
 final class FootprintMeter {
     private final int node;
@@ -20,7 +21,8 @@ final class FootprintMeter {
     /** The result is empty unless the replica serves, because one that is being rebuilt is smaller than the shard. */
     CompletableFuture<Optional<Footprint>> measureReplica(ClusterMap map, int shard) {
         // Storage reports the memory of all key indexes together, and keys are spread evenly over the shards.
-        long indexBytes = storage.getMetrics().indexMemoryBytes() / Math.max(1, map.listShards(node).size());
+        long indexBytes = storage.getMetrics().indexMemoryBytes()
+                / Math.max(1, map.listShards(node).size());
         return control.queryTableBytes(shard)
                 .thenApply(result -> result.map(
                         tableBytes -> new Footprint(tableBytes + indexBytes, environment.measureDiskBytes(shard))));
@@ -30,7 +32,8 @@ final class FootprintMeter {
     CompletableFuture<Footprint> measureNode(ClusterMap map, Footprint defaultFootprint) {
         CompletableFuture<Footprint> total = CompletableFuture.completedFuture(Footprint.ZERO);
         for (int shard : map.listShards(node)) {
-            total = total.thenCombine(measureReplica(map, shard), (sum, replica) -> sum.add(replica.orElse(defaultFootprint)));
+            total = total.thenCombine(
+                    measureReplica(map, shard), (sum, replica) -> sum.add(replica.orElse(defaultFootprint)));
         }
         return total;
     }

@@ -1,10 +1,8 @@
 package io.sagaledger.placement;
 
-import io.sagaledger.consensus.NodeIds;
-import io.sagaledger.codec.ByteReader;
-import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.consensus.DiskState;
+import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Settings;
 import io.sagaledger.storage.NodeStorage;
@@ -48,10 +46,10 @@ public final class PlacementAgent {
     private final ReplicaSet replicas;
     private final ControlClient control;
     private final MoveDriver moves;
-private final FailureDetector failures;
-private final FootprintMeter meter;
-private final RereplicationDriver rereplication;
-private CompletableFuture<?> footprintReply = CompletableFuture.completedFuture(null);
+    private final FailureDetector failures;
+    private final FootprintMeter meter;
+    private final RereplicationDriver rereplication;
+    private CompletableFuture<?> footprintReply = CompletableFuture.completedFuture(null);
     private volatile ClusterMap map;
     private long settingsVersion;
     private int gossipIndex;
@@ -67,9 +65,9 @@ private CompletableFuture<?> footprintReply = CompletableFuture.completedFuture(
         replicas = new ReplicaSet(node, storage, environment, this::getMap);
         control = new ControlClient(config.clusterId(), environment, this::getMap);
         moves = new MoveDriver(node, control);
-failures = new FailureDetector(node);
-meter = new FootprintMeter(node, storage, control, environment);
-rereplication = new RereplicationDriver(config, failures, meter, control, environment);
+        failures = new FailureDetector(node);
+        meter = new FootprintMeter(node, storage, control, environment);
+        rereplication = new RereplicationDriver(config, failures, meter, control, environment);
         gossipIndex = node;
     }
 
@@ -149,7 +147,8 @@ rereplication = new RereplicationDriver(config, failures, meter, control, enviro
 
     private void sendGossip(int peer) {
         environment.sendFrame(
-                peer, new AgentMessage.Gossip(map.version(), failures.listHeardNodes(NodeIds.getSite(peer))).encodeFrame());
+                peer,
+                new AgentMessage.Gossip(map.version(), failures.listHeardNodes(NodeIds.getSite(peer))).encodeFrame());
     }
 
     private void sendFootprint(int peer, int shard) {

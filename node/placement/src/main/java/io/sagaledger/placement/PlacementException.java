@@ -1,7 +1,7 @@
 package io.sagaledger.placement;
 
-import java.util.concurrent.CompletableFuture;
 import io.sagaledger.model.ErrorCode;
+import java.util.concurrent.CompletableFuture;
 
 /** A change of the cluster map that was refused or not confirmed. */
 public final class PlacementException extends RuntimeException {

@@ -1,16 +1,17 @@
 package io.sagaledger.placement;
 
 import io.sagaledger.consensus.NodeIds;
-import java.time.Duration;
-import java.util.List;
-import org.slf4j.LoggerFactory;
-import java.util.Set;
-import java.util.function.Consumer;
-import java.util.Arrays;
 import io.sagaledger.model.Settings;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashSet;
-import org.slf4j.Logger;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Takes over the replicas of this site's dead nodes, one at a time and while this node has room. The site's nodes do not coordinate:
  * the compare-and-set of the cluster map decides between them.
@@ -59,7 +60,8 @@ final class RereplicationDriver {
     /** Asks the other sites for the size of one shard that needs a new node. A reply continues in {@link #onFootprint}. */
     void onTick(ClusterMap map) {
         PlacementException.rethrowUnexpected(attempt, "re-replication");
-        boolean emptierNodesIdle = !listLostShards(map).isEmpty() && listEmptierNodes(map).stream().noneMatch(peer -> isReceiving(map, peer));
+        boolean emptierNodesIdle = !listLostShards(map).isEmpty()
+                && listEmptierNodes(map).stream().noneMatch(peer -> isReceiving(map, peer));
         yieldedTicks = emptierNodesIdle ? yieldedTicks + 1 : 0;
         if (++tickCount % TICKS_PER_ATTEMPT != 0 || !attempt.isDone()) {
             return;
@@ -67,8 +69,10 @@ final class RereplicationDriver {
         List<Integer> shards = listCandidates(map);
         shardsWarnedOf.retainAll(listLostShards(map));
         if (!shards.isEmpty()) {
-            // The rotation passes over shards that do not fit, and the offset makes the site's nodes try different ones.
-            int shard = shards.get((int) ((tickCount / TICKS_PER_ATTEMPT + NodeIds.getIndexInSite(node)) % shards.size()));
+            // The rotation passes over shards that do not fit, and the offset makes the site's nodes try different
+            // ones.
+            int shard =
+                    shards.get((int) ((tickCount / TICKS_PER_ATTEMPT + NodeIds.getIndexInSite(node)) % shards.size()));
             byte[] query = new AgentMessage.FootprintQuery(shard).encodeFrame();
             Arrays.stream(map.topology().members()[shard])
                     .filter(member -> NodeIds.getSite(member) != site)
@@ -93,7 +97,10 @@ final class RereplicationDriver {
         if (!hasRoom && shardsWarnedOf.add(shard)) {
             LOG.warn(
                     "No room to re-replicate shard={}: it needs {}, this node hosts {}, and its maximum heap and free disk are {}",
-                    shard, replica, hosted, capacity);
+                    shard,
+                    replica,
+                    hosted,
+                    capacity);
         }
         return hasRoom;
     }
@@ -109,17 +116,24 @@ final class RereplicationDriver {
                 return CompletableFuture.completedFuture(map);
             }
             // A dead source has nothing to hand over, so the move is recorded and switched at once.
-            return control.commitChange(settings, builder -> builder.replaceVoter(shard, node)).thenApply(changed -> {
-                LOG.warn("Re-replicating shard={}: node={} has been silent for delay={}", shard, NodeIds.format(source), delay);
-                return changed;
-            });
+            return control.commitChange(settings, builder -> builder.replaceVoter(shard, node))
+                    .thenApply(changed -> {
+                        LOG.warn(
+                                "Re-replicating shard={}: node={} has been silent for delay={}",
+                                shard,
+                                NodeIds.format(source),
+                                delay);
+                        return changed;
+                    });
         });
     }
 
     /** Returns the shards that this node may take now. */
     private List<Integer> listCandidates(ClusterMap map) {
         boolean hasTurn = listEmptierNodes(map).isEmpty() || yieldedTicks > MAX_YIELDED_TICKS;
-        return hasTurn && listSiteNodes(map).contains(node) && !isReceiving(map, node) ? listLostShards(map) : List.of();
+        return hasTurn && listSiteNodes(map).contains(node) && !isReceiving(map, node)
+                ? listLostShards(map)
+                : List.of();
     }
 
     /** Returns the shards on this site's silent nodes, except those that wait for a move to a running node. */
@@ -142,7 +156,8 @@ final class RereplicationDriver {
     /** A drain marks planned work, so a drained node neither loses nor takes replicas. */
     private List<Integer> listSiteNodes(ClusterMap map) {
         return map.nodes().stream()
-                .filter(peer -> NodeIds.getSite(peer) == site && !map.drainedNodes().contains(peer))
+                .filter(peer ->
+                        NodeIds.getSite(peer) == site && !map.drainedNodes().contains(peer))
                 .toList();
     }
 

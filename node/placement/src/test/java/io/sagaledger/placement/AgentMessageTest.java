@@ -1,11 +1,13 @@
 package io.sagaledger.placement;
 
-import java.util.List;
-import java.util.HexFormat;
-import org.junit.jupiter.api.Test;
-import io.sagaledger.replica.Topology;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.replica.Topology;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
 class AgentMessageTest {
     @Test
     void encodesPinnedBytes() {

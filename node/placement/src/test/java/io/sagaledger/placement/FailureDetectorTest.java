@@ -1,14 +1,16 @@
 package io.sagaledger.placement;
 
-import java.util.List;
-import java.util.stream.IntStream;
-import io.sagaledger.consensus.NodeIds;
-import java.util.Set;
-import java.time.Duration;
-import org.junit.jupiter.api.Test;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.consensus.NodeIds;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
 class FailureDetectorTest {
     private static final Set<Integer> NODES = IntStream.range(0, 10).boxed().collect(Collectors.toSet());
     private static final int NEIGHBOR = NodeIds.parse("s1n2");

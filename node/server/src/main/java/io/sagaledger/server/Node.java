@@ -232,9 +232,11 @@ public final class Node implements AutoCloseable {
         LOG.info("Opened data_directory={} with disk_state={}", config.dataDirectory(), diskState);
 
         FrameDispatcher frames = new FrameDispatcher(threads, storage, latencies, shedder);
-        NodePlacement placement = new NodePlacement(config.dataDirectory(), threads, transport, membership, onFatalError);
+        NodePlacement placement =
+                new NodePlacement(config.dataDirectory(), threads, transport, membership, onFatalError);
         PlacementAgent agent = new PlacementAgent(
-                new PlacementAgent.Config(config.cluster().id(), node, membership.getMap(), config.rereplicationDelay()),
+                new PlacementAgent.Config(
+                        config.cluster().id(), node, membership.getMap(), config.rereplicationDelay()),
                 new LocalFileSystem(config.dataDirectory()),
                 storage,
                 placement);

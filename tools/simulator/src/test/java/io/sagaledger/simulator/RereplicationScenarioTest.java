@@ -1,23 +1,26 @@
 package io.sagaledger.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.placement.ClusterMap;
+import io.sagaledger.placement.Footprint;
+import io.sagaledger.simulator.cluster.ClusterConfig;
+import io.sagaledger.simulator.cluster.SimulatedCluster;
+import io.sagaledger.simulator.cluster.SimulatedNode;
+import io.sagaledger.simulator.runtime.Nanos;
 import java.util.List;
 import java.util.function.Consumer;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.sagaledger.simulator.cluster.SimulatedNode;
-import io.sagaledger.placement.Footprint;
-import io.sagaledger.placement.ClusterMap;
-import io.sagaledger.simulator.runtime.Nanos;
-import org.junit.jupiter.params.provider.EnumSource;
-import io.sagaledger.simulator.cluster.ClusterConfig;
 import org.junit.jupiter.api.Test;
-import io.sagaledger.simulator.cluster.SimulatedCluster;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class RereplicationScenarioTest {
     private static final long DELAY_NANOS = SimulatedCluster.REREPLICATION_DELAY.toNanos();
     private static final List<Integer> FIRST_NODE_SHARDS = List.of(0, 1, 2, 3, 4, 10);
 
-    private static final ClusterConfig THREE_NODES_PER_SITE = new ClusterConfig(3, 15, 1, ClusterConfig.Delays.WAN, ClusterConfig.Capacities.DEFAULT);
+    private static final ClusterConfig THREE_NODES_PER_SITE =
+            new ClusterConfig(3, 15, 1, ClusterConfig.Delays.WAN, ClusterConfig.Capacities.DEFAULT);
 
     /** What hides s1n1 from the cluster, and the state in which it returns. */
     enum Outage {
@@ -96,7 +99,8 @@ class RereplicationScenarioTest {
             SimulatedNode destination = scenario.getNode("s1n2");
             scenario.getNode("s1n1").crashProcess();
             scenario.runUntil(
-                    () -> getMap(scenario).moves().values().stream().anyMatch(move -> move.destination() == destination.getId()),
+                    () -> getMap(scenario).moves().values().stream()
+                            .anyMatch(move -> move.destination() == destination.getId()),
                     Scenario.TIMEOUT_NANOS);
             destination.crashProcess();
 
@@ -138,7 +142,8 @@ class RereplicationScenarioTest {
     void keepsDrainedNode() {
         checkNothingMoves(scenario -> {
             SimulatedNode drained = scenario.getNode("s1n1");
-            drained.findProcess().changePlacement(agent -> agent.changeMap(builder -> builder.drainNodes(List.of(drained.getId()))));
+            drained.findProcess()
+                    .changePlacement(agent -> agent.changeMap(builder -> builder.drainNodes(List.of(drained.getId()))));
             scenario.runUntil(() -> !getMap(scenario).drainedNodes().isEmpty(), Scenario.TIMEOUT_NANOS);
             drained.crashProcess();
         });
@@ -156,9 +161,10 @@ class RereplicationScenarioTest {
             scenario.createAccount(5);
             Footprint ample = SimulatedNode.AMPLE_CAPACITY;
             scenario.getNode("s1n2")
-                    .setCapacity(lacksHeap
-                            ? new Footprint(100, ample.diskBytes())
-                            : new Footprint(ample.heapBytes(), 2 * SimulatedNode.REPLICA_DISK_BYTES));
+                    .setCapacity(
+                            lacksHeap
+                                    ? new Footprint(100, ample.diskBytes())
+                                    : new Footprint(ample.heapBytes(), 2 * SimulatedNode.REPLICA_DISK_BYTES));
             scenario.getNode("s1n1").crashProcess();
             scenario.runFor(5 * DELAY_NANOS);
             assertThat(listShards(scenario, "s1n1")).isEqualTo(FIRST_NODE_SHARDS);
@@ -187,7 +193,9 @@ class RereplicationScenarioTest {
 
     private static void waitUntilReplaced(Scenario scenario, String node) {
         scenario.runUntil(
-                () -> listShards(scenario, node).isEmpty() && getMap(scenario).moves().isEmpty(), 2 * Scenario.TIMEOUT_NANOS);
+                () -> listShards(scenario, node).isEmpty()
+                        && getMap(scenario).moves().isEmpty(),
+                2 * Scenario.TIMEOUT_NANOS);
     }
 
     private static List<Integer> listShards(Scenario scenario, String node) {

@@ -1,6 +1,5 @@
 package io.sagaledger.server.config;
 
-import java.time.Duration;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -19,6 +18,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -114,7 +114,8 @@ public final class ConfigLoader {
                 nodeDirectory.resolve(root.getString("disk_witness_directory", ".")),
                 TimeUnit.HOURS.toMillis(
                         root.getInt("retention_hours", minRetentionHours, Integer.MAX_VALUE, minRetentionHours)),
-Duration.ofSeconds(root.getInt("rereplication_delay_s", 0, Integer.MAX_VALUE, DEFAULT_REREPLICATION_DELAY_SECONDS)),
+                Duration.ofSeconds(root.getInt(
+                        "rereplication_delay_s", 0, Integer.MAX_VALUE, DEFAULT_REREPLICATION_DELAY_SECONDS)),
                 root.hasKey("peer_proxy") ? parseProxy(root) : null,
                 root.getBoolean("peer_proxy_within_site", true),
                 parseApprovalHosts(root),

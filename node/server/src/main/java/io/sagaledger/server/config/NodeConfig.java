@@ -1,11 +1,11 @@
 package io.sagaledger.server.config;
 
-import java.time.Duration;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.gateway.GatewayLimits;
 import io.sagaledger.gateway.HistoryOrigin.RestorePoint;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,7 @@ public record NodeConfig(
         Path witnessDirectory,
         Path diskWitnessDirectory,
         long retentionMillis,
-Duration rereplicationDelay,
+        Duration rereplicationDelay,
         @Nullable InetSocketAddress peerProxy,
         boolean peerProxyWithinSite,
         ApprovalHosts approvalHosts,

@@ -1,19 +1,19 @@
 package io.sagaledger.server.placement;
 
-import java.nio.file.Path;
-import java.io.File;
-import java.util.Arrays;
-import io.sagaledger.placement.Footprint;
-import io.sagaledger.storage.NodeStorage;
 import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.placement.ClusterMap;
+import io.sagaledger.placement.Footprint;
 import io.sagaledger.placement.PlacementAgent;
 import io.sagaledger.placement.PlacementEnvironment;
 import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.server.thread.NodeThreads;
+import io.sagaledger.storage.NodeStorage;
 import io.sagaledger.transport.Lane;
 import io.sagaledger.transport.PeerTransport;
+import java.io.File;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.function.Consumer;
 
 /** Connects the placement agent to the node's threads and sockets. */
@@ -21,7 +21,7 @@ public final class NodePlacement implements PlacementEnvironment {
     /** Gossip uses the shard lane, the only one that always connects all pairs of nodes, with a number that no worker has. */
     public static final int GOSSIP_WORKER = Integer.MAX_VALUE;
 
-private final Path dataDirectory;
+    private final Path dataDirectory;
     private final NodeThreads threads;
     private final PeerTransport transport;
     private final Membership membership;
@@ -29,8 +29,12 @@ private final Path dataDirectory;
     private long nextTickNanos = System.nanoTime();
 
     public NodePlacement(
-            Path dataDirectory, NodeThreads threads, PeerTransport transport, Membership membership, Consumer<Throwable> onFatalError) {
-this.dataDirectory = dataDirectory;
+            Path dataDirectory,
+            NodeThreads threads,
+            PeerTransport transport,
+            Membership membership,
+            Consumer<Throwable> onFatalError) {
+        this.dataDirectory = dataDirectory;
         this.threads = threads;
         this.transport = transport;
         this.membership = membership;
@@ -69,18 +73,24 @@ this.dataDirectory = dataDirectory;
 
     @Override
     public Footprint measureCapacity() {
-        return new Footprint(Runtime.getRuntime().maxMemory(), dataDirectory.toFile().getUsableSpace());
+        return new Footprint(
+                Runtime.getRuntime().maxMemory(), dataDirectory.toFile().getUsableSpace());
     }
 
     @Override
     public long measureDiskBytes(int shard) {
-        return measureTreeBytes(dataDirectory.resolve(NodeStorage.getShardPath(shard)).toFile());
+        return measureTreeBytes(
+                dataDirectory.resolve(NodeStorage.getShardPath(shard)).toFile());
     }
 
     /** Unlike {@code Files.walk}, this treats a file that storage deletes meanwhile as empty. */
     private static long measureTreeBytes(File file) {
         File[] children = file.listFiles();
-        return children == null ? file.length() : Arrays.stream(children).mapToLong(NodePlacement::measureTreeBytes).sum();
+        return children == null
+                ? file.length()
+                : Arrays.stream(children)
+                        .mapToLong(NodePlacement::measureTreeBytes)
+                        .sum();
     }
 
     @Override

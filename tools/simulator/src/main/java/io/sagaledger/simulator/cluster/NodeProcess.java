@@ -1,6 +1,5 @@
 package io.sagaledger.simulator.cluster;
 
-import io.sagaledger.placement.Footprint;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 
 import io.sagaledger.codec.MalformedDataException;
@@ -19,6 +18,7 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.placement.ClusterMap;
+import io.sagaledger.placement.Footprint;
 import io.sagaledger.placement.PlacementAgent;
 import io.sagaledger.placement.PlacementEnvironment;
 import io.sagaledger.placement.PlacementException;
@@ -254,7 +254,8 @@ public final class NodeProcess {
         ClusterMap initialMap =
                 ClusterMap.createInitial(context.topology(), context.config().nodesPerSite());
         return new PlacementAgent(
-                new PlacementAgent.Config(ClusterContext.CLUSTER_ID, node.getId(), initialMap, SimulatedCluster.REREPLICATION_DELAY),
+                new PlacementAgent.Config(
+                        ClusterContext.CLUSTER_ID, node.getId(), initialMap, SimulatedCluster.REREPLICATION_DELAY),
                 node.getDisk().mount(tasks::isAlive),
                 storage,
                 new AgentEnvironment());
@@ -350,16 +351,16 @@ public final class NodeProcess {
         }
 
         @Override
-public Footprint measureCapacity() {
-return node.getCapacity();
-}
+        public Footprint measureCapacity() {
+            return node.getCapacity();
+        }
 
-@Override
-public long measureDiskBytes(int shard) {
-return SimulatedNode.REPLICA_DISK_BYTES;
-}
+        @Override
+        public long measureDiskBytes(int shard) {
+            return SimulatedNode.REPLICA_DISK_BYTES;
+        }
 
-@Override
+        @Override
         public void onMapChanged(ClusterMap map) {
             context.trace()
                     .recordEvent(

@@ -1,6 +1,5 @@
 package io.sagaledger.simulator.cluster;
 
-import java.time.Duration;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 
@@ -11,6 +10,7 @@ import io.sagaledger.simulator.network.SimulatedNetwork;
 import io.sagaledger.simulator.runtime.Invariant;
 import io.sagaledger.simulator.runtime.Scheduler;
 import io.sagaledger.simulator.runtime.Trace;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

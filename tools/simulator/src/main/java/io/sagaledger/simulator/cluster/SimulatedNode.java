@@ -1,11 +1,11 @@
 package io.sagaledger.simulator.cluster;
 
-import io.sagaledger.placement.Footprint;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.consensus.DiskState;
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.placement.Footprint;
 import io.sagaledger.replica.FeatureLevelConfig;
 import io.sagaledger.simulator.disk.InjectedIoException;
 import io.sagaledger.simulator.disk.SimulatedDisk;
@@ -45,7 +45,7 @@ public final class SimulatedNode {
     private FeatureLevelConfig featureLevels = FeatureLevelConfig.DEFAULT;
     private @Nullable NodeProcess process;
     private Runnable transitionListener = () -> {};
-private Footprint capacity = Footprint.ZERO;
+    private Footprint capacity = Footprint.ZERO;
     private boolean recovered = true;
     private boolean dataReplaced;
     private boolean corrupted;

@@ -41,7 +41,7 @@ final class PlacementChanges {
         boolean movesInAllSites = random.nextBoolean();
         damageableSites = Randoms.chooseElements(random, SimulatedCluster.SITES, movesInAllSites ? 1 : 2);
         movingSites = movesInAllSites ? SimulatedCluster.SITES : damageableSites;
-cluster.getNodesOfSites(movingSites).forEach(node -> node.setCapacity(SimulatedNode.AMPLE_CAPACITY));
+        cluster.getNodesOfSites(movingSites).forEach(node -> node.setCapacity(SimulatedNode.AMPLE_CAPACITY));
         int groupCount = cluster.getTopology().sharding().getGroupCount();
         shards = Randoms.chooseElements(
                 random, IntStream.range(0, groupCount).boxed().toList(), random.nextInt(groupCount) + 1);
