@@ -1,5 +1,7 @@
 package io.sagaledger.cli;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -47,6 +49,18 @@ class BenchProcessTest {
 
         assertThat(report.at("/checks/key_count").asInt()).isEqualTo(300);
         assertThat(report.at("/other_latency_ms/decision/count").asInt()).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"holds", "accounts", "entries"})
+    void nodesServeTheRequestsOfEachFlood(String kind) throws IOException, InterruptedException {
+        Path reportFile = directory.resolve("report.json");
+        String command = "bench --workload noisy-neighbor --flood %s --flood-rate 20 --currency BEN --first-account 910000001 --accounts 100"
+                + " --participants 2 --rate 20 --warmup-s 0 --duration-s 1 --cluster %s --output %s";
+
+        assertThat(Main.executeCommand(command.formatted(kind, SharedCluster.getReadyCluster().getDirectory(), reportFile).split(" "))).isZero();
+
+        assertThat(new ObjectMapper().readTree(reportFile.toFile()).at("/flood/served_per_s").asInt()).isPositive();
     }
 
     @Test

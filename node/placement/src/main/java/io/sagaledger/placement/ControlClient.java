@@ -5,7 +5,7 @@ import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
-import io.sagaledger.replica.BackupSource;
+import io.sagaledger.replica.cut.BackupSource;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.replica.machine.Principal;

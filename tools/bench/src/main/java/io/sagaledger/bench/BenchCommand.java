@@ -1,5 +1,7 @@
 package io.sagaledger.bench;
 
+import java.time.Duration;
+import io.sagaledger.bench.check.DeadlineChecker;
 import io.sagaledger.bench.client.HistoryFile;
 import io.sagaledger.bench.cluster.TargetCluster;
 import io.sagaledger.bench.report.Report;
@@ -39,6 +41,17 @@ public final class BenchCommand implements Callable<Integer> {
     @Mixin
     private BenchOptions options;
 
+    private final Duration sagaLimit;
+
+    public BenchCommand() {
+        this(DeadlineChecker.PROMISED_LIMIT);
+    }
+
+    /** A shorter {@code sagaLimit} lets a test observe an overdue hold without waiting 30 s. */
+    BenchCommand(Duration sagaLimit) {
+        this.sagaLimit = sagaLimit;
+    }
+
     @Override
     public Integer call() throws InterruptedException {
         options.validateOptions(spec.commandLine());
@@ -66,7 +79,7 @@ public final class BenchCommand implements Callable<Integer> {
     private Report runScenario(Scenario scenario, PrintWriter progress) throws IOException, InterruptedException {
         try (HistoryFile history = options.historyFile == null ? null : new HistoryFile(options.historyFile);
                 TargetCluster cluster = openCluster(scenario, progress)) {
-            return new Benchmark(options, scenario, cluster, progress).runBenchmark(history);
+            return new Benchmark(options, scenario, cluster, sagaLimit, progress).runBenchmark(history);
         }
     }
 

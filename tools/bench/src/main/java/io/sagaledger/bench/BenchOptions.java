@@ -1,5 +1,6 @@
 package io.sagaledger.bench;
 
+import io.sagaledger.bench.load.Flood;
 import io.sagaledger.bench.check.AccountRange;
 import io.sagaledger.bench.client.Protocol;
 import io.sagaledger.bench.cluster.Fault;
@@ -119,6 +120,13 @@ final class BenchOptions {
             paramLabel = "N",
             description = "Resends a saga at once after a 429, up to N times, each time with a status poll.")
     int overloadRetryCount;
+
+    @Option(names = "--flood", paramLabel = "KIND", description = "What the noisy neighbor sends: ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
+    Flood.Kind floodKind = Flood.Kind.WRITES;
+
+    @Option(names = "--flood-rate", paramLabel = "R", description = "The noisy neighbor's requests per second (default: by --flood).")
+    @Nullable
+    Double floodRate;
 
     @Option(names = "--follow-events", description = "Follows /v1/events, and checks that it omits no transfer.")
     boolean followEvents;
@@ -243,10 +251,15 @@ final class BenchOptions {
                 seed,
                 protocol,
                 overloadRetryCount,
-                InetSocketAddress.createUnresolved(approvalHost, approvalPort));
+                InetSocketAddress.createUnresolved(approvalHost, approvalPort),
+workload == Workload.NOISY_NEIGHBOR ? new Flood(floodKind, getFloodRate(), participantCount - 1) : null);
         return new WorkloadScenario(
                 config, rates.isEmpty() ? List.of(workload.getDefaultRate()) : rates, warmupSeconds, durationSeconds);
     }
+
+private double getFloodRate() {
+return Objects.requireNonNullElse(floodRate, floodKind.getDefaultRate());
+}
 
     private void validateCombinations(CommandLine.ParseResult parsed) {
         if (workload == null && traceDirectory == null && mergedReportFiles.isEmpty()) {
@@ -258,6 +271,9 @@ final class BenchOptions {
         if (preloadKeyCount != 0 && workload != Workload.TRANSFERS) {
             throw new IllegalArgumentException("--preload-keys requires --workload transfers");
         }
+if (workload != Workload.NOISY_NEIGHBOR && (parsed.hasMatchedOption("--flood") || floodRate != null)) {
+throw new IllegalArgumentException("--flood and --flood-rate require --workload noisy-neighbor");
+}
         checkExclusive(parsed, "--no-faults", List.of("--fault"));
         checkExclusive(parsed, "--cluster", LOCAL_CLUSTER_OPTIONS);
         if (!currency.matches("[A-Z]{3}")) {
@@ -270,6 +286,7 @@ final class BenchOptions {
 
     private void validateRanges() {
         rates.forEach(rate -> checkRange("--rate", rate, 1, MAX_RATE));
+checkRange("--flood-rate", getFloodRate(), 1, MAX_RATE);
         checkRange("--duration-s", durationSeconds, 1, MAX_SECONDS);
         checkRange("--warmup-s", Objects.requireNonNullElse(warmupSeconds, 0), 0, MAX_SECONDS);
         checkRange("--participants", participantCount, 2, MAX_PARTICIPANT_COUNT);

@@ -1,5 +1,8 @@
 package io.sagaledger.bench;
 
+import io.sagaledger.bench.cluster.MajorityOutages;
+import io.sagaledger.bench.check.DeadlineChecker;
+import io.sagaledger.bench.metrics.MissCauses;
 import io.sagaledger.bench.check.AccountRange;
 import io.sagaledger.bench.check.EventFollower;
 import io.sagaledger.bench.check.ExpectedBalances;
@@ -46,9 +49,12 @@ final class Benchmark {
     private final PrintWriter progress;
     private final StageTimer stages;
     private final ViolationLog violationLog = new ViolationLog();
+private final MajorityOutages outages = new MajorityOutages();
+private final DeadlineChecker deadlines;
     private final ExpectedBalances balances;
 
-    Benchmark(BenchOptions options, Scenario scenario, TargetCluster cluster, PrintWriter progress) {
+    Benchmark(BenchOptions options, Scenario scenario, TargetCluster cluster, Duration sagaLimit, PrintWriter progress) {
+deadlines = new DeadlineChecker(sagaLimit, outages, violationLog);
         this.options = options;
         this.scenario = scenario;
         this.cluster = cluster;
@@ -74,7 +80,7 @@ final class Benchmark {
                                 violationLog::addViolation));
                 EventFollower events = options.followEvents ? new EventFollower(access, health, violationLog) : null) {
             admin.checkReachable();
-            var environment = new Scenario.Environment(access, admin, workers, violationLog);
+            var environment = new Scenario.Environment(access, admin, workers, violationLog, new MissCauses());
             Scenario.Driver driver = scenario.createDriver(environment, faults);
             createAccounts(workers, driver);
             stages.startStage("prepare", "Preparing the load");
@@ -176,7 +182,7 @@ final class Benchmark {
         }
         stages.startStage("load", "Running " + scenario.getName());
         LoadReport load =
-                new LoadRun(cluster, environment, scenario.getPhases(), progress).runLoad(driver, faults, resources);
+                new LoadRun(cluster, environment, scenario, outages, progress).runLoad(driver, faults, resources);
         EventFollower.Summary eventSummary = events == null ? null : events.stopFollowing(EVENT_CATCH_UP_TIMEOUT);
         FinalCheck.Summary checks = runFinalCheck(environment, driver, events);
         collectNodeExits().forEach(violationLog::addViolation);
@@ -188,11 +194,13 @@ final class Benchmark {
         return new Report(
                 settings,
                 load.selectHeadlineRate(),
-                violationLog.getMissCauses(),
+                environment.missCauses().getCounts(),
                 violationLog.getViolationCount(),
                 violationLog.getViolations(),
                 checks,
                 load.faults(),
+outages.getTotalMillis(),
+load.flood(),
                 disk,
                 eventSummary,
                 preload,
@@ -205,7 +213,7 @@ final class Benchmark {
     private List<RateReport> runLoadBeforePreload(Scenario.Environment environment, Scenario.Driver driver)
             throws IOException, InterruptedException {
         stages.startStage("load_before_preload", "Running " + scenario.getName() + " before the preload");
-        return new LoadRun(cluster, environment, scenario.getPhases(), progress)
+        return new LoadRun(cluster, environment, scenario, outages, progress)
                 .runLoad(driver, List.of(), new ResourceMonitor(cluster))
                 .rates();
     }
@@ -216,7 +224,7 @@ final class Benchmark {
         var check = new FinalCheck(
                 environment.workers(),
                 new LedgerChecker(balances, scenario.getFees(), violationLog),
-                options.checkFraction);
+deadlines, options.checkFraction);
         try {
             stages.startStage("check_keys", "Checking the keys");
             check.checkKeys(driver, events == null ? (_, _) -> {} : events::checkDelivered);
@@ -224,6 +232,8 @@ final class Benchmark {
             check.checkAccounts();
             stages.startStage("check_audit", "Checking the audit");
             check.checkAudit(environment.admin().getDeepAudit(options.currency), cluster.isExclusive());
+stages.startStage("check_expiry", "Checking that holds expire");
+driver.checkExpiry(deadlines);
         } catch (IOException exception) {
             // The measurements are still worth reporting, but a run whose answers are unchecked must fail.
             violationLog.addViolation("the final check did not finish: " + exception.getMessage());

@@ -1,5 +1,9 @@
 package io.sagaledger.bench;
 
+import io.sagaledger.bench.report.FloodReport;
+import io.sagaledger.bench.cluster.MajorityOutages;
+import io.sagaledger.bench.load.Flood;
+import io.sagaledger.bench.metrics.MissCauses;
 import io.sagaledger.bench.cluster.Fault;
 import io.sagaledger.bench.cluster.FaultRunner;
 import io.sagaledger.bench.cluster.Node;
@@ -41,28 +45,35 @@ final class LoadRun {
     private final TargetCluster cluster;
     private final Scenario.Environment environment;
     private final List<Phase> phases;
+private final @Nullable Flood flood;
+private final MissCauses floodMissCauses = new MissCauses();
+private final MajorityOutages outages;
     private final PrintWriter progress;
     private final RunClock clock;
     private final Scenario.Run run;
     private final Map<String, RefusalProbe> refusalProbesBySite = new ConcurrentHashMap<>();
 
-    LoadRun(TargetCluster cluster, Scenario.Environment environment, List<Phase> phases, PrintWriter progress) {
+    LoadRun(TargetCluster cluster, Scenario.Environment environment, Scenario scenario, MajorityOutages outages, PrintWriter progress) {
         this.cluster = cluster;
         this.environment = environment;
-        this.phases = phases;
+        phases = scenario.getPhases();
+flood = scenario.getFlood();
+this.outages = outages;
         this.progress = progress;
         clock = new RunClock(
                 System.nanoTime() + START_DELAY_NANOS, phases.getFirst().measureSecond());
-        List<Recorder> recorders = Stream.generate(
-                        () -> new Recorder(new MetricsTimeline(clock), environment.violationLog()))
-                .limit(environment.workers().getWorkerCount())
+        List<Recorder> recorders = IntStream.range(0, environment.workers().getWorkerCount())
+                .mapToObj(index -> new Recorder(
+                        new MetricsTimeline(clock),
+                        environment.violationLog(),
+                        isFlooding(index) ? floodMissCauses : environment.missCauses()))
                 .toList();
         run = new Scenario.Run(clock, recorders, new TakeoverTracker(clock));
     }
 
     LoadReport runLoad(Scenario.Driver driver, List<Fault> faults, ResourceMonitor resources)
             throws IOException, InterruptedException {
-        try (var status = new StatusMonitor(environment.admin(), clock, run.takeovers());
+        try (var status = new StatusMonitor(environment.admin(), clock, run.takeovers(), outages);
                 var faultRunner = new FaultRunner(cluster, environment.admin(), clock)) {
             status.startPolling(
                     environment.cluster(),
@@ -96,7 +107,18 @@ final class LoadRun {
                         .map(phase -> measurements.createRateReport(phase, phase.equals(phases.getLast())))
                         .toList(),
                 measurements.createFaultReport(faults, run.takeovers().getTakeovers(), refusedMillisBySite),
-                measurements.createTimeline());
+                measurements.createTimeline(),
+flood == null ? null : createFloodReport(flood, measurements.seconds().size()));
+    }
+
+    private FloodReport createFloodReport(Flood activeFlood, int secondCount) {
+        var merged = new Metrics();
+        IntStream.range(0, secondCount).forEach(second -> addWorkerMetrics(activeFlood.workerIndex(), second, merged));
+        return FloodReport.fromMetrics(activeFlood, phases, merged, floodMissCauses.getCounts());
+    }
+
+    private boolean isFlooding(int workerIndex) {
+        return flood != null && flood.workerIndex() == workerIndex;
     }
 
     private void onFault(Fault fault) {
@@ -124,16 +146,21 @@ final class LoadRun {
         }
     }
 
-    /** Merges one second of all workers, reading each worker's metrics on its own event loop. */
+    /** Merges one second of all workers but the flooding one. */
     private Metrics collectMetrics(int secondIndex) {
         var merged = new Metrics();
-        for (int workerIndex = 0; workerIndex < run.recorders().size(); workerIndex++) {
-            MetricsTimeline timeline = run.recorders().get(workerIndex).timeline();
-            CompletableFuture.runAsync(
-                            () -> merged.addMetrics(timeline.getSecond(secondIndex)),
-                            environment.workers().getWorker(workerIndex).getEventLoop())
-                    .join();
-        }
+        IntStream.range(0, run.recorders().size())
+                .filter(workerIndex -> !isFlooding(workerIndex))
+                .forEach(workerIndex -> addWorkerMetrics(workerIndex, secondIndex, merged));
         return merged;
+    }
+
+    /** Reads the worker's metrics on its own event loop. */
+    private void addWorkerMetrics(int workerIndex, int secondIndex, Metrics target) {
+        MetricsTimeline timeline = run.recorders().get(workerIndex).timeline();
+        CompletableFuture.runAsync(
+                        () -> target.addMetrics(timeline.getSecond(secondIndex)),
+                        environment.workers().getWorker(workerIndex).getEventLoop())
+                .join();
     }
 }

@@ -1,5 +1,8 @@
 package io.sagaledger.bench;
 
+import io.sagaledger.bench.load.Flood;
+import io.sagaledger.bench.check.DeadlineChecker;
+import io.sagaledger.bench.metrics.MissCauses;
 import io.sagaledger.bench.check.AccountRange;
 import io.sagaledger.bench.check.FeeSchedule;
 import io.sagaledger.bench.check.FinalCheck;
@@ -23,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** A source of traffic: a generated workload or a recorded trace. */
 public interface Scenario {
     /** What a scenario needs to send traffic. */
-    record Environment(ClusterAccess cluster, OperatorApi admin, WorkerPool workers, ViolationLog violationLog) {}
+    record Environment(ClusterAccess cluster, OperatorApi admin, WorkerPool workers, ViolationLog violationLog, MissCauses missCauses) {}
 
     /** The state that exists only once the load starts. There is one recorder per worker. */
     record Run(RunClock clock, List<Recorder> recorders, TakeoverTracker takeovers) {}
@@ -42,6 +45,9 @@ public interface Scenario {
             throw new UnsupportedOperationException("only a generated workload can preload keys");
         }
 
+        /** Checks that holds still expire. A trace sends nothing but its rows, so it does not. */
+        default void checkExpiry(DeadlineChecker deadlines) throws IOException, InterruptedException {}
+
         /** Removes what a cluster that outlives the run should not keep. */
         default void cleanUp() throws IOException, InterruptedException {}
     }
@@ -55,6 +61,11 @@ public interface Scenario {
     FeeSchedule getFees();
 
     List<Phase> getPhases();
+
+    /** Returns null unless one participant floods the cluster. */
+    default @Nullable Flood getFlood() {
+return null;
+}
 
     /** Returns the faults to inject unless the command line gives others. */
     List<Fault> getFaults();

@@ -1,5 +1,7 @@
 package io.sagaledger.bench;
 
+import java.time.Duration;
+import io.sagaledger.bench.check.DeadlineChecker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -31,6 +33,7 @@ class BenchCommandTest {
     @TempDir
     private Path directory;
 
+private Duration sagaLimit = DeadlineChecker.PROMISED_LIMIT;
     private final StringWriter console = new StringWriter();
 
     @Test
@@ -73,6 +76,9 @@ class BenchCommandTest {
         "WRONG_FEE, false, expected fee=",
         "APPLIES_REFUSED_TRANSFER, false, observation=REFUSED",
         "CREATES_MONEY, false, expected issued=balances+openHolds",
+        "FINISHES_TRANSFER_LATE, false, ms after its first step",
+        "SETTLES_HOLD_LATE, true, ms after its accept",
+        "NEVER_FINISHES_TRANSFER, false, expected a terminal state",
         "IGNORES_LIMIT, true, expected a compensation",
         "IGNORES_KEYS, true, expected Outcome"
     })
@@ -81,6 +87,45 @@ class BenchCommandTest {
                 .as("%s", console)
                 .isEqualTo(1);
         assertThat(readReport().path("violations").toString()).contains(expectedMessage);
+    }
+
+    @Test
+    void failsWhenHoldsNoLongerExpire() throws IOException {
+        sagaLimit = Duration.ofSeconds(1);
+
+        assertThat(runOnCluster(new FakeLedger(Defect.NEVER_EXPIRES_HOLD), SiteBehaviour.HEALTHY, TRANSFERS)).as("%s", console).isEqualTo(1);
+        assertThat(readReport().at("/violations/0").asText()).startsWith("P4").contains("state=HELD");
+    }
+
+    @Test
+    void failsWhenHoldOfTraceIsReleasedLate() throws IOException {
+        Files.writeString(directory.resolve("expected.json"), "{\"accounts\": 2, \"opening_balance\": 1000}");
+        Files.writeString(directory.resolve("trace.csv"), """
+                offset_us,site,op,key,payer,payee,amount,timeout_ms,ref
+                0,s1,authorize,h1,1,2,300,1,
+                """);
+
+        assertThat(runOnCluster(new FakeLedger(Defect.RELEASES_HOLD_LATE), SiteBehaviour.HEALTHY, "--trace " + directory)).as("%s", console).isEqualTo(1);
+        assertThat(readReport().at("/violations/0").asText()).startsWith("P4").contains("38000 ms after its deadline");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"writes, NONE, 0", "holds, NONE, 0", "holds, REFUSES_FLOOD, 700", "accounts, REFUSES_FLOOD, 700", "entries, REFUSES_FLOOD, 700"})
+    void reportsFloodApartFromOtherParticipants(String kind, Defect defect, int floodMissCount) throws IOException {
+        var ledger = new FakeLedger(defect);
+
+        assertThat(runOnCluster(ledger, SiteBehaviour.HEALTHY, "--workload noisy-neighbor --flood-rate 700 --flood " + kind + LOAD_OPTIONS))
+                .as("%s", console)
+                .isZero();
+
+        JsonNode report = readReport();
+        assertThat(report.at("/latency_ms/count").asInt()).isEqualTo(400);
+        assertThat(report.path("miss_count").asInt(-1)).isZero();
+        assertThat(report.path("miss_causes")).isEmpty();
+        assertThat(report.at("/flood/kind").asText()).isEqualTo(kind);
+        assertThat(report.at("/flood/served_per_s").asInt(-1)).isEqualTo(700 - floodMissCount);
+        assertThat(report.at("/flood/miss_causes/overloaded").asInt()).isEqualTo(floodMissCount);
+        assertThat(ledger.sumAccounts("held")).isZero();
     }
 
     @Test
@@ -208,6 +253,8 @@ class BenchCommandTest {
         "--workload peak --fault 5:kill, requires a target",
         "--workload peak --preload-keys 5, requires --workload transfers",
         "--workload transfers --preload-keys -1, --preload-keys=-1",
+        "--workload peak --flood holds, require --workload noisy-neighbor",
+        "--workload noisy-neighbor --flood-rate 0, --flood-rate=0.0",
         "--trace absent --rate 5, cannot be combined",
         "--trace absent, has no file trace.csv"
     })
@@ -224,7 +271,7 @@ class BenchCommandTest {
 
     private int runCommand(String arguments) {
         var writer = new PrintWriter(console, true);
-        return new CommandLine(new BenchCommand())
+        return new CommandLine(new BenchCommand(sagaLimit))
                 .setOut(writer)
                 .setErr(writer)
                 .execute((arguments + " --output " + directory.resolve("report.json")).split(" "));

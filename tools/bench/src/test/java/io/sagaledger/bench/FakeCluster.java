@@ -33,7 +33,8 @@ final class FakeCluster implements AutoCloseable {
     }
 
     private static final String STATUS = """
-            {"sites": [], "shards": [{"id": 0, "replica": "s1n2"}, {"id": 1, "replica": "s1n1"}]}""";
+            {"nodes": [{"site": "s1", "reachable": true}, {"site": "s2", "reachable": true}, {"site": "s3", "reachable": true}],
+             "sites": [], "shards": [{"id": 0, "replica": "s1n2"}, {"id": 1, "replica": "s1n1"}]}""";
 
     private final FakeLedger ledger;
     private final int nodesPerSite;

@@ -1,5 +1,7 @@
 package io.sagaledger.bench;
 
+import java.time.Instant;
+import java.time.Duration;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sagaledger.bench.cluster.OperatorApi;
@@ -20,6 +22,14 @@ final class FakeLedger {
         IGNORES_KEYS,
         EVICTS_OLDEST_KEY,
         CREATES_MONEY,
+        FINISHES_TRANSFER_LATE,
+        SETTLES_HOLD_LATE,
+        NEVER_FINISHES_TRANSFER,
+        /** Its log time stands still an hour ahead, so every step time looks correct. */
+        NEVER_EXPIRES_HOLD,
+        RELEASES_HOLD_LATE,
+        /** Not a wrong answer. Refuses the requests that only a flood sends. */
+        REFUSES_FLOOD,
         /** Not a wrong answer, only a miss. */
         REFUSES_TRANSFER,
         /** Not a wrong answer, only a miss. */
@@ -32,6 +42,9 @@ final class FakeLedger {
     private static final int EVICTING_TRANSFER_NUMBER = 2_000;
     private static final long PER_TRANSFER_LIMIT = 100_000;
 
+    private static final Duration LATE_DURATION = Duration.ofSeconds(38);
+
+private final Instant frozenTime = Instant.now().plus(Duration.ofHours(1));
     private final Defect defect;
     private final Map<Long, ObjectNode> accounts = new HashMap<>();
     private final Map<String, ObjectNode> transfersByKey = new HashMap<>();
@@ -47,15 +60,19 @@ final class FakeLedger {
 
     /** Returns the body. It has a {@code status} field if it is an error. */
     synchronized JsonNode applyOperation(JsonNode line) {
+if (defect == Defect.REFUSES_FLOOD && isFloodRequest(line)) {
+return createError(429, "overloaded");
+}
         ObjectNode body = switch (line.path("op").asText()) {
             case "create_account" -> accounts.computeIfAbsent(line.path("id").asLong(), _ -> createAccount(line));
             case "get_account" -> accounts.get(line.path("id").asLong());
-            case "get_transfer" -> transfersByKey.get(line.path("key").asText());
+            case "get_transfer" -> expireIfDue(transfersByKey.get(line.path("key").asText()));
+case "list_entries" -> accounts.get(line.path("id").asLong());
             case "create_transfer" -> createTransfer(line);
             case "create_hold" -> createHold(line);
             case "accept_transfer" ->
                 settleHold(
-                        transfers.get(line.path("id").asInt()),
+ addStep(transfers.get(line.path("id").asInt()), "accept", defect == Defect.SETTLES_HOLD_LATE ? getLogTime().minus(LATE_DURATION) : getLogTime()),
                         line.path("amount").asLong());
             case "reject_transfer" -> releaseHold(transfers.get(line.path("id").asInt()), "rejected");
             default -> createError(400, "invalid_request");
@@ -90,7 +107,8 @@ final class FakeLedger {
     private ObjectNode createTransfer(JsonNode line) {
         String key = line.path("key").asText();
         if (transfersByKey.containsKey(key) && defect != Defect.IGNORES_KEYS) {
-            return transfersByKey.get(key);
+ObjectNode earlier = transfersByKey.get(key);
+return earlier.path("state").asText().equals("crediting") ? createError(429, "overloaded") : earlier;
         }
         Defect activeDefect = ++plainTransferCount == DEFECTIVE_TRANSFER_NUMBER ? defect : Defect.NONE;
         if (activeDefect == Defect.REFUSES_TRANSFER) {
@@ -99,9 +117,16 @@ final class FakeLedger {
         if (defect == Defect.EVICTS_OLDEST_KEY && plainTransferCount == EVICTING_TRANSFER_NUMBER) {
             transfersByKey.remove(transfers.getFirst().path("key").asText());
         }
-        ObjectNode transfer = activeDefect == Defect.EXPIRES_TRANSFER
-                ? releaseHold(openHold(line), "expired")
-                : settleHold(openHold(line), 0);
+        ObjectNode transfer = switch (activeDefect) {
+case EXPIRES_TRANSFER -> releaseHold(openHold(line), "expired");
+case NEVER_FINISHES_TRANSFER -> openHold(line).put("state", "crediting");
+case FINISHES_TRANSFER_LATE -> addStep(settleHold(openHold(line), 0), "settle", getLogTime().plus(LATE_DURATION));
+default -> settleHold(openHold(line), 0);
+};
+if (activeDefect == Defect.NEVER_FINISHES_TRANSFER) {
+transfersByKey.put(key, transfer);
+return createError(504, "outcome_unknown");
+}
         if (activeDefect != Defect.FORGETS_TRANSFER) {
             transfersByKey.put(key, transfer);
         }
@@ -128,7 +153,7 @@ final class FakeLedger {
 
     private ObjectNode openHold(JsonNode line) {
         ObjectNode transfer = line.<ObjectNode>deepCopy().put("id", Integer.toString(transfers.size()));
-        transfers.add(transfer);
+        transfers.add(addStep(transfer, "hold", getLogTime()));
         long amount = line.path("amount").asLong();
         long fee = computeFee(amount);
         if (amount + fee
@@ -150,7 +175,7 @@ final class FakeLedger {
         long held = transfer.path("amount").asLong() + transfer.path("fee").asLong();
         addToAccount(transfer.path("payer"), "balance", held);
         addToAccount(transfer.path("payer"), "held", -held);
-        return transfer.put("state", "compensated").put("reason", reason).put("fee", 0);
+        return addStep(transfer, "release", getLogTime()).put("state", "compensated").put("reason", reason).put("fee", 0);
     }
 
     private ObjectNode settleHold(ObjectNode transfer, long partialAmount) {
@@ -167,6 +192,33 @@ final class FakeLedger {
         return transfer.put("state", "completed")
                 .put("captured_amount", captured)
                 .put("fee", fee);
+    }
+
+    private static boolean isFloodRequest(JsonNode line) {
+        return line.path("op").asText().equals("list_entries")
+                || line.path("id").asLong() > Integer.MAX_VALUE
+                || line.path("timeout_ms").asLong() > Integer.MAX_VALUE;
+    }
+
+    private ObjectNode expireIfDue(ObjectNode transfer) {
+        if (transfer == null || !transfer.path("state").asText().equals("held")) {
+            return transfer;
+        }
+        Instant deadline = Instant.parse(transfer.at("/steps/0/time").asText()).plusMillis(transfer.path("timeout_ms").asLong());
+        if (getLogTime().isBefore(deadline)) {
+            return transfer;
+        }
+        releaseHold(transfer, "expired");
+        return defect == Defect.RELEASES_HOLD_LATE ? addStep(transfer, "release", deadline.plus(LATE_DURATION)) : transfer;
+    }
+
+    private Instant getLogTime() {
+        return defect == Defect.NEVER_EXPIRES_HOLD ? frozenTime : Instant.now();
+    }
+
+    private static ObjectNode addStep(ObjectNode transfer, String name, Instant time) {
+        transfer.withArrayProperty("steps").addObject().put("name", name).put("time", time.toString());
+        return transfer;
     }
 
     private long computeFee(long amount) {

@@ -1,5 +1,7 @@
 package io.sagaledger.bench.client;
 
+import io.sagaledger.client.admin.AdminClient.Readiness;
+import java.util.function.BiConsumer;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
@@ -34,7 +36,7 @@ public final class FailoverClient {
     private final EventLoop eventLoop;
     private final ClientConfig config;
     private final long operationTimeoutNanos;
-    private final NodeHealth health;
+    private final BiConsumer<Node, Readiness> failureSink;
     private final NodeSelector selector;
     private final Consumer<String> violationSink;
     private final @Nullable SslContext sslContext;
@@ -50,13 +52,13 @@ public final class FailoverClient {
     private int outstandingCount;
     private long flushCount;
 
-    public FailoverClient(EventLoop eventLoop, ClientContext context, ClientConfig config) {
+    public FailoverClient(EventLoop eventLoop, ClientContext context, ClientConfig config, BiConsumer<Node, Readiness> failureSink) {
         this.eventLoop = eventLoop;
         this.config = config;
         operationTimeoutNanos = config.operationTimeout().toNanos();
-        health = context.health();
+        this.failureSink = failureSink;
         violationSink = context.violationSink();
-        selector = new NodeSelector(context.cluster().getSites(), health, context.homeSiteIndex(), context.shards());
+        selector = new NodeSelector(context.cluster().getSites(), context.health(), context.homeSiteIndex(), context.shards());
         int nodesPerSite = context.cluster().getSites().getFirst().size();
         flushesPerWrite = context.shards() == null ? 1 : Math.ceilDiv(nodesPerSite, MAX_ROUTED_WRITES_PER_FLUSH);
         sslContext = context.cluster()
@@ -148,7 +150,7 @@ public final class FailoverClient {
                             : retries.add(new Retry(nowNanos + delayNanos, operation)));
         }
         operation.mayHaveEffect |= status != Result.NO_QUORUM;
-        health.markFailed(
+        failureSink.accept(
                 node,
                 status == Result.NO_RESPONSE ? AdminClient.Readiness.UNREACHABLE : AdminClient.Readiness.NOT_READY);
         if (canRetry) {

@@ -25,7 +25,10 @@ public final class Result {
     public long amount;
     public long fee;
     public long capturedAmount;
-    /** Only set for a transfer with steps. */
+    /** The step times are only set for a transfer with steps. */
+    public String firstStepTime = "";
+
+    public String acceptStepTime = "";
     public String lastStepTime = "";
 
     public long balance;

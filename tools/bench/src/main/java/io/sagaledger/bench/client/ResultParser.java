@@ -82,8 +82,20 @@ public final class ResultParser {
 
     private static void readSteps(JsonParser parser, Result result) throws IOException {
         while (parser.nextToken() == JsonToken.START_OBJECT) {
-            while (advanceToField(parser, "time")) {
-                result.lastStepTime = parser.getText();
+            boolean accept = false;
+            for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
+                parser.nextToken();
+                switch (field) {
+                    case "name" -> accept = parser.getText().equals("accept");
+                    case "time" -> result.lastStepTime = parser.getText();
+                    default -> parser.skipChildren();
+                }
+            }
+            if (result.firstStepTime.isEmpty()) {
+                result.firstStepTime = result.lastStepTime;
+            }
+            if (accept) {
+                result.acceptStepTime = result.lastStepTime;
             }
         }
     }

@@ -9,7 +9,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
-/** Polls {@code /v1/status} at every site, for the in-flight timeline and the takeover figures. */
+/** Polls {@code /v1/status} at every site, for the in-flight timeline, the takeover figures and the outages of the majority. */
 public final class StatusMonitor implements AutoCloseable {
     /** Sums over all shards. The sum of the epochs grows with every change of owner. */
     public record Totals(long completed, long inFlight, long epochSum, long fencedDecisions) {}
@@ -17,16 +17,19 @@ public final class StatusMonitor implements AutoCloseable {
     private final OperatorApi admin;
     private final RunClock clock;
     private final TakeoverTracker takeovers;
+private final MajorityOutages outages;
     private final Map<Integer, Totals> totalsBySecond = new ConcurrentHashMap<>();
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
 
-    public StatusMonitor(OperatorApi admin, RunClock clock, TakeoverTracker takeovers) {
+    public StatusMonitor(OperatorApi admin, RunClock clock, TakeoverTracker takeovers, MajorityOutages outages) {
+this.outages = outages;
         this.admin = admin;
         this.clock = clock;
         this.takeovers = takeovers;
     }
 
     public void startPolling(ClusterAccess cluster, Duration interval) {
+outages.startPolling(System.currentTimeMillis());
         for (List<Node> siteNodes : cluster.getSites()) {
             var _ = executor.submit(() -> {
                 // Staggering the sites multiplies the time resolution by their number.
@@ -46,6 +49,7 @@ public final class StatusMonitor implements AutoCloseable {
     @Override
     public void close() {
         executor.shutdownNow();
+outages.recordMajority(System.currentTimeMillis());
     }
 
     private void pollSite(List<Node> siteNodes, Duration interval) throws InterruptedException {
@@ -58,6 +62,9 @@ public final class StatusMonitor implements AutoCloseable {
             } else {
                 takeovers.onStatus(status, requestNanos, System.nanoTime());
                 recordTotals(status, requestNanos);
+if (status.reachesMajority()) {
+outages.recordMajority(System.currentTimeMillis());
+}
             }
             RunClock.sleepUntil(requestNanos + interval.toNanos());
         }

@@ -47,8 +47,8 @@ public final class BulkJob implements Activity {
         this.source = source;
     }
 
-    static ClientConfig createClientConfig(String operatorToken) {
-        return new ClientConfig(operatorToken, Protocol.BATCH, false, SILENCE_TIMEOUT, OPERATION_TIMEOUT);
+    static ClientConfig createClientConfig(String operatorToken, boolean includeSteps) {
+        return new ClientConfig(operatorToken, Protocol.BATCH, includeSteps, SILENCE_TIMEOUT, OPERATION_TIMEOUT);
     }
 
     /** Retries {@code request} until it is answered. If it never is, the job fails. */

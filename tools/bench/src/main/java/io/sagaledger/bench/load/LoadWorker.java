@@ -26,11 +26,13 @@ public final class LoadWorker {
     private final List<Activity> activities = new ArrayList<>();
     private final List<CompletableFuture<@Nullable Void>> idleFutures = new ArrayList<>();
     private final FailoverClient bulkClient;
+private final FailoverClient bulkClientWithSteps;
 
     LoadWorker(EventLoop eventLoop, ClientContext context) {
         this.eventLoop = eventLoop;
         this.context = context;
-        bulkClient = createClient(BulkJob.createClientConfig(context.cluster().getOperatorToken()));
+        bulkClient = createClient(BulkJob.createClientConfig(context.cluster().getOperatorToken(), false));
+bulkClientWithSteps = createClient(BulkJob.createClientConfig(context.cluster().getOperatorToken(), true));
         scheduleTick(TICK_INTERVAL_NANOS);
     }
 
@@ -43,8 +45,20 @@ public final class LoadWorker {
         return bulkClient;
     }
 
+FailoverClient getBulkClientWithSteps() {
+return bulkClientWithSteps;
+}
+
     public FailoverClient createClient(ClientConfig config) {
-        var client = new FailoverClient(eventLoop, context, config);
+        return addClient(new FailoverClient(eventLoop, context, config, context.health()::markFailed));
+    }
+
+    /** Creates a client whose timeouts do not make the other clients avoid a node. */
+    public FailoverClient createIsolatedClient(ClientConfig config) {
+        return addClient(new FailoverClient(eventLoop, context, config, (_, _) -> {}));
+    }
+
+    private FailoverClient addClient(FailoverClient client) {
         clients.add(client);
         return client;
     }

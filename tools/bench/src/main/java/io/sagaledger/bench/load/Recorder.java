@@ -1,5 +1,6 @@
 package io.sagaledger.bench.load;
 
+import io.sagaledger.bench.metrics.MissCauses;
 import io.sagaledger.bench.client.SagaState;
 import io.sagaledger.bench.metrics.Counter;
 import io.sagaledger.bench.metrics.LatencyKind;
@@ -7,10 +8,10 @@ import io.sagaledger.bench.metrics.MetricsTimeline;
 import io.sagaledger.bench.metrics.ViolationLog;
 
 /** Where one worker's operations record what happened to them. */
-public record Recorder(MetricsTimeline timeline, ViolationLog violationLog) {
+public record Recorder(MetricsTimeline timeline, ViolationLog violationLog, MissCauses missCauses) {
     public void recordMiss(LatencyKind kind, long scheduledNanos, String cause) {
         timeline.recordMiss(kind, scheduledNanos);
-        violationLog.addMissCause(cause);
+        missCauses.addMiss(cause);
     }
 
     public void countTerminal(SagaState state, long nowNanos) {

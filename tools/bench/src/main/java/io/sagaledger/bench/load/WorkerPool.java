@@ -1,5 +1,7 @@
 package io.sagaledger.bench.load;
 
+import io.sagaledger.bench.client.FailoverClient;
+import java.util.function.Function;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -44,8 +46,17 @@ public final class WorkerPool implements AutoCloseable {
 
     /** Runs one bulk job per worker index, and waits for all of them. */
     public void runBulkJobs(IntFunction<BulkJob.Source> sourceFactory) throws IOException {
+runBulkJobs(LoadWorker::getBulkClient, sourceFactory);
+}
+
+/** Like {@link #runBulkJobs}, with the steps of each transfer in the results. */
+public void runBulkJobsWithSteps(IntFunction<BulkJob.Source> sourceFactory) throws IOException {
+runBulkJobs(LoadWorker::getBulkClientWithSteps, sourceFactory);
+}
+
+private void runBulkJobs(Function<LoadWorker, FailoverClient> clientSelector, IntFunction<BulkJob.Source> sourceFactory) throws IOException {
         List<BulkJob> jobs = IntStream.range(0, workers.size())
-                .mapToObj(index -> new BulkJob(workers.get(index).getBulkClient(), sourceFactory.apply(index)))
+                .mapToObj(index -> new BulkJob(clientSelector.apply(workers.get(index)), sourceFactory.apply(index)))
                 .toList();
         startActivities(jobs::get).join();
         for (BulkJob job : jobs) {

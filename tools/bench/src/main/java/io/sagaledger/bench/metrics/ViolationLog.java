@@ -8,22 +8,17 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
-/** The wrong answers of a run, and the causes of its misses. Thread-safe. */
+/** The wrong answers of a run. Thread-safe. */
 public final class ViolationLog {
     private static final int MAX_MESSAGES = 50;
 
     private final AtomicLong violationCount = new AtomicLong();
     private final List<String> violations = new CopyOnWriteArrayList<>();
-    private final Map<String, LongAdder> missCauses = new ConcurrentHashMap<>();
 
     public void addViolation(String message) {
         if (violationCount.incrementAndGet() <= MAX_MESSAGES) {
             violations.add(message);
         }
-    }
-
-    public void addMissCause(String cause) {
-        missCauses.computeIfAbsent(cause, _ -> new LongAdder()).increment();
     }
 
     public long getViolationCount() {
@@ -35,9 +30,4 @@ public final class ViolationLog {
         return List.copyOf(violations);
     }
 
-    public Map<String, Long> getMissCauses() {
-        var counts = new TreeMap<String, Long>();
-        missCauses.forEach((cause, count) -> counts.put(cause, count.sum()));
-        return counts;
-    }
 }

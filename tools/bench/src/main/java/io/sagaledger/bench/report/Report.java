@@ -16,6 +16,8 @@ public record Report(
         List<String> violations,
         FinalCheck.Summary checks,
         @JsonUnwrapped FaultReport faultReport,
+long majorityOutageMs,
+@Nullable FloodReport flood,
         @Nullable DiskReport disk,
         EventFollower.@Nullable Summary events,
         @Nullable PreloadReport preload,

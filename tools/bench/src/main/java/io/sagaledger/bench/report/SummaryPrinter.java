@@ -24,7 +24,13 @@ public final class SummaryPrinter {
             printPreload(report.preload());
         }
         report.rates().forEach(rate -> printRate(report.settings(), rate));
+if (report.flood() != null) {
+printFlood(report.flood());
+}
         printFaults(report.faultReport());
+if (report.majorityOutageMs() > 0) {
+printLine("No node reported a majority for %,d ms, after which the 30 s of a saga restart", report.majorityOutageMs());
+}
         if (report.disk() != null) {
             printLine(
                     "Retained disk: %,d B per transfer per replica",
@@ -74,6 +80,11 @@ public final class SummaryPrinter {
                 .max(Long::compare)
                 .ifPresent(bytes ->
                         printLine("  Memory: %.2f GiB resident in the largest site", bytes / BYTES_PER_GIBIBYTE));
+    }
+
+    private void printFlood(FloodReport flood) {
+        printLine("%nFlood of %s, not included above: %,.0f/s offered, %,d/s served, misses %s", flood.kind(), flood.offeredPerS(), flood.servedPerS(), flood.missCauses());
+        printLatency("flood", flood.latencyMs());
     }
 
     private void printPreload(PreloadReport preload) {

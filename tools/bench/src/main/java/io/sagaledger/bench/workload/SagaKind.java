@@ -8,12 +8,14 @@ enum SagaKind {
     APPROVAL,
     ACCEPTED_HOLD,
     REJECTED_HOLD,
+/** A hold that nobody decides. */
+ABANDONED_HOLD,
     OVER_LIMIT,
     OVER_BALANCE,
     UNKNOWN_PAYEE;
 
     boolean isHold() {
-        return this == ACCEPTED_HOLD || this == REJECTED_HOLD;
+        return this == ACCEPTED_HOLD || this == REJECTED_HOLD || this == ABANDONED_HOLD;
     }
 
     boolean mayComplete() {
@@ -23,7 +25,7 @@ enum SagaKind {
     /** Returns true if the request itself causes a compensation with this reason. */
     boolean expectsReason(String reason) {
         return switch (this) {
-            case TRANSFER, ACCEPTED_HOLD -> false;
+            case TRANSFER, ACCEPTED_HOLD, ABANDONED_HOLD -> false;
             case APPROVAL -> reason.equals("declined");
             case REJECTED_HOLD -> reason.equals("rejected");
             case OVER_LIMIT -> reason.equals("limit_exceeded");
@@ -35,7 +37,7 @@ enum SagaKind {
     LatencyKind getLatencyKind() {
         return switch (this) {
             case TRANSFER, UNKNOWN_PAYEE -> LatencyKind.TRANSFER;
-            case APPROVAL, ACCEPTED_HOLD, REJECTED_HOLD -> LatencyKind.ACKNOWLEDGEMENT;
+            case APPROVAL, ACCEPTED_HOLD, REJECTED_HOLD, ABANDONED_HOLD -> LatencyKind.ACKNOWLEDGEMENT;
             case OVER_LIMIT, OVER_BALANCE -> LatencyKind.DECLINE;
         };
     }

@@ -1,5 +1,7 @@
 package io.sagaledger.bench.workload;
 
+import java.util.concurrent.TimeUnit;
+import io.sagaledger.bench.load.Flood;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.sagaledger.bench.check.AccountRange;
@@ -22,6 +24,7 @@ final class SagaPlanner {
     static final long PER_TRANSFER_LIMIT = 100_000;
     static final long APPROVAL_TIMEOUT_MILLIS = 25_000;
 
+private static final long MAX_HOLD_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(90);
     private static final long MIN_AMOUNT = 100;
     private static final long MAX_AMOUNT = 2_000;
     private static final long OVER_BALANCE_AMOUNT = 100_000_000_000_000L;
@@ -73,11 +76,12 @@ final class SagaPlanner {
         CreateSaga request = switch (kind) {
             case ACCEPTED_HOLD, REJECTED_HOLD ->
                 new CreateSaga(SagaMode.HOLD, key, payer, payee, amount, LedgerChecker.STABLE_HOLD_TIMEOUT_MILLIS);
+case ABANDONED_HOLD -> new CreateSaga(SagaMode.HOLD, key, payer, payee, 1, MAX_HOLD_TIMEOUT_MILLIS);
             case APPROVAL -> new CreateSaga(SagaMode.WAIT_ACCEPTED, key, payer, payee, amount, APPROVAL_TIMEOUT_MILLIS);
             default -> new CreateSaga(SagaMode.WAIT_TERMINAL, key, payer, payee, amount, 0);
         };
         boolean partialCapture = kind == SagaKind.ACCEPTED_HOLD && random.nextInt(ACCEPTS_PER_PARTIAL_CAPTURE) == 0;
-        return new SagaPlan(workerIndex, sequence, kind, request, partialCapture ? amount / 2 : amount);
+        return new SagaPlan(workerIndex, sequence, kind, request, partialCapture ? amount / 2 : request.amount());
     }
 
     /** Returns a version 4 UUID. */
@@ -88,6 +92,9 @@ final class SagaPlanner {
     }
 
     private SagaKind selectKind(int workerIndex, long sequence) {
+if (config.floodsWith(workerIndex, Flood.Kind.HOLDS)) {
+return SagaKind.ABANDONED_HOLD;
+}
         if (config.workload() != Workload.PEAK) {
             return config.needsApproval(workerIndex) ? SagaKind.APPROVAL : SagaKind.TRANSFER;
         }
@@ -100,6 +107,9 @@ final class SagaPlanner {
         if (config.workload() == Workload.HOT_PAYER) {
             return config.getHotAccountId();
         }
+if (config.floodsWith(participantIndex, Flood.Kind.ENTRIES)) {
+return config.getFirstAccountId(participantIndex);
+}
         int accountCount = Math.ceilDiv(config.accounts().count() - participantIndex, config.participantCount());
         long position = random.nextInt(participantIndex == 0 ? 1 : 0, accountCount);
         return config.accounts().firstId() + position * config.participantCount() + participantIndex;

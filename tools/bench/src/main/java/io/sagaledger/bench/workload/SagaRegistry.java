@@ -70,7 +70,7 @@ final class SagaRegistry {
     /** Records the answer to a saga's creation, and passes an open hold to its payee's participant. */
     void recordCreation(SagaPlan plan, Result result) {
         setOutcome(plan, Outcome.fromResult(result));
-        if (result.state == SagaState.HELD) {
+        if (result.state == SagaState.HELD && plan.kind() != SagaKind.ABANDONED_HOLD) {
             holdsByParticipant
                     .get(config.getParticipantIndex(plan.request().payee()))
                     .addHold(new OpenHolds.Hold(workerIndex, plan.sequence(), result.transferId));

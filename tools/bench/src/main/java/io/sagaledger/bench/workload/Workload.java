@@ -13,7 +13,8 @@ public enum Workload {
     STORM_EXPIRY(72_000),
     ZOMBIE(72_000),
     HOT_PAYEE(100_000),
-    HOT_PAYER(100_000);
+    HOT_PAYER(100_000),
+NOISY_NEIGHBOR(60_000);
 
     static final int ZOMBIE_OUTAGE_SECONDS = 10;
     private static final int STORM_OUTAGE_SECONDS = 30;

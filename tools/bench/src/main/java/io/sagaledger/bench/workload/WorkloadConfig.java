@@ -1,5 +1,7 @@
 package io.sagaledger.bench.workload;
 
+import org.jspecify.annotations.Nullable;
+import io.sagaledger.bench.load.Flood;
 import io.sagaledger.bench.check.AccountRange;
 import io.sagaledger.bench.client.Protocol;
 import java.net.InetSocketAddress;
@@ -18,7 +20,8 @@ public record WorkloadConfig(
         long seed,
         Protocol protocol,
         int overloadRetryCount,
-        InetSocketAddress approvalAddress) {
+        InetSocketAddress approvalAddress,
+@Nullable Flood flood) {
     private static final double OPEN_HOLDS_PER_ACCOUNT = 1_500_000.0 / 40_000_000;
     private static final double STORM_PLAIN_SHARE = 5_000.0 / 72_000;
 
@@ -36,10 +39,25 @@ public record WorkloadConfig(
         return workload.usesApproval() && !(workload.isStorm() && participantIndex == participantCount - 1);
     }
 
+    /** Returns null unless the worker's participant floods. */
+    @Nullable Flood findFlood(int workerIndex) {
+        return flood != null && flood.workerIndex() == workerIndex ? flood : null;
+    }
+
+    boolean floodsWith(int workerIndex, Flood.Kind kind) {
+        Flood ownFlood = findFlood(workerIndex);
+        return ownFlood != null && ownFlood.kind() == kind;
+    }
+
+    /** Returns the first account of the participant. */
+    long getFirstAccountId(int participantIndex) {
+        return accounts.firstId() + participantIndex;
+    }
+
     /** Returns the worker's rate as a fraction of the offered rate. */
     double getRateShare(int workerIndex) {
         if (!workload.isStorm()) {
-            return 1.0 / participantCount;
+            return 1.0 / (flood == null ? participantCount : participantCount - 1);
         }
         return needsApproval(workerIndex) ? 1.0 / (participantCount - 1) : STORM_PLAIN_SHARE;
     }

@@ -1,5 +1,9 @@
 package io.sagaledger.bench.workload;
 
+import io.sagaledger.bench.load.LoadWorker;
+import io.sagaledger.bench.load.Flood;
+import io.sagaledger.bench.check.ExpiryProbe;
+import io.sagaledger.bench.check.DeadlineChecker;
 import io.sagaledger.approval.ApprovalEndpoint;
 import io.sagaledger.approval.Decision;
 import io.sagaledger.bench.Scenario;
@@ -78,6 +82,7 @@ final class WorkloadDriver implements Scenario.Driver {
     @Override
     public void prepareLoad() throws IOException, InterruptedException {
         openInitialHolds();
+fillFloodedPage();
         for (int index = 0; index < participants.size(); index++) {
             if (config.needsApproval(index)) {
                 startEndpoint(index);
@@ -88,6 +93,10 @@ final class WorkloadDriver implements Scenario.Driver {
     @Override
     public Activity createActivity(int workerIndex, Scenario.Run run) {
         Session session = createSession(workerIndex, run);
+Flood flood = config.findFlood(workerIndex);
+if (flood != null) {
+return createFloodActivity(flood, session, run.clock());
+}
         ApprovalTracker tracker = null;
         if (config.needsApproval(workerIndex)) {
             var rules = new VerdictRules(
@@ -119,6 +128,11 @@ final class WorkloadDriver implements Scenario.Driver {
     public @Nullable ExpectedSaga getExpectedSaga(int workerIndex, long sagaIndex) {
         return participants.get(workerIndex).sagas().getExpectedSaga(sagaIndex);
     }
+
+    @Override
+public void checkExpiry(DeadlineChecker deadlines) throws IOException, InterruptedException {
+new ExpiryProbe(environment.workers(), deadlines).checkExpiry(config.accounts());
+}
 
     @Override
     public void cleanUp() throws IOException, InterruptedException {
@@ -153,6 +167,27 @@ final class WorkloadDriver implements Scenario.Driver {
         }
     }
 
+    private Activity createFloodActivity(Flood flood, Session session, RunClock clock) {
+        var schedule = new ArrivalSchedule(flood.createPhases(phases), 1, clock);
+        return switch (flood.kind()) {
+            case WRITES, HOLDS -> new SagaTraffic(config, session, schedule, null);
+            case ACCOUNTS, ENTRIES -> new RequestFlood(config, flood, session, schedule);
+        };
+    }
+
+    /** Gives the account whose entries are flooded a full page. Each transfer adds two entries. */
+    private void fillFloodedPage() throws IOException {
+        environment.workers().runBulkJobs(workerIndex -> (transferIndex, job) -> {
+            if (!config.floodsWith(workerIndex, Flood.Kind.ENTRIES) || transferIndex >= RequestFlood.PAGE_SIZE / 2) {
+                return false;
+            }
+            SagaRegistry sagas = participants.get(workerIndex).sagas();
+            SagaPlan plan = sagas.planNextSaga();
+            job.submitRequest(plan.request(), result -> sagas.recordCreation(plan, result));
+            return true;
+        });
+    }
+
     private Session createSession(int workerIndex, Scenario.Run run) {
         int payerParticipantIndex = config.workload() == Workload.HOT_PAYER ? 0 : workerIndex;
         String token = participants.get(payerParticipantIndex).credentials().token();
@@ -162,7 +197,8 @@ final class WorkloadDriver implements Scenario.Driver {
                 config.workload() == Workload.STORM_EXPIRY,
                 ClientConfig.LOAD_SILENCE_TIMEOUT,
                 ClientConfig.LOAD_OPERATION_TIMEOUT);
-        FailoverClient client = environment.workers().getWorker(workerIndex).createClient(clientConfig);
+        LoadWorker worker = environment.workers().getWorker(workerIndex);
+FailoverClient client = config.findFlood(workerIndex) == null ? worker.createClient(clientConfig) : worker.createIsolatedClient(clientConfig);
         return new Session(
                 participants.get(workerIndex).sagas(), client, run.recorders().get(workerIndex));
     }

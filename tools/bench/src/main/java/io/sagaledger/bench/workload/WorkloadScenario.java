@@ -1,5 +1,6 @@
 package io.sagaledger.bench.workload;
 
+import io.sagaledger.bench.load.Flood;
 import io.sagaledger.bench.Scenario;
 import io.sagaledger.bench.check.AccountRange;
 import io.sagaledger.bench.check.FeeSchedule;
@@ -56,6 +57,11 @@ public final class WorkloadScenario implements Scenario {
     public List<Phase> getPhases() {
         return List.copyOf(phases);
     }
+
+    @Override
+public @Nullable Flood getFlood() {
+return config.flood();
+}
 
     @Override
     public List<Fault> getFaults() {

@@ -50,7 +50,7 @@ class TakeoverTrackerTest {
 
     private void reportStatus(long millis, String reporter, boolean reachesLostSite, ClusterStatus.Shard shard) {
         var status = new ClusterStatus(
-                reporter, true, List.of(new ClusterStatus.Site("s2", reachesLostSite)), List.of(shard));
+                reporter, true, List.of(new ClusterStatus.Site("s2", reachesLostSite)), List.of(), List.of(shard));
         tracker.onStatus(status, millis * NANOS_PER_MILLISECOND, millis * NANOS_PER_MILLISECOND);
     }
 

@@ -58,7 +58,8 @@ public final class FaultInjector {
         cluster.getNodes().forEach(node -> node.setTransitionListener(() -> onTransition(node)));
         injectPeriodicFault();
         if (placementChanges != null) {
-            placementChanges.requestChanges();
+            placementChanges.startLongOutage();
+placementChanges.requestChanges();
         }
     }
 

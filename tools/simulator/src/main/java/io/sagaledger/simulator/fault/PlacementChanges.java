@@ -1,5 +1,6 @@
 package io.sagaledger.simulator.fault;
 
+import io.sagaledger.simulator.runtime.TraceEvent;
 import io.sagaledger.placement.ClusterMap;
 import io.sagaledger.placement.ClusterMapBuilder;
 import io.sagaledger.placement.PlacementAgent;
@@ -22,6 +23,7 @@ import java.util.stream.IntStream;
  */
 final class PlacementChanges {
     private static final long MAX_INTERVAL_NANOS = 600 * Nanos.MILLISECOND;
+    private static final long MAX_OUTAGE_NANOS = 25 * Nanos.SECOND;
     private static final int CHANGES_PER_DRAIN = 6;
     private static final int REQUESTS_PER_INTERRUPTION = 8;
 
@@ -53,6 +55,16 @@ final class PlacementChanges {
 
     List<Integer> getMovingSites() {
         return movingSites;
+    }
+
+    /** In half of the runs, cuts one node off for so long that its site may re-replicate its shards. */
+    void startLongOutage() {
+        if (random.nextBoolean()) {
+            SimulatedNode node = Randoms.chooseElement(random, cluster.getNodesOfSites(movingSites));
+            cluster.getTrace().recordEvent(TraceEvent.FAULT_INJECTED, "long outage", node);
+            timers.scheduleTask(
+                    random.nextLong(MAX_OUTAGE_NANOS), cluster.getNetwork().cutLinks(cluster.listBoundaryLinks(List.of(node))));
+        }
     }
 
     /** Requests a change at a random node, and schedules the next. Refusals are expected. */

@@ -1,0 +1,20 @@
+package io.sagaledger.bench.metrics;
+
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+/** Counts misses by error code or compensation reason. Thread-safe. */
+public final class MissCauses {
+    private final Map<String, LongAdder> countsByCause = new ConcurrentHashMap<>();
+
+    public void addMiss(String cause) {
+        countsByCause.computeIfAbsent(cause, _ -> new LongAdder()).increment();
+    }
+
+    public Map<String, Long> getCounts() {
+        var counts = new TreeMap<String, Long>();
+        countsByCause.forEach((cause, count) -> counts.put(cause, count.sum()));
+        return counts;
+    }
+}
