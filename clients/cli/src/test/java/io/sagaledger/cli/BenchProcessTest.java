@@ -1,7 +1,5 @@
 package io.sagaledger.cli;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -18,6 +16,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs {@code bench} against real node processes. It asserts correctness only, never a latency or a rate. */
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
@@ -55,12 +55,20 @@ class BenchProcessTest {
     @ValueSource(strings = {"holds", "accounts", "entries"})
     void nodesServeTheRequestsOfEachFlood(String kind) throws IOException, InterruptedException {
         Path reportFile = directory.resolve("report.json");
-        String command = "bench --workload noisy-neighbor --flood %s --flood-rate 20 --currency BEN --first-account 910000001 --accounts 100"
-                + " --participants 2 --rate 20 --warmup-s 0 --duration-s 1 --cluster %s --output %s";
+        String command =
+                "bench --workload noisy-neighbor --flood %s --flood-rate 20 --currency BEN --first-account 910000001 --accounts 100"
+                        + " --participants 2 --rate 20 --warmup-s 0 --duration-s 1 --cluster %s --output %s";
 
-        assertThat(Main.executeCommand(command.formatted(kind, SharedCluster.getReadyCluster().getDirectory(), reportFile).split(" "))).isZero();
+        assertThat(Main.executeCommand(
+                        command.formatted(kind, SharedCluster.getReadyCluster().getDirectory(), reportFile)
+                                .split(" ")))
+                .isZero();
 
-        assertThat(new ObjectMapper().readTree(reportFile.toFile()).at("/flood/served_per_s").asInt()).isPositive();
+        assertThat(new ObjectMapper()
+                        .readTree(reportFile.toFile())
+                        .at("/flood/served_per_s")
+                        .asInt())
+                .isPositive();
     }
 
     @Test

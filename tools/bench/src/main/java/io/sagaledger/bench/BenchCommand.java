@@ -1,6 +1,5 @@
 package io.sagaledger.bench;
 
-import java.time.Duration;
 import io.sagaledger.bench.check.DeadlineChecker;
 import io.sagaledger.bench.client.HistoryFile;
 import io.sagaledger.bench.cluster.TargetCluster;
@@ -14,6 +13,7 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

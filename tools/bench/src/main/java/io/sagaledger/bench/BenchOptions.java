@@ -1,9 +1,9 @@
 package io.sagaledger.bench;
 
-import io.sagaledger.bench.load.Flood;
 import io.sagaledger.bench.check.AccountRange;
 import io.sagaledger.bench.client.Protocol;
 import io.sagaledger.bench.cluster.Fault;
+import io.sagaledger.bench.load.Flood;
 import io.sagaledger.bench.trace.TraceScenario;
 import io.sagaledger.bench.workload.Workload;
 import io.sagaledger.bench.workload.WorkloadConfig;
@@ -121,10 +121,16 @@ final class BenchOptions {
             description = "Resends a saga at once after a 429, up to N times, each time with a status poll.")
     int overloadRetryCount;
 
-    @Option(names = "--flood", paramLabel = "KIND", description = "What the noisy neighbor sends: ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
+    @Option(
+            names = "--flood",
+            paramLabel = "KIND",
+            description = "What the noisy neighbor sends: ${COMPLETION-CANDIDATES} (default: ${DEFAULT-VALUE}).")
     Flood.Kind floodKind = Flood.Kind.WRITES;
 
-    @Option(names = "--flood-rate", paramLabel = "R", description = "The noisy neighbor's requests per second (default: by --flood).")
+    @Option(
+            names = "--flood-rate",
+            paramLabel = "R",
+            description = "The noisy neighbor's requests per second (default: by --flood).")
     @Nullable
     Double floodRate;
 
@@ -252,14 +258,16 @@ final class BenchOptions {
                 protocol,
                 overloadRetryCount,
                 InetSocketAddress.createUnresolved(approvalHost, approvalPort),
-workload == Workload.NOISY_NEIGHBOR ? new Flood(floodKind, getFloodRate(), participantCount - 1) : null);
+                workload == Workload.NOISY_NEIGHBOR
+                        ? new Flood(floodKind, getFloodRate(), participantCount - 1)
+                        : null);
         return new WorkloadScenario(
                 config, rates.isEmpty() ? List.of(workload.getDefaultRate()) : rates, warmupSeconds, durationSeconds);
     }
 
-private double getFloodRate() {
-return Objects.requireNonNullElse(floodRate, floodKind.getDefaultRate());
-}
+    private double getFloodRate() {
+        return Objects.requireNonNullElse(floodRate, floodKind.getDefaultRate());
+    }
 
     private void validateCombinations(CommandLine.ParseResult parsed) {
         if (workload == null && traceDirectory == null && mergedReportFiles.isEmpty()) {
@@ -271,9 +279,9 @@ return Objects.requireNonNullElse(floodRate, floodKind.getDefaultRate());
         if (preloadKeyCount != 0 && workload != Workload.TRANSFERS) {
             throw new IllegalArgumentException("--preload-keys requires --workload transfers");
         }
-if (workload != Workload.NOISY_NEIGHBOR && (parsed.hasMatchedOption("--flood") || floodRate != null)) {
-throw new IllegalArgumentException("--flood and --flood-rate require --workload noisy-neighbor");
-}
+        if (workload != Workload.NOISY_NEIGHBOR && (parsed.hasMatchedOption("--flood") || floodRate != null)) {
+            throw new IllegalArgumentException("--flood and --flood-rate require --workload noisy-neighbor");
+        }
         checkExclusive(parsed, "--no-faults", List.of("--fault"));
         checkExclusive(parsed, "--cluster", LOCAL_CLUSTER_OPTIONS);
         if (!currency.matches("[A-Z]{3}")) {
@@ -286,7 +294,7 @@ throw new IllegalArgumentException("--flood and --flood-rate require --workload 
 
     private void validateRanges() {
         rates.forEach(rate -> checkRange("--rate", rate, 1, MAX_RATE));
-checkRange("--flood-rate", getFloodRate(), 1, MAX_RATE);
+        checkRange("--flood-rate", getFloodRate(), 1, MAX_RATE);
         checkRange("--duration-s", durationSeconds, 1, MAX_SECONDS);
         checkRange("--warmup-s", Objects.requireNonNullElse(warmupSeconds, 0), 0, MAX_SECONDS);
         checkRange("--participants", participantCount, 2, MAX_PARTICIPANT_COUNT);

@@ -1,9 +1,7 @@
 package io.sagaledger.bench;
 
-import io.sagaledger.bench.cluster.MajorityOutages;
-import io.sagaledger.bench.check.DeadlineChecker;
-import io.sagaledger.bench.metrics.MissCauses;
 import io.sagaledger.bench.check.AccountRange;
+import io.sagaledger.bench.check.DeadlineChecker;
 import io.sagaledger.bench.check.EventFollower;
 import io.sagaledger.bench.check.ExpectedBalances;
 import io.sagaledger.bench.check.FinalCheck;
@@ -15,6 +13,7 @@ import io.sagaledger.bench.client.Result;
 import io.sagaledger.bench.cluster.ClusterAccess;
 import io.sagaledger.bench.cluster.Fault;
 import io.sagaledger.bench.cluster.FaultRunner;
+import io.sagaledger.bench.cluster.MajorityOutages;
 import io.sagaledger.bench.cluster.Node;
 import io.sagaledger.bench.cluster.NodeHealth;
 import io.sagaledger.bench.cluster.OperatorApi;
@@ -23,6 +22,7 @@ import io.sagaledger.bench.cluster.ShardDirectory;
 import io.sagaledger.bench.cluster.TargetCluster;
 import io.sagaledger.bench.load.Phase;
 import io.sagaledger.bench.load.WorkerPool;
+import io.sagaledger.bench.metrics.MissCauses;
 import io.sagaledger.bench.metrics.ViolationLog;
 import io.sagaledger.bench.report.DiskReport;
 import io.sagaledger.bench.report.LoadReport;
@@ -49,12 +49,13 @@ final class Benchmark {
     private final PrintWriter progress;
     private final StageTimer stages;
     private final ViolationLog violationLog = new ViolationLog();
-private final MajorityOutages outages = new MajorityOutages();
-private final DeadlineChecker deadlines;
+    private final MajorityOutages outages = new MajorityOutages();
+    private final DeadlineChecker deadlines;
     private final ExpectedBalances balances;
 
-    Benchmark(BenchOptions options, Scenario scenario, TargetCluster cluster, Duration sagaLimit, PrintWriter progress) {
-deadlines = new DeadlineChecker(sagaLimit, outages, violationLog);
+    Benchmark(
+            BenchOptions options, Scenario scenario, TargetCluster cluster, Duration sagaLimit, PrintWriter progress) {
+        deadlines = new DeadlineChecker(sagaLimit, outages, violationLog);
         this.options = options;
         this.scenario = scenario;
         this.cluster = cluster;
@@ -199,8 +200,8 @@ deadlines = new DeadlineChecker(sagaLimit, outages, violationLog);
                 violationLog.getViolations(),
                 checks,
                 load.faults(),
-outages.getTotalMillis(),
-load.flood(),
+                outages.getTotalMillis(),
+                load.flood(),
                 disk,
                 eventSummary,
                 preload,
@@ -224,7 +225,8 @@ load.flood(),
         var check = new FinalCheck(
                 environment.workers(),
                 new LedgerChecker(balances, scenario.getFees(), violationLog),
-deadlines, options.checkFraction);
+                deadlines,
+                options.checkFraction);
         try {
             stages.startStage("check_keys", "Checking the keys");
             check.checkKeys(driver, events == null ? (_, _) -> {} : events::checkDelivered);
@@ -232,8 +234,8 @@ deadlines, options.checkFraction);
             check.checkAccounts();
             stages.startStage("check_audit", "Checking the audit");
             check.checkAudit(environment.admin().getDeepAudit(options.currency), cluster.isExclusive());
-stages.startStage("check_expiry", "Checking that holds expire");
-driver.checkExpiry(deadlines);
+            stages.startStage("check_expiry", "Checking that holds expire");
+            driver.checkExpiry(deadlines);
         } catch (IOException exception) {
             // The measurements are still worth reporting, but a run whose answers are unchecked must fail.
             violationLog.addViolation("the final check did not finish: " + exception.getMessage());

@@ -1,23 +1,23 @@
 package io.sagaledger.bench;
 
-import io.sagaledger.bench.report.FloodReport;
-import io.sagaledger.bench.cluster.MajorityOutages;
-import io.sagaledger.bench.load.Flood;
-import io.sagaledger.bench.metrics.MissCauses;
 import io.sagaledger.bench.cluster.Fault;
 import io.sagaledger.bench.cluster.FaultRunner;
+import io.sagaledger.bench.cluster.MajorityOutages;
 import io.sagaledger.bench.cluster.Node;
 import io.sagaledger.bench.cluster.ResourceMonitor;
 import io.sagaledger.bench.cluster.StatusMonitor;
 import io.sagaledger.bench.cluster.TakeoverTracker;
 import io.sagaledger.bench.cluster.TargetCluster;
+import io.sagaledger.bench.load.Flood;
 import io.sagaledger.bench.load.LoadWorker;
 import io.sagaledger.bench.load.Phase;
 import io.sagaledger.bench.load.Recorder;
 import io.sagaledger.bench.load.RefusalProbe;
 import io.sagaledger.bench.metrics.Metrics;
 import io.sagaledger.bench.metrics.MetricsTimeline;
+import io.sagaledger.bench.metrics.MissCauses;
 import io.sagaledger.bench.metrics.RunClock;
+import io.sagaledger.bench.report.FloodReport;
 import io.sagaledger.bench.report.LoadReport;
 import io.sagaledger.bench.report.Measurements;
 import io.sagaledger.bench.report.TimelinePoint;
@@ -31,7 +31,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The measured part of a benchmark: it starts the traffic and the faults, and samples everything once per second. */
@@ -45,20 +44,25 @@ final class LoadRun {
     private final TargetCluster cluster;
     private final Scenario.Environment environment;
     private final List<Phase> phases;
-private final @Nullable Flood flood;
-private final MissCauses floodMissCauses = new MissCauses();
-private final MajorityOutages outages;
+    private final @Nullable Flood flood;
+    private final MissCauses floodMissCauses = new MissCauses();
+    private final MajorityOutages outages;
     private final PrintWriter progress;
     private final RunClock clock;
     private final Scenario.Run run;
     private final Map<String, RefusalProbe> refusalProbesBySite = new ConcurrentHashMap<>();
 
-    LoadRun(TargetCluster cluster, Scenario.Environment environment, Scenario scenario, MajorityOutages outages, PrintWriter progress) {
+    LoadRun(
+            TargetCluster cluster,
+            Scenario.Environment environment,
+            Scenario scenario,
+            MajorityOutages outages,
+            PrintWriter progress) {
         this.cluster = cluster;
         this.environment = environment;
         phases = scenario.getPhases();
-flood = scenario.getFlood();
-this.outages = outages;
+        flood = scenario.getFlood();
+        this.outages = outages;
         this.progress = progress;
         clock = new RunClock(
                 System.nanoTime() + START_DELAY_NANOS, phases.getFirst().measureSecond());
@@ -108,7 +112,9 @@ this.outages = outages;
                         .toList(),
                 measurements.createFaultReport(faults, run.takeovers().getTakeovers(), refusedMillisBySite),
                 measurements.createTimeline(),
-flood == null ? null : createFloodReport(flood, measurements.seconds().size()));
+                flood == null
+                        ? null
+                        : createFloodReport(flood, measurements.seconds().size()));
     }
 
     private FloodReport createFloodReport(Flood activeFlood, int secondCount) {

@@ -1,9 +1,7 @@
 package io.sagaledger.bench;
 
-import io.sagaledger.bench.load.Flood;
-import io.sagaledger.bench.check.DeadlineChecker;
-import io.sagaledger.bench.metrics.MissCauses;
 import io.sagaledger.bench.check.AccountRange;
+import io.sagaledger.bench.check.DeadlineChecker;
 import io.sagaledger.bench.check.FeeSchedule;
 import io.sagaledger.bench.check.FinalCheck;
 import io.sagaledger.bench.client.ApiRequest.CreateAccount;
@@ -12,9 +10,11 @@ import io.sagaledger.bench.cluster.Fault;
 import io.sagaledger.bench.cluster.OperatorApi;
 import io.sagaledger.bench.cluster.TakeoverTracker;
 import io.sagaledger.bench.load.Activity;
+import io.sagaledger.bench.load.Flood;
 import io.sagaledger.bench.load.Phase;
 import io.sagaledger.bench.load.Recorder;
 import io.sagaledger.bench.load.WorkerPool;
+import io.sagaledger.bench.metrics.MissCauses;
 import io.sagaledger.bench.metrics.RunClock;
 import io.sagaledger.bench.metrics.ViolationLog;
 import io.sagaledger.bench.report.PreloadReport;
@@ -26,7 +26,12 @@ import org.jspecify.annotations.Nullable;
 /** A source of traffic: a generated workload or a recorded trace. */
 public interface Scenario {
     /** What a scenario needs to send traffic. */
-    record Environment(ClusterAccess cluster, OperatorApi admin, WorkerPool workers, ViolationLog violationLog, MissCauses missCauses) {}
+    record Environment(
+            ClusterAccess cluster,
+            OperatorApi admin,
+            WorkerPool workers,
+            ViolationLog violationLog,
+            MissCauses missCauses) {}
 
     /** The state that exists only once the load starts. There is one recorder per worker. */
     record Run(RunClock clock, List<Recorder> recorders, TakeoverTracker takeovers) {}
@@ -64,8 +69,8 @@ public interface Scenario {
 
     /** Returns null unless one participant floods the cluster. */
     default @Nullable Flood getFlood() {
-return null;
-}
+        return null;
+    }
 
     /** Returns the faults to inject unless the command line gives others. */
     List<Fault> getFaults();

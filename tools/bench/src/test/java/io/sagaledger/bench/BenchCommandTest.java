@@ -1,12 +1,11 @@
 package io.sagaledger.bench;
 
-import java.time.Duration;
-import io.sagaledger.bench.check.DeadlineChecker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sagaledger.bench.FakeCluster.SiteBehaviour;
 import io.sagaledger.bench.FakeLedger.Defect;
+import io.sagaledger.bench.check.DeadlineChecker;
 import io.sagaledger.bench.cluster.OperatorApi;
 import io.sagaledger.bench.metrics.LatencySummary;
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,7 +33,7 @@ class BenchCommandTest {
     @TempDir
     private Path directory;
 
-private Duration sagaLimit = DeadlineChecker.PROMISED_LIMIT;
+    private Duration sagaLimit = DeadlineChecker.PROMISED_LIMIT;
     private final StringWriter console = new StringWriter();
 
     @Test
@@ -93,7 +93,9 @@ private Duration sagaLimit = DeadlineChecker.PROMISED_LIMIT;
     void failsWhenHoldsNoLongerExpire() throws IOException {
         sagaLimit = Duration.ofSeconds(1);
 
-        assertThat(runOnCluster(new FakeLedger(Defect.NEVER_EXPIRES_HOLD), SiteBehaviour.HEALTHY, TRANSFERS)).as("%s", console).isEqualTo(1);
+        assertThat(runOnCluster(new FakeLedger(Defect.NEVER_EXPIRES_HOLD), SiteBehaviour.HEALTHY, TRANSFERS))
+                .as("%s", console)
+                .isEqualTo(1);
         assertThat(readReport().at("/violations/0").asText()).startsWith("P4").contains("state=HELD");
     }
 
@@ -105,16 +107,28 @@ private Duration sagaLimit = DeadlineChecker.PROMISED_LIMIT;
                 0,s1,authorize,h1,1,2,300,1,
                 """);
 
-        assertThat(runOnCluster(new FakeLedger(Defect.RELEASES_HOLD_LATE), SiteBehaviour.HEALTHY, "--trace " + directory)).as("%s", console).isEqualTo(1);
+        assertThat(runOnCluster(
+                        new FakeLedger(Defect.RELEASES_HOLD_LATE), SiteBehaviour.HEALTHY, "--trace " + directory))
+                .as("%s", console)
+                .isEqualTo(1);
         assertThat(readReport().at("/violations/0").asText()).startsWith("P4").contains("38000 ms after its deadline");
     }
 
     @ParameterizedTest
-    @CsvSource({"writes, NONE, 0", "holds, NONE, 0", "holds, REFUSES_FLOOD, 700", "accounts, REFUSES_FLOOD, 700", "entries, REFUSES_FLOOD, 700"})
+    @CsvSource({
+        "writes, NONE, 0",
+        "holds, NONE, 0",
+        "holds, REFUSES_FLOOD, 700",
+        "accounts, REFUSES_FLOOD, 700",
+        "entries, REFUSES_FLOOD, 700"
+    })
     void reportsFloodApartFromOtherParticipants(String kind, Defect defect, int floodMissCount) throws IOException {
         var ledger = new FakeLedger(defect);
 
-        assertThat(runOnCluster(ledger, SiteBehaviour.HEALTHY, "--workload noisy-neighbor --flood-rate 700 --flood " + kind + LOAD_OPTIONS))
+        assertThat(runOnCluster(
+                        ledger,
+                        SiteBehaviour.HEALTHY,
+                        "--workload noisy-neighbor --flood-rate 700 --flood " + kind + LOAD_OPTIONS))
                 .as("%s", console)
                 .isZero();
 

@@ -1,10 +1,10 @@
 package io.sagaledger.bench;
 
-import java.time.Instant;
-import java.time.Duration;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sagaledger.bench.cluster.OperatorApi;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -44,7 +44,7 @@ final class FakeLedger {
 
     private static final Duration LATE_DURATION = Duration.ofSeconds(38);
 
-private final Instant frozenTime = Instant.now().plus(Duration.ofHours(1));
+    private final Instant frozenTime = Instant.now().plus(Duration.ofHours(1));
     private final Defect defect;
     private final Map<Long, ObjectNode> accounts = new HashMap<>();
     private final Map<String, ObjectNode> transfersByKey = new HashMap<>();
@@ -60,19 +60,25 @@ private final Instant frozenTime = Instant.now().plus(Duration.ofHours(1));
 
     /** Returns the body. It has a {@code status} field if it is an error. */
     synchronized JsonNode applyOperation(JsonNode line) {
-if (defect == Defect.REFUSES_FLOOD && isFloodRequest(line)) {
-return createError(429, "overloaded");
-}
+        if (defect == Defect.REFUSES_FLOOD && isFloodRequest(line)) {
+            return createError(429, "overloaded");
+        }
         ObjectNode body = switch (line.path("op").asText()) {
             case "create_account" -> accounts.computeIfAbsent(line.path("id").asLong(), _ -> createAccount(line));
             case "get_account" -> accounts.get(line.path("id").asLong());
-            case "get_transfer" -> expireIfDue(transfersByKey.get(line.path("key").asText()));
-case "list_entries" -> accounts.get(line.path("id").asLong());
+            case "get_transfer" ->
+                expireIfDue(transfersByKey.get(line.path("key").asText()));
+            case "list_entries" -> accounts.get(line.path("id").asLong());
             case "create_transfer" -> createTransfer(line);
             case "create_hold" -> createHold(line);
             case "accept_transfer" ->
                 settleHold(
- addStep(transfers.get(line.path("id").asInt()), "accept", defect == Defect.SETTLES_HOLD_LATE ? getLogTime().minus(LATE_DURATION) : getLogTime()),
+                        addStep(
+                                transfers.get(line.path("id").asInt()),
+                                "accept",
+                                defect == Defect.SETTLES_HOLD_LATE
+                                        ? getLogTime().minus(LATE_DURATION)
+                                        : getLogTime()),
                         line.path("amount").asLong());
             case "reject_transfer" -> releaseHold(transfers.get(line.path("id").asInt()), "rejected");
             default -> createError(400, "invalid_request");
@@ -107,8 +113,8 @@ case "list_entries" -> accounts.get(line.path("id").asLong());
     private ObjectNode createTransfer(JsonNode line) {
         String key = line.path("key").asText();
         if (transfersByKey.containsKey(key) && defect != Defect.IGNORES_KEYS) {
-ObjectNode earlier = transfersByKey.get(key);
-return earlier.path("state").asText().equals("crediting") ? createError(429, "overloaded") : earlier;
+            ObjectNode earlier = transfersByKey.get(key);
+            return earlier.path("state").asText().equals("crediting") ? createError(429, "overloaded") : earlier;
         }
         Defect activeDefect = ++plainTransferCount == DEFECTIVE_TRANSFER_NUMBER ? defect : Defect.NONE;
         if (activeDefect == Defect.REFUSES_TRANSFER) {
@@ -118,15 +124,16 @@ return earlier.path("state").asText().equals("crediting") ? createError(429, "ov
             transfersByKey.remove(transfers.getFirst().path("key").asText());
         }
         ObjectNode transfer = switch (activeDefect) {
-case EXPIRES_TRANSFER -> releaseHold(openHold(line), "expired");
-case NEVER_FINISHES_TRANSFER -> openHold(line).put("state", "crediting");
-case FINISHES_TRANSFER_LATE -> addStep(settleHold(openHold(line), 0), "settle", getLogTime().plus(LATE_DURATION));
-default -> settleHold(openHold(line), 0);
-};
-if (activeDefect == Defect.NEVER_FINISHES_TRANSFER) {
-transfersByKey.put(key, transfer);
-return createError(504, "outcome_unknown");
-}
+            case EXPIRES_TRANSFER -> releaseHold(openHold(line), "expired");
+            case NEVER_FINISHES_TRANSFER -> openHold(line).put("state", "crediting");
+            case FINISHES_TRANSFER_LATE ->
+                addStep(settleHold(openHold(line), 0), "settle", getLogTime().plus(LATE_DURATION));
+            default -> settleHold(openHold(line), 0);
+        };
+        if (activeDefect == Defect.NEVER_FINISHES_TRANSFER) {
+            transfersByKey.put(key, transfer);
+            return createError(504, "outcome_unknown");
+        }
         if (activeDefect != Defect.FORGETS_TRANSFER) {
             transfersByKey.put(key, transfer);
         }
@@ -175,7 +182,10 @@ return createError(504, "outcome_unknown");
         long held = transfer.path("amount").asLong() + transfer.path("fee").asLong();
         addToAccount(transfer.path("payer"), "balance", held);
         addToAccount(transfer.path("payer"), "held", -held);
-        return addStep(transfer, "release", getLogTime()).put("state", "compensated").put("reason", reason).put("fee", 0);
+        return addStep(transfer, "release", getLogTime())
+                .put("state", "compensated")
+                .put("reason", reason)
+                .put("fee", 0);
     }
 
     private ObjectNode settleHold(ObjectNode transfer, long partialAmount) {
@@ -204,12 +214,15 @@ return createError(504, "outcome_unknown");
         if (transfer == null || !transfer.path("state").asText().equals("held")) {
             return transfer;
         }
-        Instant deadline = Instant.parse(transfer.at("/steps/0/time").asText()).plusMillis(transfer.path("timeout_ms").asLong());
+        Instant deadline = Instant.parse(transfer.at("/steps/0/time").asText())
+                .plusMillis(transfer.path("timeout_ms").asLong());
         if (getLogTime().isBefore(deadline)) {
             return transfer;
         }
         releaseHold(transfer, "expired");
-        return defect == Defect.RELEASES_HOLD_LATE ? addStep(transfer, "release", deadline.plus(LATE_DURATION)) : transfer;
+        return defect == Defect.RELEASES_HOLD_LATE
+                ? addStep(transfer, "release", deadline.plus(LATE_DURATION))
+                : transfer;
     }
 
     private Instant getLogTime() {

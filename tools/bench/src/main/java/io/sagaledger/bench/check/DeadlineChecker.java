@@ -1,12 +1,13 @@
 package io.sagaledger.bench.check;
 
-import io.sagaledger.bench.client.ApiRequest.SagaMode;
-import java.time.Instant;
-import io.sagaledger.bench.client.Result;
-import java.time.Duration;
-import io.sagaledger.bench.metrics.ViolationLog;
-import io.sagaledger.bench.cluster.MajorityOutages;
 import io.sagaledger.bench.client.ApiRequest.CreateSaga;
+import io.sagaledger.bench.client.ApiRequest.SagaMode;
+import io.sagaledger.bench.client.Result;
+import io.sagaledger.bench.cluster.MajorityOutages;
+import io.sagaledger.bench.metrics.ViolationLog;
+import java.time.Duration;
+import java.time.Instant;
+
 /** Reports a saga that stays unfinished for longer than {@code limit} while a majority of sites is up (P2 and P4). */
 public record DeadlineChecker(Duration limit, MajorityOutages outages, ViolationLog violationLog) {
     public static final Duration PROMISED_LIMIT = Duration.ofSeconds(30);
@@ -35,8 +36,15 @@ public record DeadlineChecker(Duration limit, MajorityOutages outages, Violation
     boolean checkInterval(String promise, String startName, long startMillis, long endMillis, Result result) {
         boolean inTime = outages.findLongestUptimeMillis(startMillis, endMillis) <= limit.toMillis();
         if (!inTime) {
-            violationLog.addViolation("%s: a saga was unfinished %d ms after %s at %s, above limit=%d ms with a majority up: %s"
-                    .formatted(promise, endMillis - startMillis, startName, Instant.ofEpochMilli(startMillis), limit.toMillis(), result));
+            violationLog.addViolation(
+                    "%s: a saga was unfinished %d ms after %s at %s, above limit=%d ms with a majority up: %s"
+                            .formatted(
+                                    promise,
+                                    endMillis - startMillis,
+                                    startName,
+                                    Instant.ofEpochMilli(startMillis),
+                                    limit.toMillis(),
+                                    result));
         }
         return inTime;
     }

@@ -1,20 +1,21 @@
 package io.sagaledger.bench.check;
 
-import java.util.UUID;
-import java.util.stream.LongStream;
-import io.sagaledger.bench.client.Result;
-import java.time.Duration;
-import java.util.function.BiConsumer;
-import java.util.Objects;
 import io.sagaledger.bench.client.ApiRequest;
-import io.sagaledger.bench.load.WorkerPool;
-import java.util.List;
-import io.sagaledger.bench.client.ApiRequest.GetTransfer;
-import java.io.IOException;
-import io.sagaledger.bench.client.ApiRequest.SagaMode;
-import java.util.concurrent.ConcurrentHashMap;
 import io.sagaledger.bench.client.ApiRequest.CreateSaga;
+import io.sagaledger.bench.client.ApiRequest.GetTransfer;
+import io.sagaledger.bench.client.ApiRequest.SagaMode;
+import io.sagaledger.bench.client.Result;
+import io.sagaledger.bench.load.WorkerPool;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
+
 /**
  * Checks that holds still expire, which a workload whose holds are all decided cannot show. It times them with this host's clock,
  * because the step times of a cluster whose log time stands still look correct.
@@ -63,12 +64,14 @@ public final class ExpiryProbe {
 
     private void recordLookup(GetTransfer lookup, Result result, long requestMillis) {
         long deadlineMillis = Objects.requireNonNull(deadlineMillisByOpenHold.get(lookup));
-        if (result.state.isTerminal() || !deadlines.checkInterval("P4", "its deadline", deadlineMillis, requestMillis, result)) {
+        if (result.state.isTerminal()
+                || !deadlines.checkInterval("P4", "its deadline", deadlineMillis, requestMillis, result)) {
             deadlineMillisByOpenHold.remove(lookup);
         }
     }
 
-    private <R extends ApiRequest> void sendRequests(List<R> requests, BiConsumer<R, Result> resultConsumer) throws IOException {
+    private <R extends ApiRequest> void sendRequests(List<R> requests, BiConsumer<R, Result> resultConsumer)
+            throws IOException {
         workers.runBulkJobs(workerIndex -> (itemIndex, job) -> {
             long index = itemIndex * workers.getWorkerCount() + workerIndex;
             if (index < requests.size()) {

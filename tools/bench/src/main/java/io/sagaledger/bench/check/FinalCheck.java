@@ -26,14 +26,14 @@ public final class FinalCheck {
 
     private final WorkerPool workers;
     private final LedgerChecker checker;
-private final DeadlineChecker deadlines;
+    private final DeadlineChecker deadlines;
     private final double fraction;
     private final LongAdder keyCount = new LongAdder();
     private final LongAdder accountCount = new LongAdder();
     private OperatorApi.@Nullable Audit audit;
 
     public FinalCheck(WorkerPool workers, LedgerChecker checker, DeadlineChecker deadlines, double fraction) {
-this.deadlines = deadlines;
+        this.deadlines = deadlines;
         this.workers = workers;
         this.checker = checker;
         this.fraction = fraction;
@@ -45,13 +45,13 @@ this.deadlines = deadlines;
             ExpectedSaga expected = records.getExpectedSaga(workerIndex, sagaIndex);
             if (expected != null && (isSampled() || !checker.applyRecordedSaga(expected))) {
                 keyCount.increment();
-long lookupMillis = System.currentTimeMillis();
+                long lookupMillis = System.currentTimeMillis();
                 job.submitRequest(
                         new GetTransfer(
                                 expected.request().payer(), expected.request().key()),
                         result -> {
                             checker.checkSaga(expected, result);
-deadlines.checkSaga(expected.request(), result, lookupMillis);
+                            deadlines.checkSaga(expected.request(), result, lookupMillis);
                             lookupListener.accept(expected, result);
                         });
             }

@@ -1,18 +1,17 @@
 package io.sagaledger.bench.client;
 
-import io.sagaledger.client.admin.AdminClient.Readiness;
-import java.util.function.BiConsumer;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.sagaledger.bench.cluster.Node;
-import io.sagaledger.bench.cluster.NodeHealth;
 import io.sagaledger.client.admin.AdminClient;
+import io.sagaledger.client.admin.AdminClient.Readiness;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,13 +51,15 @@ public final class FailoverClient {
     private int outstandingCount;
     private long flushCount;
 
-    public FailoverClient(EventLoop eventLoop, ClientContext context, ClientConfig config, BiConsumer<Node, Readiness> failureSink) {
+    public FailoverClient(
+            EventLoop eventLoop, ClientContext context, ClientConfig config, BiConsumer<Node, Readiness> failureSink) {
         this.eventLoop = eventLoop;
         this.config = config;
         operationTimeoutNanos = config.operationTimeout().toNanos();
         this.failureSink = failureSink;
         violationSink = context.violationSink();
-        selector = new NodeSelector(context.cluster().getSites(), context.health(), context.homeSiteIndex(), context.shards());
+        selector = new NodeSelector(
+                context.cluster().getSites(), context.health(), context.homeSiteIndex(), context.shards());
         int nodesPerSite = context.cluster().getSites().getFirst().size();
         flushesPerWrite = context.shards() == null ? 1 : Math.ceilDiv(nodesPerSite, MAX_ROUTED_WRITES_PER_FLUSH);
         sslContext = context.cluster()

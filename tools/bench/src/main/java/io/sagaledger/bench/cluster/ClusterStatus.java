@@ -1,17 +1,17 @@
 package io.sagaledger.bench.cluster;
 
-import java.util.Map;
 import java.util.Collections;
-import java.util.stream.Collectors;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of {@code GET /v1/status} that the generator uses. */
 record ClusterStatus(String site, boolean hasQuorum, List<Site> sites, List<Member> nodes, List<Shard> shards) {
-private static final int MAJORITY_SITE_COUNT = 3;
+    private static final int MAJORITY_SITE_COUNT = 3;
 
-record Member(String site, boolean reachable) {}
+    record Member(String site, boolean reachable) {}
 
     record Site(String id, boolean reachable) {}
 

@@ -1,7 +1,8 @@
 package io.sagaledger.bench.cluster;
 
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
 /** The wall-clock intervals of the load in which no node reported that it reaches a majority of sites. Thread-safe. */
 public final class MajorityOutages {
     /** Every site is polled at least once per second, and a poll can wait for one more. */
@@ -37,6 +38,8 @@ public final class MajorityOutages {
     }
 
     public long getTotalMillis() {
-        return outages.stream().mapToLong(outage -> outage.endMillis() - outage.startMillis()).sum();
+        return outages.stream()
+                .mapToLong(outage -> outage.endMillis() - outage.startMillis())
+                .sum();
     }
 }

@@ -17,19 +17,19 @@ public final class StatusMonitor implements AutoCloseable {
     private final OperatorApi admin;
     private final RunClock clock;
     private final TakeoverTracker takeovers;
-private final MajorityOutages outages;
+    private final MajorityOutages outages;
     private final Map<Integer, Totals> totalsBySecond = new ConcurrentHashMap<>();
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
 
     public StatusMonitor(OperatorApi admin, RunClock clock, TakeoverTracker takeovers, MajorityOutages outages) {
-this.outages = outages;
+        this.outages = outages;
         this.admin = admin;
         this.clock = clock;
         this.takeovers = takeovers;
     }
 
     public void startPolling(ClusterAccess cluster, Duration interval) {
-outages.startPolling(System.currentTimeMillis());
+        outages.startPolling(System.currentTimeMillis());
         for (List<Node> siteNodes : cluster.getSites()) {
             var _ = executor.submit(() -> {
                 // Staggering the sites multiplies the time resolution by their number.
@@ -49,7 +49,7 @@ outages.startPolling(System.currentTimeMillis());
     @Override
     public void close() {
         executor.shutdownNow();
-outages.recordMajority(System.currentTimeMillis());
+        outages.recordMajority(System.currentTimeMillis());
     }
 
     private void pollSite(List<Node> siteNodes, Duration interval) throws InterruptedException {
@@ -62,9 +62,9 @@ outages.recordMajority(System.currentTimeMillis());
             } else {
                 takeovers.onStatus(status, requestNanos, System.nanoTime());
                 recordTotals(status, requestNanos);
-if (status.reachesMajority()) {
-outages.recordMajority(System.currentTimeMillis());
-}
+                if (status.reachesMajority()) {
+                    outages.recordMajority(System.currentTimeMillis());
+                }
             }
             RunClock.sleepUntil(requestNanos + interval.toNanos());
         }

@@ -1,8 +1,9 @@
 package io.sagaledger.bench.load;
 
 import io.sagaledger.bench.metrics.LatencyKind;
-import java.util.Locale;
 import java.util.List;
+import java.util.Locale;
+
 /**
  * The traffic of the one participant that floods the cluster. Its figures are kept apart from those of the others.
  *

@@ -26,13 +26,14 @@ public final class LoadWorker {
     private final List<Activity> activities = new ArrayList<>();
     private final List<CompletableFuture<@Nullable Void>> idleFutures = new ArrayList<>();
     private final FailoverClient bulkClient;
-private final FailoverClient bulkClientWithSteps;
+    private final FailoverClient bulkClientWithSteps;
 
     LoadWorker(EventLoop eventLoop, ClientContext context) {
         this.eventLoop = eventLoop;
         this.context = context;
         bulkClient = createClient(BulkJob.createClientConfig(context.cluster().getOperatorToken(), false));
-bulkClientWithSteps = createClient(BulkJob.createClientConfig(context.cluster().getOperatorToken(), true));
+        bulkClientWithSteps =
+                createClient(BulkJob.createClientConfig(context.cluster().getOperatorToken(), true));
         scheduleTick(TICK_INTERVAL_NANOS);
     }
 
@@ -45,9 +46,9 @@ bulkClientWithSteps = createClient(BulkJob.createClientConfig(context.cluster().
         return bulkClient;
     }
 
-FailoverClient getBulkClientWithSteps() {
-return bulkClientWithSteps;
-}
+    FailoverClient getBulkClientWithSteps() {
+        return bulkClientWithSteps;
+    }
 
     public FailoverClient createClient(ClientConfig config) {
         return addClient(new FailoverClient(eventLoop, context, config, context.health()::markFailed));

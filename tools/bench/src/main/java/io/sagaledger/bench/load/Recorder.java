@@ -1,10 +1,10 @@
 package io.sagaledger.bench.load;
 
-import io.sagaledger.bench.metrics.MissCauses;
 import io.sagaledger.bench.client.SagaState;
 import io.sagaledger.bench.metrics.Counter;
 import io.sagaledger.bench.metrics.LatencyKind;
 import io.sagaledger.bench.metrics.MetricsTimeline;
+import io.sagaledger.bench.metrics.MissCauses;
 import io.sagaledger.bench.metrics.ViolationLog;
 
 /** Where one worker's operations record what happened to them. */

@@ -1,16 +1,16 @@
 package io.sagaledger.bench.load;
 
-import io.sagaledger.bench.client.FailoverClient;
-import java.util.function.Function;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sagaledger.bench.client.ClientContext;
+import io.sagaledger.bench.client.FailoverClient;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,15 +46,17 @@ public final class WorkerPool implements AutoCloseable {
 
     /** Runs one bulk job per worker index, and waits for all of them. */
     public void runBulkJobs(IntFunction<BulkJob.Source> sourceFactory) throws IOException {
-runBulkJobs(LoadWorker::getBulkClient, sourceFactory);
-}
+        runBulkJobs(LoadWorker::getBulkClient, sourceFactory);
+    }
 
-/** Like {@link #runBulkJobs}, with the steps of each transfer in the results. */
-public void runBulkJobsWithSteps(IntFunction<BulkJob.Source> sourceFactory) throws IOException {
-runBulkJobs(LoadWorker::getBulkClientWithSteps, sourceFactory);
-}
+    /** Like {@link #runBulkJobs}, with the steps of each transfer in the results. */
+    public void runBulkJobsWithSteps(IntFunction<BulkJob.Source> sourceFactory) throws IOException {
+        runBulkJobs(LoadWorker::getBulkClientWithSteps, sourceFactory);
+    }
 
-private void runBulkJobs(Function<LoadWorker, FailoverClient> clientSelector, IntFunction<BulkJob.Source> sourceFactory) throws IOException {
+    private void runBulkJobs(
+            Function<LoadWorker, FailoverClient> clientSelector, IntFunction<BulkJob.Source> sourceFactory)
+            throws IOException {
         List<BulkJob> jobs = IntStream.range(0, workers.size())
                 .mapToObj(index -> new BulkJob(clientSelector.apply(workers.get(index)), sourceFactory.apply(index)))
                 .toList();

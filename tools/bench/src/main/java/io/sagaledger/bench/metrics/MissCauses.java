@@ -1,9 +1,10 @@
 package io.sagaledger.bench.metrics;
 
-import java.util.TreeMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+
 /** Counts misses by error code or compensation reason. Thread-safe. */
 public final class MissCauses {
     private final Map<String, LongAdder> countsByCause = new ConcurrentHashMap<>();

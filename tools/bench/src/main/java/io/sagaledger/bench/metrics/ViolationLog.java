@@ -1,12 +1,8 @@
 package io.sagaledger.bench.metrics;
 
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.LongAdder;
 
 /** The wrong answers of a run. Thread-safe. */
 public final class ViolationLog {
@@ -29,5 +25,4 @@ public final class ViolationLog {
     public List<String> getViolations() {
         return List.copyOf(violations);
     }
-
 }

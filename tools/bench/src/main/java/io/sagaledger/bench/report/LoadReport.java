@@ -1,11 +1,15 @@
 package io.sagaledger.bench.report;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The measurements of the load, before the final checks. */
-public record LoadReport(List<RateReport> rates, FaultReport faults, List<TimelinePoint> timeline, @Nullable FloodReport flood) {
+public record LoadReport(
+        List<RateReport> rates,
+        FaultReport faults,
+        List<TimelinePoint> timeline,
+        @Nullable FloodReport flood) {
     /** Returns the highest rate that met the p99 target, or the first rate if none did. */
     public RateReport selectHeadlineRate() {
         return rates.stream()

@@ -24,13 +24,15 @@ public final class SummaryPrinter {
             printPreload(report.preload());
         }
         report.rates().forEach(rate -> printRate(report.settings(), rate));
-if (report.flood() != null) {
-printFlood(report.flood());
-}
+        if (report.flood() != null) {
+            printFlood(report.flood());
+        }
         printFaults(report.faultReport());
-if (report.majorityOutageMs() > 0) {
-printLine("No node reported a majority for %,d ms, after which the 30 s of a saga restart", report.majorityOutageMs());
-}
+        if (report.majorityOutageMs() > 0) {
+            printLine(
+                    "No node reported a majority for %,d ms, after which the 30 s of a saga restart",
+                    report.majorityOutageMs());
+        }
         if (report.disk() != null) {
             printLine(
                     "Retained disk: %,d B per transfer per replica",
@@ -83,7 +85,9 @@ printLine("No node reported a majority for %,d ms, after which the 30 s of a sag
     }
 
     private void printFlood(FloodReport flood) {
-        printLine("%nFlood of %s, not included above: %,.0f/s offered, %,d/s served, misses %s", flood.kind(), flood.offeredPerS(), flood.servedPerS(), flood.missCauses());
+        printLine(
+                "%nFlood of %s, not included above: %,.0f/s offered, %,d/s served, misses %s",
+                flood.kind(), flood.offeredPerS(), flood.servedPerS(), flood.missCauses());
         printLatency("flood", flood.latencyMs());
     }
 

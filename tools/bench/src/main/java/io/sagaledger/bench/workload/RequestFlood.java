@@ -1,15 +1,16 @@
 package io.sagaledger.bench.workload;
 
-import io.sagaledger.bench.client.ApiRequest.CreateAccount;
-import io.sagaledger.bench.load.Activity;
-import io.sagaledger.bench.client.ApiRequest.ListEntries;
-import io.sagaledger.bench.load.Flood;
-import java.util.concurrent.ThreadLocalRandom;
-import io.sagaledger.bench.load.ArrivalSchedule;
-import io.sagaledger.bench.client.ApiRequest;
-import io.sagaledger.bench.client.Result;
-import io.sagaledger.bench.load.MeasuredOperation;
 import io.sagaledger.bench.check.AccountRange;
+import io.sagaledger.bench.client.ApiRequest;
+import io.sagaledger.bench.client.ApiRequest.CreateAccount;
+import io.sagaledger.bench.client.ApiRequest.ListEntries;
+import io.sagaledger.bench.client.Result;
+import io.sagaledger.bench.load.Activity;
+import io.sagaledger.bench.load.ArrivalSchedule;
+import io.sagaledger.bench.load.Flood;
+import io.sagaledger.bench.load.MeasuredOperation;
+import java.util.concurrent.ThreadLocalRandom;
+
 /** An open-loop flood of requests that start no saga: new empty accounts, or full pages of one account's entries. */
 final class RequestFlood implements Activity {
     static final int PAGE_SIZE = 1_000;
@@ -23,7 +24,8 @@ final class RequestFlood implements Activity {
     private final ArrivalSchedule schedule;
 
     /** Random, so that a repeated run creates new accounts. The range is above all generators' and below the unknown payees'. */
-    private long nextAccountId = ThreadLocalRandom.current().nextLong(AccountRange.MAX_ID / 8 * 5, AccountRange.MAX_ID / 8 * 7);
+    private long nextAccountId =
+            ThreadLocalRandom.current().nextLong(AccountRange.MAX_ID / 8 * 5, AccountRange.MAX_ID / 8 * 7);
 
     RequestFlood(WorkloadConfig config, Flood flood, Session session, ArrivalSchedule schedule) {
         this.config = config;

@@ -8,8 +8,8 @@ enum SagaKind {
     APPROVAL,
     ACCEPTED_HOLD,
     REJECTED_HOLD,
-/** A hold that nobody decides. */
-ABANDONED_HOLD,
+    /** A hold that nobody decides. */
+    ABANDONED_HOLD,
     OVER_LIMIT,
     OVER_BALANCE,
     UNKNOWN_PAYEE;

@@ -1,16 +1,16 @@
 package io.sagaledger.bench.workload;
 
-import java.util.concurrent.TimeUnit;
-import io.sagaledger.bench.load.Flood;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.sagaledger.bench.check.AccountRange;
 import io.sagaledger.bench.check.LedgerChecker;
 import io.sagaledger.bench.client.ApiRequest.CreateSaga;
 import io.sagaledger.bench.client.ApiRequest.SagaMode;
+import io.sagaledger.bench.load.Flood;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.commons.rng.UniformRandomProvider;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
@@ -24,7 +24,7 @@ final class SagaPlanner {
     static final long PER_TRANSFER_LIMIT = 100_000;
     static final long APPROVAL_TIMEOUT_MILLIS = 25_000;
 
-private static final long MAX_HOLD_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(90);
+    private static final long MAX_HOLD_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(90);
     private static final long MIN_AMOUNT = 100;
     private static final long MAX_AMOUNT = 2_000;
     private static final long OVER_BALANCE_AMOUNT = 100_000_000_000_000L;
@@ -76,7 +76,7 @@ private static final long MAX_HOLD_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(90);
         CreateSaga request = switch (kind) {
             case ACCEPTED_HOLD, REJECTED_HOLD ->
                 new CreateSaga(SagaMode.HOLD, key, payer, payee, amount, LedgerChecker.STABLE_HOLD_TIMEOUT_MILLIS);
-case ABANDONED_HOLD -> new CreateSaga(SagaMode.HOLD, key, payer, payee, 1, MAX_HOLD_TIMEOUT_MILLIS);
+            case ABANDONED_HOLD -> new CreateSaga(SagaMode.HOLD, key, payer, payee, 1, MAX_HOLD_TIMEOUT_MILLIS);
             case APPROVAL -> new CreateSaga(SagaMode.WAIT_ACCEPTED, key, payer, payee, amount, APPROVAL_TIMEOUT_MILLIS);
             default -> new CreateSaga(SagaMode.WAIT_TERMINAL, key, payer, payee, amount, 0);
         };
@@ -92,9 +92,9 @@ case ABANDONED_HOLD -> new CreateSaga(SagaMode.HOLD, key, payer, payee, 1, MAX_H
     }
 
     private SagaKind selectKind(int workerIndex, long sequence) {
-if (config.floodsWith(workerIndex, Flood.Kind.HOLDS)) {
-return SagaKind.ABANDONED_HOLD;
-}
+        if (config.floodsWith(workerIndex, Flood.Kind.HOLDS)) {
+            return SagaKind.ABANDONED_HOLD;
+        }
         if (config.workload() != Workload.PEAK) {
             return config.needsApproval(workerIndex) ? SagaKind.APPROVAL : SagaKind.TRANSFER;
         }
@@ -107,9 +107,9 @@ return SagaKind.ABANDONED_HOLD;
         if (config.workload() == Workload.HOT_PAYER) {
             return config.getHotAccountId();
         }
-if (config.floodsWith(participantIndex, Flood.Kind.ENTRIES)) {
-return config.getFirstAccountId(participantIndex);
-}
+        if (config.floodsWith(participantIndex, Flood.Kind.ENTRIES)) {
+            return config.getFirstAccountId(participantIndex);
+        }
         int accountCount = Math.ceilDiv(config.accounts().count() - participantIndex, config.participantCount());
         long position = random.nextInt(participantIndex == 0 ? 1 : 0, accountCount);
         return config.accounts().firstId() + position * config.participantCount() + participantIndex;

@@ -1,10 +1,10 @@
 package io.sagaledger.bench.workload;
 
-import org.jspecify.annotations.Nullable;
-import io.sagaledger.bench.load.Flood;
 import io.sagaledger.bench.check.AccountRange;
 import io.sagaledger.bench.client.Protocol;
+import io.sagaledger.bench.load.Flood;
 import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The parameters of a generated workload. Each participant has one worker, which sends the traffic of its payers.
@@ -21,7 +21,7 @@ public record WorkloadConfig(
         Protocol protocol,
         int overloadRetryCount,
         InetSocketAddress approvalAddress,
-@Nullable Flood flood) {
+        @Nullable Flood flood) {
     private static final double OPEN_HOLDS_PER_ACCOUNT = 1_500_000.0 / 40_000_000;
     private static final double STORM_PLAIN_SHARE = 5_000.0 / 72_000;
 
@@ -40,7 +40,8 @@ public record WorkloadConfig(
     }
 
     /** Returns null unless the worker's participant floods. */
-    @Nullable Flood findFlood(int workerIndex) {
+    @Nullable
+    Flood findFlood(int workerIndex) {
         return flood != null && flood.workerIndex() == workerIndex ? flood : null;
     }
 

@@ -1,13 +1,11 @@
 package io.sagaledger.bench.workload;
 
-import io.sagaledger.bench.load.LoadWorker;
-import io.sagaledger.bench.load.Flood;
-import io.sagaledger.bench.check.ExpiryProbe;
-import io.sagaledger.bench.check.DeadlineChecker;
 import io.sagaledger.approval.ApprovalEndpoint;
 import io.sagaledger.approval.Decision;
 import io.sagaledger.bench.Scenario;
+import io.sagaledger.bench.check.DeadlineChecker;
 import io.sagaledger.bench.check.ExpectedSaga;
+import io.sagaledger.bench.check.ExpiryProbe;
 import io.sagaledger.bench.client.ApiRequest.CreateAccount;
 import io.sagaledger.bench.client.ApiRequest.DecideHold;
 import io.sagaledger.bench.client.ApiRequest.GetTransfer;
@@ -21,6 +19,8 @@ import io.sagaledger.bench.cluster.OperatorApi;
 import io.sagaledger.bench.load.Activity;
 import io.sagaledger.bench.load.ArrivalSchedule;
 import io.sagaledger.bench.load.BulkJob;
+import io.sagaledger.bench.load.Flood;
+import io.sagaledger.bench.load.LoadWorker;
 import io.sagaledger.bench.load.Phase;
 import io.sagaledger.bench.metrics.RunClock;
 import io.sagaledger.bench.report.PreloadReport;
@@ -82,7 +82,7 @@ final class WorkloadDriver implements Scenario.Driver {
     @Override
     public void prepareLoad() throws IOException, InterruptedException {
         openInitialHolds();
-fillFloodedPage();
+        fillFloodedPage();
         for (int index = 0; index < participants.size(); index++) {
             if (config.needsApproval(index)) {
                 startEndpoint(index);
@@ -93,10 +93,10 @@ fillFloodedPage();
     @Override
     public Activity createActivity(int workerIndex, Scenario.Run run) {
         Session session = createSession(workerIndex, run);
-Flood flood = config.findFlood(workerIndex);
-if (flood != null) {
-return createFloodActivity(flood, session, run.clock());
-}
+        Flood flood = config.findFlood(workerIndex);
+        if (flood != null) {
+            return createFloodActivity(flood, session, run.clock());
+        }
         ApprovalTracker tracker = null;
         if (config.needsApproval(workerIndex)) {
             var rules = new VerdictRules(
@@ -130,9 +130,9 @@ return createFloodActivity(flood, session, run.clock());
     }
 
     @Override
-public void checkExpiry(DeadlineChecker deadlines) throws IOException, InterruptedException {
-new ExpiryProbe(environment.workers(), deadlines).checkExpiry(config.accounts());
-}
+    public void checkExpiry(DeadlineChecker deadlines) throws IOException, InterruptedException {
+        new ExpiryProbe(environment.workers(), deadlines).checkExpiry(config.accounts());
+    }
 
     @Override
     public void cleanUp() throws IOException, InterruptedException {
@@ -198,7 +198,9 @@ new ExpiryProbe(environment.workers(), deadlines).checkExpiry(config.accounts())
                 ClientConfig.LOAD_SILENCE_TIMEOUT,
                 ClientConfig.LOAD_OPERATION_TIMEOUT);
         LoadWorker worker = environment.workers().getWorker(workerIndex);
-FailoverClient client = config.findFlood(workerIndex) == null ? worker.createClient(clientConfig) : worker.createIsolatedClient(clientConfig);
+        FailoverClient client = config.findFlood(workerIndex) == null
+                ? worker.createClient(clientConfig)
+                : worker.createIsolatedClient(clientConfig);
         return new Session(
                 participants.get(workerIndex).sagas(), client, run.recorders().get(workerIndex));
     }

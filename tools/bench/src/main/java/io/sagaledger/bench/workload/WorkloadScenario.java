@@ -1,10 +1,10 @@
 package io.sagaledger.bench.workload;
 
-import io.sagaledger.bench.load.Flood;
 import io.sagaledger.bench.Scenario;
 import io.sagaledger.bench.check.AccountRange;
 import io.sagaledger.bench.check.FeeSchedule;
 import io.sagaledger.bench.cluster.Fault;
+import io.sagaledger.bench.load.Flood;
 import io.sagaledger.bench.load.Phase;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -59,9 +59,9 @@ public final class WorkloadScenario implements Scenario {
     }
 
     @Override
-public @Nullable Flood getFlood() {
-return config.flood();
-}
+    public @Nullable Flood getFlood() {
+        return config.flood();
+    }
 
     @Override
     public List<Fault> getFaults() {

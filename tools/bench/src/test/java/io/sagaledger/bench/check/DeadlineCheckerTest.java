@@ -1,15 +1,17 @@
 package io.sagaledger.bench.check;
 
-import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.bench.client.ApiRequest.CreateSaga;
 import io.sagaledger.bench.client.ApiRequest.SagaMode;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Instant;
 import io.sagaledger.bench.client.Result;
 import io.sagaledger.bench.client.SagaState;
-import io.sagaledger.bench.metrics.ViolationLog;
 import io.sagaledger.bench.cluster.MajorityOutages;
-import io.sagaledger.bench.client.ApiRequest.CreateSaga;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.sagaledger.bench.metrics.ViolationLog;
+import java.time.Instant;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 class DeadlineCheckerTest {
     private final MajorityOutages outages = new MajorityOutages();
     private final ViolationLog violationLog = new ViolationLog();
@@ -30,7 +32,8 @@ class DeadlineCheckerTest {
         "HOLD, HELD, 0, 41, 1",
         "HOLD, HELD, 90, 230, 0"
     })
-    void restartsLimitWhenMajorityReturns(SagaMode mode, SagaState state, int startSecond, int endSecond, int violationCount) {
+    void restartsLimitWhenMajorityReturns(
+            SagaMode mode, SagaState state, int startSecond, int endSecond, int violationCount) {
         outages.startPolling(100_000);
         outages.recordMajority(200_000);
         outages.recordMajority(202_000);
@@ -38,7 +41,8 @@ class DeadlineCheckerTest {
         result.status = Result.OK;
         result.state = state;
         result.firstStepTime = Instant.ofEpochSecond(startSecond).toString();
-        result.lastStepTime = Instant.ofEpochSecond(state.isTerminal() ? endSecond : startSecond).toString();
+        result.lastStepTime = Instant.ofEpochSecond(state.isTerminal() ? endSecond : startSecond)
+                .toString();
 
         checker.checkSaga(new CreateSaga(mode, "key", 1, 2, 3, 10_000), result, 1000L * endSecond);
 

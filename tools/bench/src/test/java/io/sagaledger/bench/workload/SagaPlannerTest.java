@@ -14,8 +14,8 @@ import org.junit.jupiter.api.Test;
 
 class SagaPlannerTest {
     private static final int SAGA_COUNT = 100_000;
-    private static final WorkloadConfig PEAK =
-            new WorkloadConfig(Workload.PEAK, new AccountRange(501, 100_001), "EUR", 4, 7, Protocol.BATCH, 0, null, null);
+    private static final WorkloadConfig PEAK = new WorkloadConfig(
+            Workload.PEAK, new AccountRange(501, 100_001), "EUR", 4, 7, Protocol.BATCH, 0, null, null);
 
     private final SagaPlanner planner = new SagaPlanner(PEAK, 42);
     private final List<SagaPlan> plans = LongStream.range(0, SAGA_COUNT)

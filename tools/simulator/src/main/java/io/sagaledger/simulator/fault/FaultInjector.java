@@ -59,7 +59,7 @@ public final class FaultInjector {
         injectPeriodicFault();
         if (placementChanges != null) {
             placementChanges.startLongOutage();
-placementChanges.requestChanges();
+            placementChanges.requestChanges();
         }
     }
 

@@ -1,6 +1,5 @@
 package io.sagaledger.simulator.fault;
 
-import io.sagaledger.simulator.runtime.TraceEvent;
 import io.sagaledger.placement.ClusterMap;
 import io.sagaledger.placement.ClusterMapBuilder;
 import io.sagaledger.placement.PlacementAgent;
@@ -10,6 +9,7 @@ import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.runtime.Nanos;
 import io.sagaledger.simulator.runtime.Randoms;
 import io.sagaledger.simulator.runtime.TaskGroup;
+import io.sagaledger.simulator.runtime.TraceEvent;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -63,7 +63,8 @@ final class PlacementChanges {
             SimulatedNode node = Randoms.chooseElement(random, cluster.getNodesOfSites(movingSites));
             cluster.getTrace().recordEvent(TraceEvent.FAULT_INJECTED, "long outage", node);
             timers.scheduleTask(
-                    random.nextLong(MAX_OUTAGE_NANOS), cluster.getNetwork().cutLinks(cluster.listBoundaryLinks(List.of(node))));
+                    random.nextLong(MAX_OUTAGE_NANOS),
+                    cluster.getNetwork().cutLinks(cluster.listBoundaryLinks(List.of(node))));
         }
     }
 
