@@ -70,7 +70,7 @@ public final class ClusterCommand {
             @Mixin ConnectionOptions connection,
             @Option(names = "--json", description = "Print JSON instead of a table.") boolean json)
             throws IOException, InterruptedException {
-        try (ClusterClient client = new ClusterClient(connection.createConfig())) {
+        try (ClusterApi client = new ClusterApi(connection.createConfig())) {
             ClusterReport report = ClusterReport.fetchReport(client);
             System.out.println(json ? ApiJson.format(report) : report.formatText());
             return report.isHealthy() ? 0 : ApiInvocation.EXIT_NEGATIVE_RESULT;
@@ -84,8 +84,8 @@ public final class ClusterCommand {
             throws IOException, InterruptedException, GeneralSecurityException {
         NodeAddress address = options.createAddress(DEFAULT_API_PORT, DEFAULT_API_PORT + 1);
         ClusterDirectory directory = new ClusterDirectory(connection.getClusterDirectory());
-        try (ClusterClient client = new ClusterClient(connection.createConfig())) {
-            Optional<ClusterClient.Node> existing = findNode(client, options.node);
+        try (ClusterApi client = new ClusterApi(connection.createConfig())) {
+            Optional<ClusterApi.Node> existing = findNode(client, options.node);
             if (existing.isPresent() && !hasAddress(existing.get(), address)) {
                 throw new IllegalArgumentException(
                         "node=%s exists at another address; use replace-node".formatted(options.node));
@@ -106,8 +106,8 @@ public final class ClusterCommand {
     void replaceNode(@Mixin ConnectionOptions connection, @Mixin AddressOptions options)
             throws IOException, InterruptedException, GeneralSecurityException {
         ClusterDirectory directory = new ClusterDirectory(connection.getClusterDirectory());
-        try (ClusterClient client = new ClusterClient(connection.createConfig())) {
-            ClusterClient.Node node = getNode(client, options.node);
+        try (ClusterApi client = new ClusterApi(connection.createConfig())) {
+            ClusterApi.Node node = getNode(client, options.node);
             NodeAddress address = options.createAddress(node.apiPort(), node.peerPort());
             if (client.findLocalState(node).isPresent()) {
                 throw new IllegalArgumentException("node=%s still runs; stop it first".formatted(options.node));
@@ -137,7 +137,7 @@ public final class ClusterCommand {
             throws IOException, InterruptedException, GeneralSecurityException {
         int nodeId = NodeIds.parse(node);
         ClusterDirectory.Change change = new ClusterDirectory(connection.getClusterDirectory()).prepareRemoval(nodeId);
-        try (ClusterClient client = new ClusterClient(connection.createConfig())) {
+        try (ClusterApi client = new ClusterApi(connection.createConfig())) {
             if (findNode(client, node).isPresent()) {
                 new MoveRunner(client, options.concurrency)
                         .runMoves(client.planMoves(List.of(node)).stream()
@@ -165,8 +165,8 @@ public final class ClusterCommand {
                     List<String> excludedNodes,
             @Option(names = "--dry-run", description = "Only print the moves.") boolean dryRun)
             throws IOException, InterruptedException {
-        try (ClusterClient client = new ClusterClient(connection.createConfig())) {
-            List<ClusterClient.Move> moves = client.planMoves(excludedNodes == null ? List.of() : excludedNodes);
+        try (ClusterApi client = new ClusterApi(connection.createConfig())) {
+            List<ClusterApi.Move> moves = client.planMoves(excludedNodes == null ? List.of() : excludedNodes);
             if (dryRun) {
                 Table table = new Table("SHARD", "SOURCE", "DESTINATION");
                 moves.forEach(move -> table.addRow(move.shard(), move.source(), move.destination()));
@@ -184,7 +184,7 @@ public final class ClusterCommand {
             @Parameters(index = "0", paramLabel = "SHARD") int shard,
             @Parameters(index = "1", paramLabel = "NODE") String destination)
             throws IOException, InterruptedException {
-        try (ClusterClient client = new ClusterClient(connection.createConfig())) {
+        try (ClusterApi client = new ClusterApi(connection.createConfig())) {
             new MoveRunner(client, 1).runMove(shard, destination);
         }
         System.out.printf("Shard %d is on %s.%n", shard, destination);
@@ -223,17 +223,17 @@ public final class ClusterCommand {
                             + "If the absent machines are gone, first start empty nodes for them: "
                             + "that recovers without loss unless three disks were lost");
         }
-        try (ClusterClient client = new ClusterClient(connection.createConfig())) {
-            List<ClusterClient.Node> nodes =
+        try (ClusterApi client = new ClusterApi(connection.createConfig())) {
+            List<ClusterApi.Node> nodes =
                     nodeId == null ? client.getPlacement().nodes() : List.of(getNode(client, nodeId));
             int forcedCount = 0;
-            for (ClusterClient.Node node : nodes) {
-                Optional<ClusterClient.LocalState> state = client.findLocalState(node);
+            for (ClusterApi.Node node : nodes) {
+                Optional<ClusterApi.LocalState> state = client.findLocalState(node);
                 if (state.isEmpty() && nodeId != null) {
                     throw new IOException("node=%s does not answer".formatted(nodeId));
                 }
                 List<Integer> shards =
-                        state.map(ClusterClient.LocalState::blockedShards).orElse(List.of());
+                        state.map(ClusterApi.LocalState::blockedShards).orElse(List.of());
                 if (!shards.isEmpty()) {
                     client.forceRecovery(node);
                     forcedCount++;
@@ -249,9 +249,9 @@ public final class ClusterCommand {
 
     private static void setDrained(ConnectionOptions connection, String target, boolean drained)
             throws IOException, InterruptedException {
-        try (ClusterClient client = new ClusterClient(connection.createConfig())) {
-            ClusterClient.Placement placement = client.setDrained(target, drained);
-            for (ClusterClient.Node node : placement.nodes()) {
+        try (ClusterApi client = new ClusterApi(connection.createConfig())) {
+            ClusterApi.Placement placement = client.setDrained(target, drained);
+            for (ClusterApi.Node node : placement.nodes()) {
                 if (node.id().equals(target) || node.id().startsWith(target + "n")) {
                     client.awaitDrainState(node, placement.version());
                 }
@@ -260,7 +260,7 @@ public final class ClusterCommand {
         System.out.printf("%s is %s.%n", target, drained ? "drained" : "in service");
     }
 
-    private static boolean hasAddress(ClusterClient.Node node, NodeAddress address) {
+    private static boolean hasAddress(ClusterApi.Node node, NodeAddress address) {
         return node.host().equals(address.host())
                 && node.apiPort() == address.apiPort()
                 && node.peerPort() == address.peerPort();
@@ -279,15 +279,14 @@ public final class ClusterCommand {
         }
     }
 
-    private static Optional<ClusterClient.Node> findNode(ClusterClient client, String nodeId)
+    private static Optional<ClusterApi.Node> findNode(ClusterApi client, String nodeId)
             throws IOException, InterruptedException {
         return client.getPlacement().nodes().stream()
                 .filter(node -> node.id().equals(nodeId))
                 .findFirst();
     }
 
-    private static ClusterClient.Node getNode(ClusterClient client, String nodeId)
-            throws IOException, InterruptedException {
+    private static ClusterApi.Node getNode(ClusterApi client, String nodeId) throws IOException, InterruptedException {
         return findNode(client, nodeId)
                 .orElseThrow(() -> new IllegalArgumentException("node=%s is not in the cluster".formatted(nodeId)));
     }

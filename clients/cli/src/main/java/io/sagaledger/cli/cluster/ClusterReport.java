@@ -7,15 +7,15 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** The placement, with the state of each node that answered, by node id. */
-record ClusterReport(ClusterClient.Placement placement, Map<String, ClusterClient.LocalState> states) {
+record ClusterReport(ClusterApi.Placement placement, Map<String, ClusterApi.LocalState> states) {
 
-    static ClusterReport fetchReport(ClusterClient client) throws IOException, InterruptedException {
-        ClusterClient.Placement placement = client.getPlacement();
+    static ClusterReport fetchReport(ClusterApi client) throws IOException, InterruptedException {
+        ClusterApi.Placement placement = client.getPlacement();
         return new ClusterReport(
                 placement,
                 new TreeMap<>(placement.nodes().parallelStream()
                         .flatMap(node -> client.findLocalState(node).stream())
-                        .collect(Collectors.toMap(ClusterClient.LocalState::id, state -> state))));
+                        .collect(Collectors.toMap(ClusterApi.LocalState::id, state -> state))));
     }
 
     /** Returns whether every node answers, and no replica moves or recovers. */
@@ -30,7 +30,7 @@ record ClusterReport(ClusterClient.Placement placement, Map<String, ClusterClien
         Table table = new Table("NODE", "ADDRESS", "STATE", "REPLICAS", "OWNED", "RECOVERING", "MAP_VERSION");
         placement.nodes().forEach(node -> addRow(table, node));
         StringBuilder text = new StringBuilder(table.formatRows());
-        for (ClusterClient.Move move : placement.moves()) {
+        for (ClusterApi.Move move : placement.moves()) {
             text.append("\nShard %d moves from %s to %s: %s"
                     .formatted(
                             move.shard(),
@@ -46,8 +46,8 @@ record ClusterReport(ClusterClient.Placement placement, Map<String, ClusterClien
         return text.toString();
     }
 
-    private void addRow(Table table, ClusterClient.Node node) {
-        ClusterClient.LocalState state = states.get(node.id());
+    private void addRow(Table table, ClusterApi.Node node) {
+        ClusterApi.LocalState state = states.get(node.id());
         String address = node.host() + ":" + node.apiPort();
         String suffix = node.drained() ? ",drained" : "";
         if (state == null) {

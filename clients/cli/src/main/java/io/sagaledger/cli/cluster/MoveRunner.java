@@ -8,12 +8,12 @@ import java.util.TreeMap;
 
 /** Starts moves, a limited number at a time, and waits for them. A started move finishes even if this process ends. */
 final class MoveRunner {
-    private final ClusterClient client;
+    private final ClusterApi client;
     private final int maxConcurrentMoves;
     private final Map<Integer, String> destinationsByShard = new TreeMap<>();
     private long version;
 
-    MoveRunner(ClusterClient client, int maxConcurrentMoves) {
+    MoveRunner(ClusterApi client, int maxConcurrentMoves) {
         if (maxConcurrentMoves < 1) {
             throw new IllegalArgumentException("--concurrency=%d must be positive".formatted(maxConcurrentMoves));
         }
@@ -22,9 +22,9 @@ final class MoveRunner {
     }
 
     /** Runs {@code moves}, one site at a time. */
-    void runMoves(List<ClusterClient.Move> moves) throws IOException, InterruptedException {
+    void runMoves(List<ClusterApi.Move> moves) throws IOException, InterruptedException {
         int previousSite = NodeIds.NONE;
-        for (ClusterClient.Move move : moves) {
+        for (ClusterApi.Move move : moves) {
             int site = NodeIds.getSite(NodeIds.parse(move.destination()));
             awaitMoves(site == previousSite ? maxConcurrentMoves - 1 : 0);
             previousSite = site;
@@ -45,7 +45,7 @@ final class MoveRunner {
     }
 
     private void awaitMoves(int maxRemainingCount) throws IOException, InterruptedException {
-        ClusterClient.Placement placement = client.awaitPlacement(
+        ClusterApi.Placement placement = client.awaitPlacement(
                 version,
                 candidate -> destinationsByShard.keySet().stream()
                                 .filter(shard -> isMoving(candidate, shard))
@@ -64,7 +64,7 @@ final class MoveRunner {
         }
     }
 
-    private boolean isMoving(ClusterClient.Placement placement, int shard) {
+    private boolean isMoving(ClusterApi.Placement placement, int shard) {
         return placement.moves().stream()
                 .anyMatch(move -> move.shard() == shard && move.destination().equals(destinationsByShard.get(shard)));
     }

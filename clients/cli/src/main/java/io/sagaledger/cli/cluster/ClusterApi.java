@@ -15,7 +15,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /** The routes under {@code /v1/cluster}. They are idempotent, so they are retried across nodes. */
-final class ClusterClient implements AutoCloseable {
+final class ClusterApi implements AutoCloseable {
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(8);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
@@ -38,7 +38,7 @@ final class ClusterClient implements AutoCloseable {
     private final AdminClient admin;
     private final String scheme;
 
-    ClusterClient(ClientConfig config) {
+    ClusterApi(ClientConfig config) {
         admin = new AdminClient(config);
         scheme = config.nodes().getFirst().getScheme();
     }
