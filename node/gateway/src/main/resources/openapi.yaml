@@ -1181,6 +1181,8 @@ components:
             - cursor_expired
             - body_too_large
             - line_too_long
+            - unsupported_media_type
+            - expectation_failed
             - idempotency_key_reused
             - overloaded
             - internal_error

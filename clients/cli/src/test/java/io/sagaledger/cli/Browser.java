@@ -2,15 +2,9 @@ package io.sagaledger.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.io.File;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import org.openqa.selenium.By;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -28,7 +22,7 @@ final class Browser implements AutoCloseable {
     /** Skips the calling test if Chromium is missing, except in CI. */
     Browser() {
         ChromeOptions options = new ChromeOptions()
-                .setBinary(findExecutable("chromium"))
+                .setBinary(Executables.findExecutable("chromium"))
                 .addArguments(
                         "--headless",
                         "--window-size=1440,1100",
@@ -47,7 +41,7 @@ final class Browser implements AutoCloseable {
         }
         driver = new ChromeDriver(
                 new ChromeDriverService.Builder()
-                        .usingDriverExecutable(findExecutable("chromedriver"))
+                        .usingDriverExecutable(Executables.findExecutable("chromedriver"))
                         .build(),
                 options);
     }
@@ -78,15 +72,5 @@ final class Browser implements AutoCloseable {
     @Override
     public void close() {
         driver.quit();
-    }
-
-    private static File findExecutable(String name) {
-        Optional<Path> executable = Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
-                .map(directory -> Path.of(directory, name))
-                .filter(Files::isExecutable)
-                .findFirst();
-        String message = name + " is not on the PATH";
-        assumeTrue(executable.isPresent() || System.getenv("CI") != null, message);
-        return executable.orElseThrow(() -> new AssertionError(message)).toFile();
     }
 }

@@ -17,6 +17,7 @@ import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import io.sagaledger.gateway.api.HttpRouter;
+import io.sagaledger.gateway.http.AnonymousMemory;
 import io.sagaledger.gateway.http.ConnectionInitializer;
 import io.sagaledger.gateway.http.FlushQueue;
 import io.sagaledger.gateway.operation.GatewayContext;
@@ -26,6 +27,7 @@ import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.StreamSupport;
 
 /** Serves the HTTP API of one node. */
 public final class Gateway implements AutoCloseable {
@@ -81,10 +83,13 @@ public final class Gateway implements AutoCloseable {
             GatewayContext context, ChannelGroup connections, Iterable<EventExecutor> eventLoops) {
         List<ExtraRoute> extraRoutes = context.backend().getExtraRoutes();
         Map<EventExecutor, ConnectionInitializer.LoopServices> services = new HashMap<>();
+        int eventLoopCount =
+                (int) StreamSupport.stream(eventLoops.spliterator(), false).count();
         for (EventExecutor eventLoop : eventLoops) {
             FlushQueue flushQueue = new FlushQueue(eventLoop);
             HttpRouter dispatcher = new HttpRouter(context, eventLoop, flushQueue, extraRoutes);
-            services.put(eventLoop, new ConnectionInitializer.LoopServices(flushQueue, dispatcher));
+            var anonymousMemory = new AnonymousMemory(context.config().memoryBudget(), eventLoopCount);
+            services.put(eventLoop, new ConnectionInitializer.LoopServices(flushQueue, anonymousMemory, dispatcher));
         }
         return new ConnectionInitializer(context.config(), connections, services);
     }

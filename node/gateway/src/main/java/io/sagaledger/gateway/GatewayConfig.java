@@ -1,6 +1,7 @@
 package io.sagaledger.gateway;
 
 import io.netty.handler.ssl.SslContext;
+import io.sagaledger.memory.MemoryBudget;
 import java.net.InetSocketAddress;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param shardCount the number of account shards, without the control shard
  * @param operatorTokenHash the result of {@link Tokens#hashToken} for the operator's token
  * @param sslContext null for cleartext; build it with {@link Gateway#APPLICATION_PROTOCOLS} to offer HTTP/2
+ * @param memoryBudget the node's budget, which bounds connections, request bodies and unread results
  */
 public record GatewayConfig(
         InetSocketAddress address,
@@ -18,4 +20,5 @@ public record GatewayConfig(
         HistoryOrigin historyOrigin,
         String operatorTokenHash,
         @Nullable SslContext sslContext,
-        GatewayLimits limits) {}
+        GatewayLimits limits,
+        MemoryBudget memoryBudget) {}

@@ -1,46 +1,35 @@
 package io.sagaledger.gateway;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.model.ErrorCode;
-import java.nio.charset.StandardCharsets;
 import java.util.Map;
 
-/** The complete response of an {@link ExtraRoute}. Header names are lowercase. */
-public record HttpReply(int status, String contentType, byte[] body, Map<String, String> extraHeaders) {
-    public HttpReply(int status, String contentType, byte[] body) {
-        this(status, contentType, body, Map.of());
+/** The complete response of an {@link ExtraRoute}. */
+public sealed interface HttpReply {
+    /** A response with status 200. Header names are lowercase. */
+    record Content(String contentType, byte[] body, Map<String, String> extraHeaders) implements HttpReply {}
+
+    /** The gateway writes it like the problem of any other route. */
+    record Problem(ApiException problem) implements HttpReply {}
+
+    static HttpReply ofContent(String contentType, byte[] body) {
+        return new Content(contentType, body, Map.of());
     }
 
-    public static HttpReply ofJson(byte[] body) {
-        return new HttpReply(200, "application/json", body);
+    static HttpReply ofJson(byte[] body) {
+        return ofContent("application/json", body);
     }
 
-    public static HttpReply ofProblem(ErrorCode code, String detail) {
-        return ofProblem(code.getHttpStatus(), code.getApiName(), detail);
+    static HttpReply ofProblem(ErrorCode code, String detail) {
+        return new Problem(ApiException.of(code, detail));
     }
 
-    public static HttpReply ofProblem(int status, String code, String detail) {
-        return ofProblem(status, createProblem(status, code, detail));
+    static HttpReply ofProblem(int status, String code, String detail) {
+        return new Problem(ApiException.of(status, code, detail));
     }
 
     /** Returns a 400 whose detail is {@code field} followed by {@code violation}. */
-    public static HttpReply ofInvalidField(String field, String violation) {
-        return ofProblem(
-                400,
-                createProblem(400, "invalid_request", field + " " + violation).put("field", field));
-    }
-
-    private static ObjectNode createProblem(int status, String code, String detail) {
-        return JsonNodeFactory.instance
-                .objectNode()
-                .put("status", status)
-                .put("code", code)
-                .put("detail", detail);
-    }
-
-    private static HttpReply ofProblem(int status, ObjectNode problem) {
-        return new HttpReply(
-                status, "application/problem+json", problem.toString().getBytes(StandardCharsets.UTF_8));
+    static HttpReply ofInvalidField(String field, String violation) {
+        return new Problem(ApiException.ofInvalidField(field, violation));
     }
 }

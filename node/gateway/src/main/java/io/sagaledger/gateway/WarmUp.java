@@ -6,6 +6,7 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.sagaledger.gateway.operation.GatewayContext;
 import io.sagaledger.gateway.operation.GatewayMetrics;
+import io.sagaledger.memory.MemoryBudget;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.UUID;
@@ -36,7 +37,8 @@ final class WarmUp {
                 new HistoryOrigin("warm-up", null),
                 Tokens.hashToken(token),
                 null,
-                GatewayLimits.DEFAULT);
+                GatewayLimits.DEFAULT,
+                MemoryBudget.createFromJvmLimits());
         var channel = new EmbeddedChannel();
         ChannelGroup connections = new DefaultChannelGroup(channel.eventLoop());
         GatewayContext context = GatewayContext.create(config, new WarmUpBackend(), connections::size);

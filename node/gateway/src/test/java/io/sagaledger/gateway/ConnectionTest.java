@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
-import java.io.IOException;
-import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -141,19 +139,5 @@ class ConnectionTest extends GatewayTestBase {
         sendRequest(null, "GET /healthz", "");
 
         assertThat(exchangeRaw("")).isEmpty();
-    }
-
-    private Socket sendRaw(String request) throws IOException {
-        Socket socket = new Socket(
-                InetAddress.getLoopbackAddress(), gateway.getAddress().getPort());
-        socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
-        return socket;
-    }
-
-    /** Returns everything that the gateway sends until it closes the connection. */
-    private String exchangeRaw(String request) throws IOException {
-        try (Socket socket = sendRaw(request)) {
-            return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-        }
     }
 }

@@ -2,6 +2,7 @@ package io.sagaledger.gateway;
 
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;
@@ -121,6 +122,17 @@ class FakeBackend implements Backend {
         }
     }
 
+    /** Delivers deferred responses until {@code budget} has no reservation, or for 30 s. Returns the reserved bytes. */
+    long waitUntilReleased(MemoryBudget budget) throws InterruptedException {
+        for (int attempt = 0; attempt < 3_000 && budget.getReservedBytes() != 0; attempt++) {
+            for (Runnable response; (response = deferredResponses.poll()) != null; ) {
+                response.run();
+            }
+            Thread.sleep(10);
+        }
+        return budget.getReservedBytes();
+    }
+
     Response createResponse(Request request) {
         return switch (request) {
             case Request.KeyedWrite write -> createCompletedTransfer(write.key());
@@ -211,11 +223,23 @@ class FakeBackend implements Backend {
 
     @Override
     public List<ExtraRoute> getExtraRoutes() {
-        return List.of(new ExtraRoute(
-                "POST",
-                "/echo/{type}",
-                Access.OPERATOR,
-                (parameters, body) -> CompletableFuture.supplyAsync(
-                        () -> new HttpReply(200, "text/" + parameters.get("type"), body))));
+        return List.of(
+                new ExtraRoute(
+                        "POST",
+                        "/echo/{type}",
+                        Access.OPERATOR,
+                        (parameters, body) -> CompletableFuture.supplyAsync(
+                                () -> HttpReply.ofContent("text/" + parameters.get("type"), body))),
+                new ExtraRoute(
+                        "GET",
+                        "/public",
+                        Access.PUBLIC,
+                        (_, body) -> CompletableFuture.completedFuture(HttpReply.ofContent("text/plain", body))),
+                new ExtraRoute(
+                        "GET",
+                        "/unavailable",
+                        Access.OPERATOR,
+                        (_, _) ->
+                                CompletableFuture.completedFuture(HttpReply.ofProblem(ErrorCode.NO_QUORUM, "detail"))));
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.replica.machine.Principal;
@@ -53,7 +54,8 @@ final class GatewayBenchmark {
                 FakeBackend.HISTORY_ORIGIN,
                 Tokens.hashToken(FakeBackend.OPERATOR_TOKEN),
                 null,
-                limits);
+                limits,
+                MemoryBudget.createFromJvmLimits());
         EventLoopGroup eventLoop = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
         try (ScheduledExecutorService worker = Executors.newSingleThreadScheduledExecutor();
                 Gateway gateway = Gateway.start(config, new DelayingBackend(worker), eventLoop)) {

@@ -1,5 +1,7 @@
 package io.sagaledger.gateway;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.netty.channel.EventLoopGroup;
@@ -9,15 +11,18 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.ThreadAwareExecutor;
+import io.sagaledger.memory.MemoryBudget;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,6 +40,7 @@ abstract class GatewayTestBase {
     final HttpClient client =
             HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build();
     HistoryOrigin historyOrigin = FakeBackend.HISTORY_ORIGIN;
+    MemoryBudget memoryBudget = MemoryBudget.createFromJvmLimits();
     Gateway gateway;
 
     record Reply(int status, JsonNode body, HttpHeaders headers) {
@@ -49,9 +55,11 @@ abstract class GatewayTestBase {
     }
 
     @AfterEach
-    final void stopGateway() {
+    final void stopGateway() throws InterruptedException {
         client.shutdownNow();
         gateway.close();
+        // Every test also checks that no reservation outlives its connection and its operations.
+        assertThat(backend.waitUntilReleased(memoryBudget)).isZero();
         eventLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
     }
 
@@ -62,7 +70,15 @@ abstract class GatewayTestBase {
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         String tokenHash = Tokens.hashToken(FakeBackend.OPERATOR_TOKEN);
         gateway = Gateway.start(
-                new GatewayConfig(address, 0, FakeBackend.SHARD_COUNT, historyOrigin, tokenHash, sslContext, limits),
+                new GatewayConfig(
+                        address,
+                        0,
+                        FakeBackend.SHARD_COUNT,
+                        historyOrigin,
+                        tokenHash,
+                        sslContext,
+                        limits,
+                        memoryBudget),
                 backend,
                 eventLoops);
     }
@@ -114,5 +130,20 @@ abstract class GatewayTestBase {
     final DuplexClient openStream(boolean http2, String token, HttpMethod method, String uri) {
         return new DuplexClient(
                 eventLoops, gateway.getAddress(), http2, DuplexClient.createRequest(method, uri, token));
+    }
+
+    final Socket sendRaw(String request) throws IOException {
+        Socket socket = new Socket(
+                InetAddress.getLoopbackAddress(), gateway.getAddress().getPort());
+        socket.setSoTimeout(30_000);
+        socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+        return socket;
+    }
+
+    /** Returns everything that the gateway sends until it closes the connection. */
+    final String exchangeRaw(String request) throws IOException {
+        try (Socket socket = sendRaw(request)) {
+            return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        }
     }
 }

@@ -13,6 +13,7 @@ import io.sagaledger.engine.runtime.PaymentProtocol;
 import io.sagaledger.gateway.Gateway;
 import io.sagaledger.gateway.GatewayConfig;
 import io.sagaledger.gateway.HistoryOrigin;
+import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.model.Settings;
 import io.sagaledger.placement.PlacementAgent;
 import io.sagaledger.replica.FeatureLevelConfig;
@@ -83,6 +84,7 @@ public final class Node implements AutoCloseable {
     private static final Duration SHUTDOWN_POLL_INTERVAL = Duration.ofMillis(20);
 
     private final NodeConfig config;
+    private final MemoryBudget memoryBudget = MemoryBudget.createFromJvmLimits();
     private final int node;
     private final long bootNonce = new SecureRandom().nextLong();
     private final Consumer<Throwable> onFatalError;
@@ -327,7 +329,8 @@ public final class Node implements AutoCloseable {
                         new HistoryOrigin(config.cluster().id(), config.restorePoint()),
                         config.operatorTokenHash(),
                         sslContext,
-                        config.limits()),
+                        config.limits(),
+                        memoryBudget),
                 backend,
                 apiLoops);
         latencies.setLocalMetrics(gateway.getMetrics());

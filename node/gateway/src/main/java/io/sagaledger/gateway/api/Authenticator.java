@@ -1,6 +1,7 @@
 package io.sagaledger.gateway.api;
 
 import io.sagaledger.gateway.Tokens;
+import io.sagaledger.gateway.http.Exchange;
 import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.operation.BackendClient;
 import io.sagaledger.gateway.operation.SettingsCache;
@@ -10,9 +11,10 @@ import io.sagaledger.model.Response;
 import io.sagaledger.replica.machine.Principal;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
-import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +25,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Authenticator {
     private static final String SCHEME_PREFIX = "Bearer ";
-    private static final int MAX_WAITING_REQUESTS = 4_096;
 
     private final byte[] operatorTokenHash;
     private final SettingsCache settings;
     private final BackendClient client;
-    private List<WaitingRequest> waitingRequests = new ArrayList<>();
+    /** Bounded, because each request counts as anonymous memory, and is removed when its client disconnects. */
+    private Set<WaitingRequest> waitingRequests = new LinkedHashSet<>();
+
     private boolean readInFlight;
 
     private record WaitingRequest(String tokenHash, Consumer<Credential> onSuccess, Consumer<ApiException> onFailure) {}
@@ -39,27 +42,39 @@ final class Authenticator {
         this.client = client;
     }
 
-    /** Calls one of the callbacks, possibly during this call. */
-    void authenticateToken(
-            @Nullable CharSequence authorization, Consumer<Credential> onSuccess, Consumer<ApiException> onFailure) {
-        String header = Objects.toString(authorization, "");
-        if (!header.regionMatches(true, 0, SCHEME_PREFIX, 0, SCHEME_PREFIX.length())) {
+    /** Calls one of the callbacks, possibly during this call, unless {@code exchange} closes first. */
+    void authenticateToken(Exchange exchange, Consumer<Credential> onSuccess, Consumer<ApiException> onFailure) {
+        String tokenHash = hashBearerToken(exchange.getHead().authorization());
+        if (tokenHash == null) {
             onFailure.accept(
                     ApiException.of(ErrorCode.UNAUTHORIZED, "the header 'Authorization: Bearer TOKEN' is required"));
             return;
         }
-        String tokenHash =
-                Tokens.hashToken(header.substring(SCHEME_PREFIX.length()).strip());
         Credential credential = findCredential(tokenHash);
         if (credential != null) {
             onSuccess.accept(credential);
-        } else if (waitingRequests.size() >= MAX_WAITING_REQUESTS) {
+        } else if (exchange.getMemory().tryRetainBytes(0)) {
+            WaitingRequest request = new WaitingRequest(tokenHash, onSuccess, onFailure);
+            Set<WaitingRequest> requests = waitingRequests;
+            requests.add(request);
+            exchange.setCloseAction(() -> requests.remove(request));
+            readSettings();
+        } else {
             onFailure.accept(
                     ApiException.of(ErrorCode.OVERLOADED, "too many requests with unknown tokens await verification"));
-        } else {
-            waitingRequests.add(new WaitingRequest(tokenHash, onSuccess, onFailure));
-            readSettings();
         }
+    }
+
+    boolean isKnownToken(@Nullable CharSequence authorization) {
+        String tokenHash = hashBearerToken(authorization);
+        return tokenHash != null && findCredential(tokenHash) != null;
+    }
+
+    private static @Nullable String hashBearerToken(@Nullable CharSequence authorization) {
+        String header = Objects.toString(authorization, "");
+        return header.regionMatches(true, 0, SCHEME_PREFIX, 0, SCHEME_PREFIX.length())
+                ? Tokens.hashToken(header.substring(SCHEME_PREFIX.length()).strip())
+                : null;
     }
 
     private @Nullable Credential findCredential(String tokenHash) {
@@ -73,8 +88,8 @@ final class Authenticator {
         if (readInFlight || waitingRequests.isEmpty()) {
             return;
         }
-        List<WaitingRequest> requests = waitingRequests;
-        waitingRequests = new ArrayList<>();
+        Set<WaitingRequest> requests = waitingRequests;
+        waitingRequests = new LinkedHashSet<>();
         readInFlight = true;
         client.submitRequest(Principal.OPERATOR, new Request.GetSettings(true), response -> {
             readInFlight = false;
@@ -85,7 +100,9 @@ final class Authenticator {
             ApiException failure = response instanceof Response.Problem problem
                     ? describeReadFailure(problem)
                     : ApiException.of(Credential.INVALID_TOKEN);
-            requests.forEach(request -> completeRequest(request, failure));
+            List<WaitingRequest> completedRequests = List.copyOf(requests);
+            requests.clear();
+            completedRequests.forEach(request -> completeRequest(request, failure));
         });
     }
 

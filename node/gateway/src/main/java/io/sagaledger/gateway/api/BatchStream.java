@@ -1,207 +1,238 @@
 package io.sagaledger.gateway.api;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.SerializableString;
-import com.fasterxml.jackson.core.io.SerializedString;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.util.concurrent.Future;
+import io.sagaledger.gateway.http.ContentQueue;
 import io.sagaledger.gateway.http.Exchange;
 import io.sagaledger.gateway.http.ExchangeListener;
 import io.sagaledger.gateway.http.FlushQueue;
 import io.sagaledger.gateway.json.ApiException;
-import io.sagaledger.gateway.json.Field;
 import io.sagaledger.gateway.json.Fields;
-import io.sagaledger.gateway.json.JsonOutput;
 import io.sagaledger.gateway.json.Result;
 import io.sagaledger.gateway.operation.Operation;
 import io.sagaledger.gateway.operation.OperationExecutor;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import io.sagaledger.memory.MemoryBudget;
+import java.util.concurrent.TimeUnit;
 
 /**
- * One {@code POST /v1/batch}. Executes lines as they arrive and writes each result when it is ready. Reading pauses while
- * too many lines await a result or too many results await the client.
+ * One running {@code POST /v1/batch}. A line starts once the memory for its result is reserved, and each result is written
+ * when it is ready. Reading pauses while a line waits.
  */
-final class BatchStream implements ExchangeListener, LineSplitter.LineListener, OperationExecutor.ResultListener {
-    private static final Logger LOGGER = LoggerFactory.getLogger(BatchStream.class);
-
+final class BatchStream implements ExchangeListener {
     /** Twice one node's share of 1.5 M waiting sagas, and less than a participant's default share of the node. */
     private static final int MAX_OUTSTANDING_LINES = 200_000;
-
-    /** Many HTTP clients send the whole request before they read. This buffers about 200,000 results for them. */
-    private static final long MAX_UNSENT_BYTES = 64L << 20;
-    /** Above this total for all connections, each batch is limited to {@link #GUARANTEED_UNSENT_BYTES}. */
-    private static final long MAX_GATEWAY_UNSENT_BYTES = 128L << 20;
-
-    private static final long GUARANTEED_UNSENT_BYTES = 256L << 10;
-    private static final int CHUNK_CAPACITY_BYTES = 16 << 10;
-    /** A chunk with less free space is sent, so that a typical result never makes it grow. */
-    private static final int CHUNK_RESERVE_BYTES = 1 << 10;
+    /** Limits how long a buffered batch occupies its event loop at a time, as the size of a socket read does for others. */
+    private static final int MAX_BLOCKS_PER_ITERATION = 16;
 
     private static final long REVOCATION_CHECK_MILLIS = 500;
-
-    private static final SerializableString INDEX = new SerializedString("index");
-    private static final SerializableString STATUS = new SerializedString("status");
-    private static final SerializableString BODY = new SerializedString("body");
 
     private final LoopContext context;
     private final Exchange exchange;
     private final Credential credential;
     private final boolean includeSteps;
+    private final MemoryBudget.Reservation reservation;
+    private final ContentQueue queuedInput;
     private final LineSplitter splitter;
+    private final BatchResultWriter writer;
     private final FlushQueue.Flush flush;
+    private final MemoryWaiter memoryWaiter;
     private final Future<?> revocationTimer;
-    private @Nullable ByteBuf chunk;
+    private ByteBuf currentBlock = Unpooled.EMPTY_BUFFER;
+    /** The room that the current line needs; above the minimum only after the line has been parsed. */
+    private long requiredBytes = ResultSize.MIN_BYTES;
+
     private long lineCount;
     private long resultCount;
+    private long orphanedBytes;
     private boolean requestEnded;
+    private boolean yielded;
     private boolean revoked;
 
-    private BatchStream(LoopContext context, ApiRequest request, boolean includeSteps) {
+    /** {@code queuedInput} has the content that has already been read. */
+    BatchStream(LoopContext context, ApiRequest request, boolean includeSteps, ContentQueue queuedInput) {
         this.context = context;
         this.exchange = request.exchange();
         this.credential = request.credential();
         this.includeSteps = includeSteps;
-        this.splitter = new LineSplitter(context.gateway().config().limits().maxLineBytes(), this);
-        this.flush = context.flushQueue().createFlush(this::flushResults);
+        this.reservation = exchange.getMemory().getReservation();
+        this.queuedInput = queuedInput;
+        this.splitter = new LineSplitter(context.gateway().config().limits().maxLineBytes());
+        this.writer = new BatchResultWriter(exchange, context.output(), includeSteps);
+        this.flush = context.flushQueue().createFlush(this::continueBatch);
+        this.memoryWaiter = new MemoryWaiter(context.eventLoop(), flush::scheduleFlush);
         this.revocationTimer = context.scheduleRepeatedly(this::checkRevocation, REVOCATION_CHECK_MILLIS);
     }
 
-    static void openStream(LoopContext context, ApiRequest request) {
-        Fields fields = context.clearFields();
-        fields.putQuery(request.query(), Field.STEPS.getBit());
-        BatchStream stream = new BatchStream(context, request, fields.getBooleanOrDefault(Field.STEPS, false));
-        request.exchange().suspendIdleTimeout();
-        request.exchange().startStream(Responder.NDJSON_HEAD);
-        request.exchange().setListener(stream);
+    /** Returns the size of the buffers for a line, for the rest of its block, and for results. */
+    static long estimateBufferBytes(long maxLineBytes) {
+        return 2 * maxLineBytes + BatchResultWriter.CHUNK_CAPACITY_BYTES;
+    }
+
+    void startStreaming() {
+        exchange.suspendIdleTimeout();
+        exchange.startStream(Responder.NDJSON_HEAD);
+        exchange.setListener(this);
     }
 
     @Override
     public void onContent(ByteBuf content) {
         checkRevocation();
-        splitter.addContent(content);
-        if (isSaturated()) {
+        if (!startLines(content)) {
+            queuedInput.addContent(content);
             exchange.pauseReading();
         }
     }
 
     @Override
     public void onRequestEnd() {
-        splitter.endLine();
         requestEnded = true;
         flush.scheduleFlush();
     }
 
     @Override
     public void onContentSent() {
-        resumeIfUnsaturated();
+        if (splitter.isLineComplete()) {
+            flush.scheduleFlush();
+        }
     }
 
     @Override
     public void onClose() {
         revocationTimer.cancel(false);
-    }
-
-    @Override
-    public void onLine(byte[] bytes, int length) {
-        OverloadFilter filter = context.overloadFilter();
-        Operation peekedOperation = revoked ? null : filter.peekOperation(bytes, length);
-        if (peekedOperation != null && filter.shouldRefuse(peekedOperation)) {
-            onResult(lineCount++, OperationExecutor.OVERLOADED);
-            return;
-        }
-        Fields fields = context.clearFields();
-        try {
-            if (!context.parser().parseObject(bytes, 0, length, fields)) {
-                return;
-            }
-            if (revoked) {
-                throw ApiException.of(Credential.INVALID_TOKEN);
-            }
-            Operation operation = Operation.resolveBatchLine(fields);
-            if (peekedOperation == null && filter.shouldRefuse(operation)) {
-                onResult(lineCount, OperationExecutor.OVERLOADED);
-            } else {
-                context.executor().executeOperation(operation, fields, credential.principal(), this, lineCount);
-            }
-        } catch (ApiException problem) {
-            onResult(lineCount, problem);
-        }
-        lineCount++;
-    }
-
-    @Override
-    public void onLineTooLong(int maxLineBytes) {
-        onResult(lineCount++, ApiException.of(413, "line_too_long", "the line exceeds " + maxLineBytes + " bytes"));
-    }
-
-    @Override
-    public void onResult(long index, Result result) {
-        resultCount++;
-        context.gateway().metrics().recordResult(result.getStatus());
-        if (exchange.isClosed()) {
-            return;
-        }
-        if (chunk == null) {
-            chunk = exchange.allocateBuffer(CHUNK_CAPACITY_BYTES);
-            flush.scheduleFlush();
-        }
-        try {
-            context.output().appendLine(chunk, output -> writeResult(output, index, result));
-        } catch (RuntimeException exception) {
-            LOGGER.error("Aborting a batch, because the result with index={} cannot be written", index, exception);
-            exchange.abortResponse();
-        }
-        if (chunk.readableBytes() > CHUNK_CAPACITY_BYTES - CHUNK_RESERVE_BYTES) {
-            sendChunk();
+        memoryWaiter.cancelRetry();
+        if (resultCount < lineCount) {
+            // The outstanding lines keep this object and its buffers reachable.
+            orphanedBytes = exchange.getMemory().takeRetainedBytes();
         }
     }
 
-    private void writeResult(JsonOutput output, long index, Result result) throws IOException {
-        JsonGenerator json = output.getGenerator();
-        json.writeStartObject();
-        output.writeNumber(INDEX, index);
-        output.writeNumber(STATUS, result.getStatus());
-        json.writeFieldName(BODY);
-        result.writeBody(output, includeSteps);
-        json.writeEndObject();
-    }
-
-    private void sendChunk() {
-        if (chunk != null) {
-            // A chunk that waits for the client must not occupy much more memory than the limits account for.
-            if (exchange.getUnsentBytes() > 0 && chunk.readableBytes() < CHUNK_CAPACITY_BYTES / 2) {
-                ByteBuf sparseChunk = chunk;
-                chunk = sparseChunk.copy();
-                sparseChunk.release();
-            }
-            exchange.sendContent(chunk);
-            chunk = null;
-        }
-    }
-
-    private void flushResults() {
-        sendChunk();
-        if ((requestEnded || revoked) && resultCount == lineCount) {
+    private void continueBatch() {
+        checkRevocation();
+        boolean inputStarted = !exchange.isClosed() && !yielded && startQueuedLines();
+        writer.sendChunk();
+        if (resultCount == lineCount && (revoked || (requestEnded && inputStarted))) {
             exchange.endStream();
-        } else {
-            resumeIfUnsaturated();
-        }
-    }
-
-    private void resumeIfUnsaturated() {
-        if (!isSaturated()) {
+        } else if (inputStarted) {
             exchange.resumeReading();
         }
     }
 
-    private boolean isSaturated() {
-        long unsentLimit = exchange.getGatewayUnsentBytes() > MAX_GATEWAY_UNSENT_BYTES
-                ? GUARANTEED_UNSENT_BYTES
-                : MAX_UNSENT_BYTES;
-        return lineCount - resultCount >= MAX_OUTSTANDING_LINES || exchange.getUnsentBytes() > unsentLimit;
+    /** Returns whether every line that has been read has started. */
+    private boolean startQueuedLines() {
+        for (int blockCount = 0; startLines(currentBlock); blockCount++) {
+            if (queuedInput.isEmpty()) {
+                if (requestEnded) {
+                    splitter.endInput();
+                }
+                return startLines(Unpooled.EMPTY_BUFFER);
+            }
+            if (blockCount == MAX_BLOCKS_PER_ITERATION) {
+                yieldEventLoop();
+                return false;
+            }
+            currentBlock = queuedInput.removeBlock();
+        }
+        return false;
+    }
+
+    /** Unlike an immediate task, a scheduled one runs only after the event loop has served its sockets. */
+    private void yieldEventLoop() {
+        yielded = true;
+        Runnable resumeAction = () -> {
+            yielded = false;
+            flush.scheduleFlush();
+        };
+        var _ = context.eventLoop().schedule(resumeAction, 1, TimeUnit.MICROSECONDS);
+    }
+
+    /** Returns false if a line must wait, in which case the rest of {@code content} is unread. */
+    private boolean startLines(ByteBuf content) {
+        while (!exchange.isClosed()) {
+            if (splitter.isLineComplete()) {
+                if (!tryStartLine()) {
+                    memoryWaiter.scheduleRetry();
+                    return false;
+                }
+                memoryWaiter.resetDelay();
+                requiredBytes = ResultSize.MIN_BYTES;
+                splitter.discardLine();
+            }
+            if (!content.isReadable()) {
+                return true;
+            }
+            splitter.readContent(content);
+        }
+        return false;
+    }
+
+    private boolean tryStartLine() {
+        if (lineCount - resultCount >= MAX_OUTSTANDING_LINES || !reservation.hasRoom(requiredBytes)) {
+            return false;
+        }
+        try {
+            return tryStartOperation(splitter.getLineBytes(), splitter.getLineLength());
+        } catch (ApiException problem) {
+            sendResult(lineCount++, problem);
+            return true;
+        }
+    }
+
+    private boolean tryStartOperation(byte[] bytes, int length) {
+        if (splitter.isLineTooLong()) {
+            int maxLineBytes = context.gateway().config().limits().maxLineBytes();
+            throw ApiException.of(413, "line_too_long", "the line exceeds " + maxLineBytes + " bytes");
+        }
+        OverloadFilter filter = context.overloadFilter();
+        Operation peekedOperation = revoked ? null : filter.peekOperation(bytes, length);
+        if (peekedOperation != null && filter.shouldRefuse(peekedOperation)) {
+            sendResult(lineCount++, OperationExecutor.OVERLOADED);
+            return true;
+        }
+        Fields fields = context.clearFields();
+        if (!context.parser().parseObject(bytes, 0, length, fields)) {
+            return true;
+        }
+        if (revoked) {
+            throw ApiException.of(Credential.INVALID_TOKEN);
+        }
+        Operation operation = Operation.resolveBatchLine(fields);
+        if (peekedOperation == null && filter.shouldRefuse(operation)) {
+            sendResult(lineCount++, OperationExecutor.OVERLOADED);
+            return true;
+        }
+        requiredBytes = ResultSize.estimateBytes(operation, fields, length, includeSteps);
+        return tryExecuteOperation(operation, fields);
+    }
+
+    private boolean tryExecuteOperation(Operation operation, Fields fields) {
+        long resultBytes = requiredBytes;
+        if (!reservation.tryReserve(resultBytes)) {
+            return false;
+        }
+        OperationExecutor.ResultListener listener = (index, result) -> {
+            sendResult(index, result);
+            reservation.releaseBytes(resultBytes);
+        };
+        try {
+            context.executor().executeOperation(operation, fields, credential.principal(), listener, lineCount);
+        } catch (RuntimeException exception) {
+            reservation.releaseBytes(resultBytes);
+            throw exception;
+        }
+        lineCount++;
+        return true;
+    }
+
+    private void sendResult(long index, Result result) {
+        resultCount++;
+        context.gateway().metrics().recordResult(result.getStatus());
+        writer.appendResult(index, result);
+        flush.scheduleFlush();
+        if (orphanedBytes > 0 && resultCount == lineCount) {
+            reservation.releaseBytes(orphanedBytes);
+            orphanedBytes = 0;
+        }
     }
 
     private void checkRevocation() {

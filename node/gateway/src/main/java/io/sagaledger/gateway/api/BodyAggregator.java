@@ -7,7 +7,7 @@ import io.sagaledger.gateway.json.ApiException;
 import java.util.Arrays;
 import java.util.function.Consumer;
 
-/** Collects a request body of at most {@code maxBodyBytes}. */
+/** Collects a request body of at most {@code maxBodyBytes}, and reserves each buffer before it allocates it. */
 final class BodyAggregator implements ExchangeListener {
     private static final byte[] EMPTY_BODY = {};
 
@@ -25,7 +25,15 @@ final class BodyAggregator implements ExchangeListener {
 
     /** Passes the complete body to {@code onBody}; an exception from it becomes the response. */
     static void readBody(LoopContext context, Exchange exchange, Consumer<byte[]> onBody) {
+        int maxBodyBytes = context.gateway().config().limits().maxBodyBytes();
+        if (exchange.getHead().contentLength() > maxBodyBytes) {
+            throw createSizeViolation(maxBodyBytes);
+        }
         exchange.setListener(new BodyAggregator(context, exchange, onBody));
+    }
+
+    private static ApiException createSizeViolation(int maxBodyBytes) {
+        return ApiException.of(413, "body_too_large", "the request body exceeds " + maxBodyBytes + " bytes");
     }
 
     @Override
@@ -33,15 +41,16 @@ final class BodyAggregator implements ExchangeListener {
         int maxBodyBytes = context.gateway().config().limits().maxBodyBytes();
         int contentLength = content.readableBytes();
         if (contentLength > maxBodyBytes - bodyLength) {
-            context.responder()
-                    .sendResult(
-                            exchange,
-                            ApiException.of(
-                                    413, "body_too_large", "the request body exceeds " + maxBodyBytes + " bytes"));
+            context.responder().sendResult(exchange, createSizeViolation(maxBodyBytes));
             return;
         }
         if (bodyLength + contentLength > body.length) {
-            body = Arrays.copyOf(body, Math.max(bodyLength + contentLength, 2 * body.length));
+            int capacity = Math.clamp(2L * body.length, bodyLength + contentLength, maxBodyBytes);
+            if (!exchange.getMemory().tryRetainBytes(capacity - body.length)) {
+                context.responder().sendResult(exchange, MemoryWaiter.MEMORY_EXHAUSTED);
+                return;
+            }
+            body = Arrays.copyOf(body, capacity);
         }
         content.readBytes(body, bodyLength, contentLength);
         bodyLength += contentLength;

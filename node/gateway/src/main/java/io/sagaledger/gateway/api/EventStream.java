@@ -25,7 +25,11 @@ final class EventStream implements ExchangeListener {
 
     private static final int PAGE_TRANSFER_COUNT = 256;
     private static final int ESTIMATED_LINE_BYTES = 700;
+    /** A page as objects and as JSON. */
+    private static final long PAGE_MEMORY_BYTES = 3L * PAGE_TRANSFER_COUNT * ESTIMATED_LINE_BYTES;
+    /** Reading further ahead of the client gains nothing. */
     private static final long MAX_UNSENT_BYTES = 1L << 20;
+
     private static final long TICK_MILLIS = 100;
     /** A shard's poll interval grows by one tick with each empty page, up to this. */
     private static final int MAX_POLL_INTERVAL_TICKS = 5;
@@ -44,6 +48,10 @@ final class EventStream implements ExchangeListener {
     private final List<ShardPoller> pollers;
     private final FlushQueue.Flush flush;
     private final Future<?> timer;
+    /** The first shard to poll, which is the one that last found no memory, so that busy shards cannot starve it. */
+    private int firstShard;
+
+    private boolean waitingForMemory;
     private long tick;
     private long lastCursorTick;
     private long lastQuorumTick;
@@ -97,7 +105,7 @@ final class EventStream implements ExchangeListener {
             flush.scheduleFlush();
         }
         pollShards();
-        if (tick % LEASE_RENEWAL_TICKS == 0 && isWaitingForClient()) {
+        if (tick % LEASE_RENEWAL_TICKS == 0 && (isWaitingForClient() || waitingForMemory)) {
             pollers.forEach(ShardPoller::renewLease);
         }
     }
@@ -107,7 +115,18 @@ final class EventStream implements ExchangeListener {
     }
 
     private void pollShards() {
-        pollers.forEach(ShardPoller::pollIfDue);
+        waitingForMemory = false;
+        for (int count = 0; count < pollers.size(); count++) {
+            ShardPoller poller = pollers.get((firstShard + count) % pollers.size());
+            if (poller.isDue()) {
+                if (!exchange.getMemory().getReservation().tryReserve(PAGE_MEMORY_BYTES)) {
+                    firstShard = poller.shard;
+                    waitingForMemory = true;
+                    return;
+                }
+                poller.requestPage();
+            }
+        }
     }
 
     private void sendTransfers(List<Response.Transfer> transfers) {
@@ -183,10 +202,15 @@ final class EventStream implements ExchangeListener {
             return offsets[shard] >= endOffset;
         }
 
-        void pollIfDue() {
-            if (pageInFlight || tick < nextPollTick || isFinished() || exchange.isClosed() || isWaitingForClient()) {
-                return;
-            }
+        boolean isDue() {
+            return !pageInFlight
+                    && tick >= nextPollTick
+                    && !isFinished()
+                    && !exchange.isClosed()
+                    && !isWaitingForClient();
+        }
+
+        void requestPage() {
             pageInFlight = true;
             Request request = new Request.ListEvents(shard, offsets[shard], PAGE_TRANSFER_COUNT, false);
             context.backendClient().submitRequest(Principal.OPERATOR, request, this::onResponse);
@@ -213,6 +237,7 @@ final class EventStream implements ExchangeListener {
         private void onPage(Response.EventPage page, List<Response.Transfer> visibleTransfers) {
             endIfRevoked();
             sendTransfers(visibleTransfers);
+            exchange.getMemory().getReservation().releaseBytes(PAGE_MEMORY_BYTES);
             // A replica that lags behind the cursor must not move it back.
             offsets[shard] = Math.max(offsets[shard], page.nextOffset());
             if (isFinished()) {
@@ -228,6 +253,7 @@ final class EventStream implements ExchangeListener {
         }
 
         private void onFailure(Response.Problem problem) {
+            exchange.getMemory().getReservation().releaseBytes(PAGE_MEMORY_BYTES);
             firstFailureTick = Math.min(firstFailureTick, tick);
             boolean retryable = switch (problem.code()) {
                 case OVERLOADED, NO_QUORUM, OUTCOME_UNKNOWN -> tick - firstFailureTick <= FAILURE_TIMEOUT_TICKS;
@@ -244,7 +270,7 @@ final class EventStream implements ExchangeListener {
             pageInFlight = false;
             pollIntervalTicks = Math.min(intervalTicks, MAX_POLL_INTERVAL_TICKS);
             nextPollTick = tick + pollIntervalTicks;
-            pollIfDue();
+            pollShards();
         }
     }
 }

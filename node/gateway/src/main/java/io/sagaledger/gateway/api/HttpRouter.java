@@ -6,6 +6,7 @@ import io.sagaledger.gateway.Access;
 import io.sagaledger.gateway.ExtraRoute;
 import io.sagaledger.gateway.http.Exchange;
 import io.sagaledger.gateway.http.FlushQueue;
+import io.sagaledger.gateway.http.HttpViolation;
 import io.sagaledger.gateway.http.RequestHandler;
 import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.operation.GatewayContext;
@@ -17,9 +18,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Routes and authenticates the requests of one event loop. */
 public final class HttpRouter implements RequestHandler {
+    /** More than any route has, so that a request whose further parameters are ignored is invalid anyway. */
+    private static final int MAX_QUERY_PARAMETERS = 32;
+
     private final LoopContext context;
     private final Responder responder;
     private final List<Route> routes = new ArrayList<>();
@@ -36,7 +41,7 @@ public final class HttpRouter implements RequestHandler {
                     new OperationEndpoint(context, operation)::serveRequest));
         }
         routes.add(Route.of(
-                "POST", "/v1/batch", Access.AUTHENTICATED, request -> BatchStream.openStream(context, request)));
+                "POST", "/v1/batch", Access.AUTHENTICATED, request -> BatchOpener.openBatch(context, request)));
         routes.add(Route.of(
                 "GET", "/v1/events", Access.AUTHENTICATED, request -> EventStreamOpener.openStream(context, request)));
         routes.addAll(new NodeEndpoints(context).createRoutes(extraRoutes));
@@ -44,15 +49,20 @@ public final class HttpRouter implements RequestHandler {
 
     @Override
     public void onRequest(Exchange exchange) {
+        HttpViolation violation = exchange.getHead().violation();
+        if (violation != null) {
+            onViolation(exchange, violation);
+            return;
+        }
         String[] segments;
         Map<String, List<String>> query;
         try {
             QueryStringDecoder target = new QueryStringDecoder(
-                    exchange.getHead().uri(), StandardCharsets.UTF_8, true, Integer.MAX_VALUE, true);
+                    exchange.getHead().uri(), StandardCharsets.UTF_8, true, MAX_QUERY_PARAMETERS, true);
             segments = Route.splitPath(target.rawPath());
             query = target.parameters();
         } catch (IllegalArgumentException exception) {
-            onMalformedRequest(exchange, "invalid percent-encoding in the URI");
+            onViolation(exchange, HttpViolation.ofMalformedRequest("invalid percent-encoding in the URI"));
             return;
         }
         for (Route route : routes) {
@@ -70,8 +80,18 @@ public final class HttpRouter implements RequestHandler {
     }
 
     @Override
-    public void onMalformedRequest(Exchange exchange, String detail) {
-        responder.sendResult(exchange, ApiException.of(ErrorCode.INVALID_REQUEST, "malformed HTTP request: " + detail));
+    public void onViolation(Exchange exchange, HttpViolation violation) {
+        responder.sendResult(exchange, ApiException.of(violation.status(), violation.code(), violation.detail()));
+    }
+
+    @Override
+    public void onMemoryExhausted(Exchange exchange) {
+        responder.sendResult(exchange, MemoryWaiter.MEMORY_EXHAUSTED);
+    }
+
+    @Override
+    public boolean isAuthenticated(@Nullable CharSequence authorization) {
+        return context.authenticator().isKnownToken(authorization);
     }
 
     private void authenticateRequest(Route route, Exchange exchange, Consumer<Credential> onSuccess) {
@@ -79,10 +99,7 @@ public final class HttpRouter implements RequestHandler {
             onSuccess.accept(Credential.ANONYMOUS);
         } else {
             context.authenticator()
-                    .authenticateToken(
-                            exchange.getHead().authorization(),
-                            onSuccess,
-                            failure -> responder.sendResult(exchange, failure));
+                    .authenticateToken(exchange, onSuccess, failure -> responder.sendResult(exchange, failure));
         }
     }
 
@@ -95,6 +112,13 @@ public final class HttpRouter implements RequestHandler {
                     && !request.credential().principal().isOperator()) {
                 throw ApiException.of(ErrorCode.FORBIDDEN, "this route needs the operator token");
             }
+            if (route.access() != Access.PUBLIC
+                    && !request.exchange()
+                            .getMemory()
+                            .tryAssignParticipant(
+                                    request.credential().principal().participantId())) {
+                throw MemoryWaiter.MEMORY_EXHAUSTED;
+            }
             route.endpoint().accept(request);
         } catch (RuntimeException exception) {
             responder.sendFailure(request.exchange(), exception);
@@ -104,12 +128,13 @@ public final class HttpRouter implements RequestHandler {
     private void rejectUnrouted(Exchange exchange, String[] segments) {
         String methods = routes.stream()
                 .filter(route -> route.matchesPath(segments))
-                .map(Route::method)
+                .map(route -> route.matchesMethod("HEAD") ? "GET, HEAD" : route.method())
                 .distinct()
                 .collect(Collectors.joining(", "));
         if (methods.isEmpty()) {
-            responder.sendResult(
-                    exchange, ApiException.of(404, "route_not_found", "no route has this path; see /openapi.yaml"));
+            boolean trailingSlash = segments.length > 2 && segments[segments.length - 1].isEmpty();
+            String hint = trailingSlash ? "remove the trailing slash or see /openapi.yaml" : "see /openapi.yaml";
+            responder.sendResult(exchange, ApiException.of(404, "route_not_found", "no route has this path; " + hint));
         } else {
             responder.sendResult(
                     exchange,

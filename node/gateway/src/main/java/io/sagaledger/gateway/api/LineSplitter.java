@@ -8,56 +8,61 @@ final class LineSplitter {
     private static final int INITIAL_LINE_BYTES = 256;
 
     private final int maxLineBytes;
-    private final LineListener listener;
     private byte[] line = new byte[INITIAL_LINE_BYTES];
     private int lineLength;
-    private boolean skippingLine;
+    private boolean lineTooLong;
+    private boolean lineComplete;
 
-    interface LineListener {
-        /** Receives a line without its line feed. {@code bytes} is valid only during the call. */
-        void onLine(byte[] bytes, int length);
-
-        void onLineTooLong(int maxLineBytes);
-    }
-
-    LineSplitter(int maxLineBytes, LineListener listener) {
+    LineSplitter(int maxLineBytes) {
         this.maxLineBytes = maxLineBytes;
-        this.listener = listener;
     }
 
-    void addContent(ByteBuf content) {
-        while (content.isReadable()) {
-            int length = content.bytesBefore((byte) '\n');
-            if (length < 0) {
-                appendToLine(content, content.readableBytes());
-            } else {
-                appendToLine(content, length);
-                content.skipBytes(1);
-                endLine();
-            }
+    /** Consumes {@code content} up to the end of the current line. */
+    void readContent(ByteBuf content) {
+        int length = content.bytesBefore((byte) '\n');
+        lineComplete = length >= 0;
+        appendToLine(content, lineComplete ? length : content.readableBytes());
+        if (lineComplete) {
+            content.skipBytes(1);
         }
     }
 
-    /** Ends the current line. At the end of the input, this delivers a last line that has no line feed. */
-    void endLine() {
-        if (!skippingLine) {
-            listener.onLine(line, lineLength);
-        }
+    /** Completes a last line that has no line feed. */
+    void endInput() {
+        lineComplete = lineLength > 0 || lineTooLong;
+    }
+
+    boolean isLineComplete() {
+        return lineComplete;
+    }
+
+    boolean isLineTooLong() {
+        return lineTooLong;
+    }
+
+    /** Returns an array that starts with the current line, without its line feed. */
+    byte[] getLineBytes() {
+        return line;
+    }
+
+    int getLineLength() {
+        return lineLength;
+    }
+
+    void discardLine() {
         lineLength = 0;
-        skippingLine = false;
+        lineTooLong = false;
+        lineComplete = false;
     }
 
     private void appendToLine(ByteBuf content, int length) {
-        if (!skippingLine && length > maxLineBytes - lineLength) {
-            skippingLine = true;
-            listener.onLineTooLong(maxLineBytes);
-        }
-        if (skippingLine) {
+        lineTooLong |= length > maxLineBytes - lineLength;
+        if (lineTooLong) {
             content.skipBytes(length);
             return;
         }
         if (lineLength + length > line.length) {
-            line = Arrays.copyOf(line, Math.max(lineLength + length, 2 * line.length));
+            line = Arrays.copyOf(line, Math.clamp(2L * line.length, lineLength + length, maxLineBytes));
         }
         content.readBytes(line, lineLength, length);
         lineLength += length;

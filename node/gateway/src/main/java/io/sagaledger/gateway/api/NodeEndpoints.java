@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,7 @@ final class NodeEndpoints {
             HttpReply.ofProblem(503, "not_ready", "this node is drained, stopping, behind or without a majority");
     private static final HttpReply NOT_CAUGHT_UP =
             HttpReply.ofProblem(503, "not_ready", "this node cannot serve every shard");
-    private static final HttpReply OPENAPI_FILE = new HttpReply(200, "application/yaml", readOpenApiFile());
+    private static final HttpReply OPENAPI_FILE = HttpReply.ofContent("application/yaml", readOpenApiFile());
 
     private final LoopContext context;
     private final Backend backend;
@@ -49,10 +50,7 @@ final class NodeEndpoints {
         routes.add(createGetRoute("/metrics", Access.OPERATOR, this::formatMetrics));
         for (ExtraRoute route : extraRoutes) {
             routes.add(Route.of(
-                    route.method(),
-                    route.pathPattern(),
-                    route.access(),
-                    request -> serveExtraRoute(route.handler(), request)));
+                    route.method(), route.pathPattern(), route.access(), request -> serveExtraRoute(route, request)));
         }
         return routes;
     }
@@ -76,10 +74,10 @@ final class NodeEndpoints {
 
     private HttpReply formatMetrics() {
         String text = context.gateway().metrics().formatText(backend.collectMetrics());
-        return new HttpReply(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.getBytes(StandardCharsets.UTF_8));
+        return HttpReply.ofContent(PrometheusTextFormatWriter.CONTENT_TYPE, text.getBytes(StandardCharsets.UTF_8));
     }
 
-    private void serveExtraRoute(ExtraRoute.Handler handler, ApiRequest request) {
+    private void serveExtraRoute(ExtraRoute route, ApiRequest request) {
         Map<String, String> parameters = new HashMap<>(request.pathParameters());
         request.query().forEach((name, values) -> parameters.putIfAbsent(name, values.getFirst()));
         BiConsumer<HttpReply, @Nullable Throwable> sendOutcome = (reply, failure) -> {
@@ -89,10 +87,23 @@ final class NodeEndpoints {
                 context.responder().sendFailure(request.exchange(), failure);
             }
         };
-        BodyAggregator.readBody(
-                context,
-                request.exchange(),
-                body -> handler.handleRequest(parameters, body).whenCompleteAsync(sendOutcome, context.eventLoop()));
+        Consumer<byte[]> onBody = body -> route.handler()
+                .handleRequest(parameters, body)
+                .whenCompleteAsync(sendOutcome, this::executeOnEventLoop);
+        if (route.access() == Access.PUBLIC) {
+            onBody.accept(new byte[0]);
+        } else {
+            BodyAggregator.readBody(context, request.exchange(), onBody);
+        }
+    }
+
+    /** Queued tasks would keep an unbounded number of anonymous requests reachable. */
+    private void executeOnEventLoop(Runnable task) {
+        if (context.eventLoop().inEventLoop()) {
+            task.run();
+        } else {
+            context.eventLoop().execute(task);
+        }
     }
 
     private static byte[] readOpenApiFile() {

@@ -2,6 +2,7 @@ package io.sagaledger.gateway.api;
 
 import io.sagaledger.gateway.http.Exchange;
 import io.sagaledger.gateway.http.RequestHead;
+import io.sagaledger.gateway.http.RequestMemory;
 import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.json.Field;
 import io.sagaledger.gateway.json.Fields;
@@ -32,12 +33,29 @@ final class OperationEndpoint {
                 context.responder().sendResult(exchange, OperationExecutor.OVERLOADED);
                 return;
             }
-            Fields fields = collectFields(request, body);
-            OperationExecutor.ResultListener listener =
-                    (_, result) -> context.responder().sendResult(exchange, result);
+            executeOperation(request, collectFields(request, body), body.length);
+        });
+    }
+
+    private void executeOperation(ApiRequest request, Fields fields, int bodyLength) {
+        Exchange exchange = request.exchange();
+        RequestMemory memory = exchange.getMemory();
+        if (!memory.tryRetainBytes(ResultSize.estimateBytes(operation, fields, bodyLength, true))) {
+            throw MemoryWaiter.MEMORY_EXHAUSTED;
+        }
+        // The operation keeps the request reachable, even if the client disconnects.
+        long operationBytes = memory.takeRetainedBytes();
+        OperationExecutor.ResultListener listener = (_, result) -> {
+            context.responder().sendResult(exchange, result);
+            memory.getReservation().releaseBytes(operationBytes);
+        };
+        try {
             context.executor()
                     .executeOperation(operation, fields, request.credential().principal(), listener, 0);
-        });
+        } catch (RuntimeException exception) {
+            memory.getReservation().releaseBytes(operationBytes);
+            throw exception;
+        }
     }
 
     private Fields collectFields(ApiRequest request, byte[] body) {

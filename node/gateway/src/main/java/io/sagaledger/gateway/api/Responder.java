@@ -13,12 +13,15 @@ import io.sagaledger.gateway.json.Result;
 import io.sagaledger.gateway.operation.GatewayMetrics;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Sends complete responses. */
+/** Sends complete responses, among them the problems of all of a node's routes. */
 final class Responder {
-    static final ResponseHead NDJSON_HEAD = new ResponseHead(200, "application/x-ndjson", Map.of());
+    /** Without {@code X-Accel-Buffering}, nginx delays lines until its buffer is full. */
+    static final ResponseHead NDJSON_HEAD =
+            new ResponseHead(200, "application/x-ndjson", Map.of("x-accel-buffering", "no"));
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Responder.class);
     private static final ResponseHead JSON_HEAD = new ResponseHead(200, HttpHeaderValues.APPLICATION_JSON, Map.of());
@@ -61,15 +64,22 @@ final class Responder {
     }
 
     void sendReply(Exchange exchange, HttpReply reply) {
+        switch (reply) {
+            case HttpReply.Content content -> sendContent(exchange, content);
+            case HttpReply.Problem(ApiException problem) -> sendResult(exchange, problem);
+        }
+    }
+
+    private void sendContent(Exchange exchange, HttpReply.Content reply) {
         Map<String, String> headers = new HashMap<>(REPLY_HEADERS);
         headers.putAll(reply.extraHeaders());
         exchange.sendResponse(
-                new ResponseHead(reply.status(), reply.contentType(), headers), Unpooled.wrappedBuffer(reply.body()));
+                new ResponseHead(200, reply.contentType(), headers), Unpooled.wrappedBuffer(reply.body()));
     }
 
     /** Sends an {@link ApiException} as it is, and any other failure as a 500. */
     void sendFailure(Exchange exchange, Throwable failure) {
-        if (failure instanceof ApiException problem) {
+        if ((failure instanceof CompletionException ? failure.getCause() : failure) instanceof ApiException problem) {
             sendResult(exchange, problem);
         } else {
             LOGGER.error("Cannot process a request", failure);

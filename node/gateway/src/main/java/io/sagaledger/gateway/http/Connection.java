@@ -7,35 +7,34 @@ import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.PrematureChannelClosureException;
 import io.netty.util.concurrent.Future;
+import io.sagaledger.memory.MemoryBudget;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The last handler of a client connection. Coalesces flushes and enforces the limits on idle time and unsent bytes. */
+/** The last handler of a client connection. Coalesces flushes and enforces the limit on idle time. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed close needs no handling.
 final class Connection extends ChannelInboundHandlerAdapter {
     private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
-
-    /** Backpressure stops new requests earlier; this bounds the results of requests that were already admitted. */
-    private static final long MAX_UNSENT_BYTES = 256L << 20;
 
     private static final int IDLE_CHECKS_PER_TIMEOUT = 4;
 
     private final Channel channel;
     private final RequestHandler requestHandler;
     private final FlushQueue.Flush flush;
-    private final AtomicLong gatewayUnsentBytes;
+    private final ConnectionMemory memory;
+    private final InputThrottle throttle;
     private long unsentBytes;
     private int waitingExchangeCount;
     private int idleCheckCount;
 
-    Connection(Channel channel, ConnectionInitializer.LoopServices services, AtomicLong gatewayUnsentBytes) {
+    Connection(Channel channel, ConnectionInitializer.LoopServices services, MemoryBudget budget) {
         this.channel = channel;
         this.requestHandler = services.requestHandler();
-        this.flush = services.flushQueue().createFlush(this::flushChannel);
-        this.gatewayUnsentBytes = gatewayUnsentBytes;
+        this.flush = services.flushQueue().createFlush(channel::flush);
+        this.memory = new ConnectionMemory(budget, services.anonymousMemory().createHolder(this::closeAbruptly));
+        this.throttle = new InputThrottle(channel, memory);
     }
 
     void startIdleTimer(long idleTimeoutMillis) {
@@ -53,8 +52,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return requestHandler;
     }
 
-    long getGatewayUnsentBytes() {
-        return gatewayUnsentBytes.get();
+    ConnectionMemory getMemory() {
+        return memory;
+    }
+
+    InputThrottle getThrottle() {
+        return throttle;
     }
 
     void recordProgress() {
@@ -71,11 +74,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
             recordProgress();
         }
         unsentBytes += byteCount;
-        gatewayUnsentBytes.addAndGet(byteCount);
         flush.scheduleFlush();
         return channel.newPromise().addListener(_ -> {
             unsentBytes -= byteCount;
-            gatewayUnsentBytes.addAndGet(-byteCount);
             recordProgress();
         });
     }
@@ -88,16 +89,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
         channel.close();
     }
 
-    private void flushChannel() {
-        channel.flush();
-        if (unsentBytes > MAX_UNSENT_BYTES) {
-            LOGGER.warn(
-                    "Closing the connection of {}: unsentBytes={} exceeds {}",
-                    channel.remoteAddress(),
-                    unsentBytes,
-                    MAX_UNSENT_BYTES);
-            close();
-        }
+    /** Skips the closing messages of HTTP/2 and TLS, which would keep the buffers allocated until the client reads. */
+    private void closeAbruptly() {
+        LOGGER.debug("Closing the connection of {} to free anonymous memory", channel.remoteAddress());
+        channel.pipeline().firstContext().close();
     }
 
     private void closeIfIdle() {
@@ -106,6 +101,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
         } else if (++idleCheckCount > IDLE_CHECKS_PER_TIMEOUT) {
             close();
         }
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        memory.releaseBuffers();
     }
 
     @Override

@@ -5,10 +5,11 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerUpgradeHandler;
-import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http2.CleartextHttp2ServerUpgradeHandler;
 import io.netty.handler.codec.http2.Http2CodecUtil;
 import io.netty.handler.codec.http2.Http2ServerUpgradeCodec;
@@ -20,20 +21,23 @@ import io.netty.util.concurrent.EventExecutor;
 import io.sagaledger.gateway.GatewayConfig;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Builds the pipeline of an accepted connection: TLS with ALPN, or cleartext with HTTP/2 by upgrade or prior knowledge. */
 public final class ConnectionInitializer extends ChannelInitializer<Channel> {
     /** Fits a multi-account read of 1,000 ids of 16 digits with percent-encoded commas. */
     static final int MAX_HEAD_BYTES = 32 << 10;
 
+    /** The state of an idle connection in Netty and in the gateway. */
+    private static final int CONNECTION_BYTES = 16 << 10;
+
+    private static final int TLS_ENGINE_BYTES = 48 << 10;
+
     private final GatewayConfig config;
     private final ChannelGroup connections;
     private final Map<EventExecutor, LoopServices> services;
-    private final AtomicLong unsentBytes = new AtomicLong();
 
     /** The objects that the connections of one event loop share. */
-    public record LoopServices(FlushQueue flushQueue, RequestHandler requestHandler) {}
+    public record LoopServices(FlushQueue flushQueue, AnonymousMemory anonymousMemory, RequestHandler requestHandler) {}
 
     public ConnectionInitializer(
             GatewayConfig config, ChannelGroup connections, Map<EventExecutor, LoopServices> services) {
@@ -44,8 +48,8 @@ public final class ConnectionInitializer extends ChannelInitializer<Channel> {
 
     @Override
     protected void initChannel(Channel channel) {
-        Connection connection =
-                new Connection(channel, Objects.requireNonNull(services.get(channel.eventLoop())), unsentBytes);
+        Connection connection = new Connection(
+                channel, Objects.requireNonNull(services.get(channel.eventLoop())), config.memoryBudget());
         if (connections.size() >= config.limits().maxConnections()) {
             connection.close();
             return;
@@ -53,16 +57,24 @@ public final class ConnectionInitializer extends ChannelInitializer<Channel> {
         connections.add(channel);
         connection.startIdleTimer(config.limits().idleTimeoutMillis());
         SslContext sslContext = config.sslContext();
-        if (sslContext == null) {
-            channel.pipeline().addLast(createCleartextNegotiator(connection));
-        } else {
-            channel.pipeline().addLast(sslContext.newHandler(channel.alloc()), createAlpnNegotiator(connection));
+        Http1Handler http1Handler = new Http1Handler(connection);
+        if (sslContext != null) {
+            channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
         }
-        channel.pipeline().addLast(new Http1Handler(connection), connection);
+        channel.pipeline()
+                .addLast(
+                        connection.getThrottle(),
+                        sslContext == null
+                                ? createCleartextNegotiator(connection, http1Handler)
+                                : createAlpnNegotiator(connection),
+                        http1Handler,
+                        connection);
+        connection.getMemory().addBufferBytes(CONNECTION_BYTES + (sslContext == null ? 0 : TLS_ENGINE_BYTES));
     }
 
-    private CleartextHttp2ServerUpgradeHandler createCleartextNegotiator(Connection connection) {
-        int maxBodyBytes = config.limits().maxBodyBytes();
+    private CleartextHttp2ServerUpgradeHandler createCleartextNegotiator(
+            Connection connection, Http1Handler http1Handler) {
+        int maxBodyBytes = Math.min(config.limits().maxBodyBytes(), Http2CodecUtil.DEFAULT_WINDOW_SIZE);
         HttpServerCodec http1Codec = createHttp1Codec();
         Http2Handler http2Handler = Http2Handler.create(connection);
         HttpServerUpgradeHandler.UpgradeCodecFactory codecFactory =
@@ -70,15 +82,22 @@ public final class ConnectionInitializer extends ChannelInitializer<Channel> {
                         ? new Http2ServerUpgradeCodec(http2Handler)
                         : null;
         HttpServerUpgradeHandler upgradeHandler = new HttpServerUpgradeHandler(http1Codec, codecFactory, maxBodyBytes) {
-            // An upgrade buffers the whole request, so a streamed or large request stays on HTTP/1.1.
+            // An upgrade buffers the whole request, so one with a streamed, large or anonymous body stays on HTTP/1.1.
             @Override
             protected boolean shouldHandleUpgradeRequest(HttpRequest request) {
-                return request.decoderResult().isSuccess()
-                        && !HttpUtil.isTransferEncodingChunked(request)
-                        && !HttpUtil.is100ContinueExpected(request)
-                        && HttpUtil.getContentLength(request, 0L) <= maxBodyBytes;
+                RequestHead head = RequestHead.of(request);
+                return head.violation() == null
+                        && request.protocolVersion().equals(HttpVersion.HTTP_1_1)
+                        && http1Handler.isIdle()
+                        && !request.headers().contains(HttpHeaderNames.EXPECT)
+                        && (head.contentLength() == 0
+                                || (head.contentLength() > 0
+                                        && head.contentLength() <= maxBodyBytes
+                                        && connection.getRequestHandler().isAuthenticated(head.authorization())));
             }
         };
+        // Each component retains a whole read buffer.
+        upgradeHandler.setMaxCumulationBufferComponents(2);
         return new CleartextHttp2ServerUpgradeHandler(http1Codec, upgradeHandler, http2Handler);
     }
 
@@ -99,7 +118,10 @@ public final class ConnectionInitializer extends ChannelInitializer<Channel> {
     }
 
     private static HttpServerCodec createHttp1Codec() {
-        return new HttpServerCodec(
-                new HttpDecoderConfig().setMaxInitialLineLength(MAX_HEAD_BYTES).setMaxHeaderSize(MAX_HEAD_BYTES));
+        return new HttpServerCodec(new HttpDecoderConfig()
+                .setMaxInitialLineLength(MAX_HEAD_BYTES)
+                .setMaxHeaderSize(MAX_HEAD_BYTES)
+                .setHeadersFactory(new BoundedHeadersFactory())
+                .setTrailersFactory(new BoundedHeadersFactory()));
     }
 }

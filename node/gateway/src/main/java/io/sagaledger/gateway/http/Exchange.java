@@ -4,24 +4,37 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelPromise;
 import io.netty.util.concurrent.Future;
-import java.util.ArrayDeque;
+import io.sagaledger.memory.MemoryBudget;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One request and its response, independent of the HTTP version and confined to one event loop. The request body is
- * queued, under the transport's flow control, until a listener is set and while reading is paused.
+ * queued, under the transport's flow control, until a listener is set and while reading is paused. Queued content and
+ * unsent responses count in the request's {@link RequestMemory}.
  */
 public abstract class Exchange {
     /** How long the rest of a request is discarded after its response, so that the client can read the response. */
     private static final long DISCARD_TIMEOUT_MILLIS = 5_000;
 
+    /** The objects of one write that awaits the socket. */
+    private static final int WRITE_OVERHEAD_BYTES = 512;
+
     final Connection connection;
     private final RequestHead head;
-    private final ArrayDeque<ByteBuf> queuedContent = new ArrayDeque<>(0);
+    private final RequestMemory memory;
+    private final ContentQueue queuedContent = new ContentQueue();
+    private @Nullable Runnable closeAction;
+    /** The head of a streamed response, while the client may still be waiting for the 100 response. */
+    private @Nullable ResponseHead deferredHead;
+
     private @Nullable ExchangeListener listener;
     private @Nullable Future<?> discardTimer;
     private long unsentBytes;
+    private long reservedInputBytes;
+    private boolean awaitingContinue;
+    private boolean contentReceived;
+    private boolean responseStarted;
     private boolean paused;
     private boolean requestEnded;
     private boolean requestEndDelivered;
@@ -31,7 +44,20 @@ public abstract class Exchange {
     Exchange(Connection connection, RequestHead head) {
         this.connection = connection;
         this.head = head;
+        this.memory = new RequestMemory(connection.getMemory(), head);
+        this.awaitingContinue = head.expectsContinue();
     }
+
+    abstract void writeContinue();
+
+    /** Refuses the request in a way that leaves nothing buffered, even if the client does not read. */
+    abstract void writeRefusal();
+
+    /** Returns how much content the client can send while none is consumed. */
+    abstract int getInputWindowBytes(boolean enlarged);
+
+    /** Lets the client send more content per round trip. Call it only if that content is consumed or has memory reserved. */
+    public abstract void enlargeInputWindow();
 
     abstract void writeResponse(ResponseHead responseHead, ByteBuf body, ChannelPromise promise);
 
@@ -61,18 +87,47 @@ public abstract class Exchange {
         return unsentBytes;
     }
 
-    /** Returns the unsent response bytes of all connections of the gateway. */
-    public final long getGatewayUnsentBytes() {
-        return connection.getGatewayUnsentBytes();
+    public final RequestMemory getMemory() {
+        return memory;
+    }
+
+    /** Reserves the memory for all content that can arrive while reading is paused. A request must do so before it pauses. */
+    public final boolean tryReserveInputWindow() {
+        int enlargedBytes = getInputWindowBytes(true);
+        // The window must leave the request room for its results.
+        if (memory.getReservation().hasRoom(4L * enlargedBytes) && tryReserveInput(enlargedBytes)) {
+            enlargeInputWindow();
+            return true;
+        }
+        return tryReserveInput(getInputWindowBytes(false));
+    }
+
+    private boolean tryReserveInput(long contentBytes) {
+        long missingBytes = ContentQueue.estimateBytes(contentBytes) - reservedInputBytes;
+        if (missingBytes > 0 && !memory.tryRetainBytes(missingBytes)) {
+            return false;
+        }
+        reservedInputBytes += Math.max(0, missingBytes);
+        return true;
+    }
+
+    /** Sets what runs if the exchange closes before it has a listener. */
+    public final void setCloseAction(Runnable closeAction) {
+        this.closeAction = closeAction;
     }
 
     public final ByteBuf allocateBuffer(int initialCapacity) {
         return connection.getChannel().alloc().ioBuffer(initialCapacity);
     }
 
-    /** Sets the listener of an exchange that is not closed, and delivers the content that has arrived. */
+    /** Sets the listener of an exchange that is not closed, requests the content, and delivers what that has arrived. */
     public final void setListener(ExchangeListener listener) {
         this.listener = listener;
+        closeAction = null;
+        if (awaitingContinue && !closed) {
+            awaitingContinue = false;
+            writeContinue();
+        }
         deliverQueuedInput();
     }
 
@@ -101,12 +156,31 @@ public abstract class Exchange {
             body.release();
             return;
         }
-        writeResponse(responseHead, body, connection.trackWrite(body.readableBytes()));
-        onResponseEnd();
+        responseStarted = true;
+        if (memory.tryRetainResponse(body.capacity())) {
+            writeResponse(responseHead, body, connection.trackWrite(body.readableBytes()));
+            onResponseEnd();
+        } else {
+            body.release();
+            writeRefusal();
+            terminateExchange();
+        }
     }
 
+    /** Starts a streamed response to a request that has a participant. */
     public final void startStream(ResponseHead responseHead) {
-        if (!closed) {
+        deferredHead = responseHead;
+        // A client that receives the final status together with the 100 does not send its body.
+        if (!head.expectsContinue() || contentReceived) {
+            writeDeferredHead();
+        }
+    }
+
+    private void writeDeferredHead() {
+        ResponseHead responseHead = deferredHead;
+        deferredHead = null;
+        if (responseHead != null && !closed) {
+            responseStarted = true;
             writeStreamHead(responseHead);
         }
     }
@@ -117,16 +191,24 @@ public abstract class Exchange {
             content.release();
             return;
         }
+        writeDeferredHead();
         int byteCount = content.readableBytes();
+        long memoryBytes = (long) content.capacity() + WRITE_OVERHEAD_BYTES;
+        MemoryBudget.Reservation reservation = memory.getReservation();
+        reservation.forceReserve(memoryBytes);
         unsentBytes += byteCount;
         ChannelPromise promise = connection.trackWrite(byteCount);
         // Write listeners run inside the transport's flush, which the exchange's listener must not reenter.
-        promise.addListener(_ -> connection.getChannel().eventLoop().execute(() -> onContentSent(byteCount)));
+        promise.addListener(_ -> {
+            reservation.releaseBytes(memoryBytes);
+            connection.getChannel().eventLoop().execute(() -> onContentSent(byteCount));
+        });
         writeStreamContent(content, false, promise);
     }
 
     public final void endStream() {
         if (!closed) {
+            writeDeferredHead();
             writeStreamContent(Unpooled.EMPTY_BUFFER, true, connection.trackWrite(0));
             onResponseEnd();
         }
@@ -140,7 +222,7 @@ public abstract class Exchange {
     }
 
     void onResponseEnd() {
-        if (!requestEnded) {
+        if (!requestEnded && !closed) {
             discardTimer = connection
                     .getChannel()
                     .eventLoop()
@@ -153,20 +235,57 @@ public abstract class Exchange {
         return requestEnded;
     }
 
-    /** Accepts a part of the request body. The caller keeps its reference to {@code content}. */
+    final boolean isResponseStarted() {
+        return responseStarted;
+    }
+
+    /** Returns whether the client waits for a 100 response, and so may never send its body. */
+    final boolean isAwaitingContinue() {
+        return awaitingContinue && !contentReceived;
+    }
+
+    /** Consumes a part of the request body. The caller keeps its reference to {@code content}. */
     final void receiveContent(ByteBuf content, boolean last) {
         connection.recordProgress();
-        if (content.isReadable()) {
-            queuedContent.add(content.retainedSlice());
+        connection.getThrottle().recordDecodedMessage();
+        contentReceived |= last || content.isReadable();
+        if (contentReceived) {
+            writeDeferredHead();
         }
         requestEnded = last;
         if (last && discardTimer != null) {
             discardTimer.cancel(false);
         }
-        deliverQueuedInput();
-        if (!queuedContent.isEmpty()) {
-            onContentQueued();
+        if (content.isReadable()) {
+            if (!acceptsContent() && !tryReserveInput(queuedContent.getQueuedBytes() + content.readableBytes())) {
+                refuseQueuedContent();
+            }
+            if (acceptsContent()) {
+                deliverContent(content);
+            } else {
+                queuedContent.addContent(content);
+                onContentQueued();
+            }
         }
+        deliverQueuedInput();
+    }
+
+    private void refuseQueuedContent() {
+        if (responseStarted) {
+            abortResponse();
+            close();
+        } else {
+            connection.getRequestHandler().onMemoryExhausted(this);
+        }
+    }
+
+    /** Reports that the transport has finished with the exchange. */
+    final void terminateExchange() {
+        close();
+        if (discardTimer != null) {
+            discardTimer.cancel(false);
+        }
+        memory.releaseRetainedBytes();
     }
 
     /** Ends the listener's events and discards the rest of the request. */
@@ -183,20 +302,25 @@ public abstract class Exchange {
         deliverQueuedInput();
         if (closedListener != null) {
             closedListener.onClose();
+        } else if (closeAction != null) {
+            closeAction.run();
+        }
+    }
+
+    private boolean acceptsContent() {
+        return closed || (listener != null && !paused);
+    }
+
+    private void deliverContent(ByteBuf content) {
+        onContentConsumed(content.readableBytes(), queuedContent.isEmpty());
+        if (listener != null) {
+            listener.onContent(content);
         }
     }
 
     private void deliverQueuedInput() {
-        while (!queuedContent.isEmpty() && (closed || (listener != null && !paused))) {
-            ByteBuf content = queuedContent.remove();
-            try {
-                onContentConsumed(content.readableBytes(), queuedContent.isEmpty());
-                if (listener != null) {
-                    listener.onContent(content);
-                }
-            } finally {
-                content.release();
-            }
+        while (!queuedContent.isEmpty() && acceptsContent()) {
+            deliverContent(queuedContent.removeBlock());
         }
         if (requestEnded && !requestEndDelivered && queuedContent.isEmpty() && listener != null) {
             requestEndDelivered = true;

@@ -26,9 +26,12 @@ import org.jspecify.annotations.Nullable;
 /** Turns HTTP/1.1 messages into exchanges. Pipelined requests are served one after another. */
 @SuppressWarnings("FutureReturnValueIgnored") // Connection.trackWrite observes each write.
 final class Http1Handler extends ChannelInboundHandlerAdapter {
+    /** The decoded form of the requests in one slice of input. */
+    private static final int PIPELINED_REQUESTS_BYTES = 32 * InputThrottle.SLICE_BYTES;
+
     private final Connection connection;
     private final Channel channel;
-    /** Bounded, because the socket is not read while a message waits here. */
+    /** Bounded, because no more input is decoded while a message waits here. */
     private final ArrayDeque<HttpObject> queuedMessages = new ArrayDeque<>();
 
     private @Nullable Http1Exchange current;
@@ -37,6 +40,11 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
     Http1Handler(Connection connection) {
         this.connection = connection;
         this.channel = connection.getChannel();
+    }
+
+    /** Returns whether every earlier request has its response. */
+    boolean isIdle() {
+        return queuedMessages.isEmpty() && (current == null || current.responseSent);
     }
 
     @Override
@@ -54,7 +62,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
         queuedMessages.forEach(ReferenceCountUtil::release);
         queuedMessages.clear();
         if (current != null) {
-            current.close();
+            current.terminateExchange();
         }
         context.fireChannelInactive();
     }
@@ -68,7 +76,10 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
                 ReferenceCountUtil.release(message);
             }
         }
-        updateAutoRead();
+        if (!queuedMessages.isEmpty()) {
+            connection.getMemory().recordBufferUsage(PIPELINED_REQUESTS_BYTES);
+        }
+        updateThrottle();
     }
 
     private void processMessage(HttpObject message) {
@@ -76,7 +87,7 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
             startExchange(request);
         } else if (message.decoderResult().isFailure()) {
             // A truncated body must not be executed as if it were complete.
-            connection.close();
+            refuseMalformedBody(String.valueOf(message.decoderResult().cause().getMessage()));
             return;
         }
         if (message instanceof HttpContent content && current != null) {
@@ -84,41 +95,58 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private void startExchange(HttpRequest request) {
-        Http1Exchange exchange = new Http1Exchange(connection, request);
-        current = exchange;
-        if (request.decoderResult().isFailure()) {
-            connection
-                    .getRequestHandler()
-                    .onMalformedRequest(
-                            exchange,
-                            String.valueOf(request.decoderResult().cause().getMessage()));
-            return;
+    private void refuseMalformedBody(String cause) {
+        if (current == null || current.isResponseStarted()) {
+            connection.close();
+        } else {
+            current.keepAlive = false;
+            connection.getRequestHandler().onViolation(current, HttpViolation.ofMalformedRequest(cause));
         }
-        if (HttpUtil.is100ContinueExpected(request)) {
-            channel.write(
-                    new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE),
-                    connection.trackWrite(0));
-        }
-        connection.getRequestHandler().onRequest(exchange);
     }
 
-    private void updateAutoRead() {
-        boolean read = queuedMessages.isEmpty() && !contentQueued;
-        if (channel.config().isAutoRead() != read) {
-            channel.config().setAutoRead(read);
+    private void startExchange(HttpRequest request) {
+        if (current != null) {
+            current.terminateExchange();
         }
+        current = new Http1Exchange(connection, request);
+        connection.getRequestHandler().onRequest(current);
+    }
+
+    private void updateThrottle() {
+        connection.getThrottle().setPaused(!queuedMessages.isEmpty() || contentQueued);
     }
 
     private final class Http1Exchange extends Exchange {
         private final boolean supportsChunks;
-        private final boolean keepAlive;
+        private boolean keepAlive;
         private boolean responseSent;
 
         Http1Exchange(Connection connection, HttpRequest request) {
             super(connection, RequestHead.of(request));
             supportsChunks = !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
             keepAlive = supportsChunks && request.decoderResult().isSuccess() && HttpUtil.isKeepAlive(request);
+        }
+
+        @Override
+        void writeContinue() {
+            channel.write(
+                    new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE),
+                    connection.trackWrite(0));
+        }
+
+        @Override
+        void writeRefusal() {
+            connection.close();
+        }
+
+        @Override
+        int getInputWindowBytes(boolean enlarged) {
+            return InputThrottle.SLICE_BYTES;
+        }
+
+        @Override
+        public void enlargeInputWindow() {
+            // The window is in the socket's receive buffer, which the kernel sizes.
         }
 
         @Override
@@ -151,11 +179,14 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
         private void setHeaders(HttpResponse response, ResponseHead responseHead) {
             response.headers().set(HttpHeaderNames.CONTENT_TYPE, responseHead.contentType());
             responseHead.extraHeaders().forEach(response.headers()::set);
+            // A body that is never sent cannot be told from the next request.
+            keepAlive &= !isAwaitingContinue();
             HttpUtil.setKeepAlive(response, keepAlive);
         }
 
         private void writeLastMessage(HttpObject message, ChannelPromise promise) {
             channel.write(message, promise.addListener(write -> {
+                getMemory().releaseRetainedBytes();
                 if (!keepAlive || !write.isSuccess()) {
                     closeAfterRequest();
                     return;
@@ -179,14 +210,14 @@ final class Http1Handler extends ChannelInboundHandlerAdapter {
         @Override
         void onContentQueued() {
             contentQueued = true;
-            updateAutoRead();
+            updateThrottle();
         }
 
         @Override
         void onContentConsumed(int byteCount, boolean queueEmpty) {
             if (contentQueued && queueEmpty) {
                 contentQueued = false;
-                updateAutoRead();
+                updateThrottle();
             }
         }
 

@@ -33,7 +33,9 @@ final class Http2Handler extends Http2ConnectionHandler {
     /** A transfer occupies its stream for several WAN round trips, so the usual limit of 100 would allow 400 requests/s. */
     private static final int MAX_CONCURRENT_STREAMS = 16_384;
 
-    private static final int STREAM_WINDOW_BYTES = 1 << 20;
+    /** A stream starts with the protocol's window of 64 KiB, and gets this one only after authentication. */
+    private static final int ENLARGED_WINDOW_BYTES = 1 << 20;
+
     /** Netty refills a window once half of it is consumed, so up to 16 paused batches do not block the other streams. */
     private static final int CONNECTION_WINDOW_BYTES = 32 << 20;
 
@@ -58,6 +60,12 @@ final class Http2Handler extends Http2ConnectionHandler {
 
     static Http2Handler create(Connection connection) {
         return new HandlerBuilder(connection).build();
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) throws Exception {
+        clientConnection.getThrottle().limitOutput();
+        super.handlerAdded(context);
     }
 
     @Override
@@ -99,7 +107,6 @@ final class Http2Handler extends Http2ConnectionHandler {
             connection(state);
             initialSettings(new Http2Settings()
                     .maxConcurrentStreams(MAX_CONCURRENT_STREAMS)
-                    .initialWindowSize(STREAM_WINDOW_BYTES)
                     .maxHeaderListSize(ConnectionInitializer.MAX_HEAD_BYTES));
             decoderEnforceMaxRstFramesPerWindow(MAX_CONCURRENT_STREAMS, RESET_PERIOD_SECONDS);
             gracefulShutdownTimeoutMillis(0);
@@ -143,7 +150,7 @@ final class Http2Handler extends Http2ConnectionHandler {
             Http2Stream stream = connection().stream(streamId);
             Exchange exchange = findExchange(stream);
             if (exchange == null) {
-                exchange = startExchange(context, stream, RequestHead.of(headers), true);
+                exchange = startExchange(context, stream, RequestHead.of(headers, endStream), true);
             }
             exchange.receiveContent(Unpooled.EMPTY_BUFFER, endStream);
         }
@@ -164,7 +171,7 @@ final class Http2Handler extends Http2ConnectionHandler {
         public void onStreamClosed(Http2Stream stream) {
             Exchange exchange = findExchange(stream);
             if (exchange != null) {
-                exchange.close();
+                exchange.terminateExchange();
             }
         }
     }
@@ -180,6 +187,46 @@ final class Http2Handler extends Http2ConnectionHandler {
             this.context = context;
             this.stream = stream;
             this.flowControlled = flowControlled;
+        }
+
+        @Override
+        void writeContinue() {
+            Http2Headers headers = new DefaultHttp2Headers(false).status(HttpResponseStatus.CONTINUE.codeAsText());
+            encoder().writeHeaders(context, stream.id(), headers, 0, false, connection.trackWrite(0));
+        }
+
+        /** Unlike a body, headers do not wait for the client's flow-control window. */
+        @Override
+        void writeRefusal() {
+            Http2Headers headers = new DefaultHttp2Headers(false)
+                    .status(HttpResponseStatus.TOO_MANY_REQUESTS.codeAsText())
+                    .addInt(HttpHeaderNames.RETRY_AFTER, 1);
+            encoder().writeHeaders(context, stream.id(), headers, 0, true, connection.trackWrite(0));
+            if (getHead().contentLength() != 0 && !isRequestEnded()) {
+                resetStream(context, stream.id(), Http2Error.NO_ERROR.code(), connection.trackWrite(0));
+            }
+        }
+
+        @Override
+        int getInputWindowBytes(boolean enlarged) {
+            return enlarged ? ENLARGED_WINDOW_BYTES : Http2CodecUtil.DEFAULT_WINDOW_SIZE;
+        }
+
+        @Override
+        public void enlargeInputWindow() {
+            long contentLength = getHead().contentLength();
+            if (!stream.state().remoteSideOpen()
+                    || (contentLength != RequestHead.UNKNOWN_LENGTH && contentLength <= getInputWindowBytes(false))) {
+                return;
+            }
+            try {
+                decoder()
+                        .flowController()
+                        .incrementWindowSize(stream, ENLARGED_WINDOW_BYTES - getInputWindowBytes(false));
+                connection.scheduleFlush();
+            } catch (Http2Exception exception) {
+                onError(context, false, exception);
+            }
         }
 
         @Override

@@ -2,30 +2,82 @@ package io.sagaledger.gateway.http;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.util.AsciiString;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The request line and the headers that the API reads. Header values have one character per byte. */
+/**
+ * The request line and the headers that the API reads. Header values have one character per byte.
+ *
+ * @param uri the path and the query
+ * @param idempotencyKeys the first two values of the header
+ * @param contentLength the length of the body, or {@link #UNKNOWN_LENGTH}
+ * @param forwarded whether a proxy has added one of the usual headers
+ * @param incremental whether the client asks for a response while it sends its request
+ * @param violation why the request cannot be served, if a header shows that
+ */
 public record RequestHead(
-        String method, String uri, @Nullable CharSequence authorization, List<? extends CharSequence> idempotencyKeys) {
-    private static final AsciiString IDEMPOTENCY_KEY = AsciiString.cached("idempotency-key");
+        String method,
+        String uri,
+        @Nullable CharSequence authorization,
+        List<? extends CharSequence> idempotencyKeys,
+        long contentLength,
+        boolean expectsContinue,
+        boolean forwarded,
+        boolean incremental,
+        @Nullable HttpViolation violation) {
+    public static final long UNKNOWN_LENGTH = -1;
+
+    private static final Pattern SCHEME_AND_AUTHORITY = Pattern.compile("^(?i)https?://[^/?#]*");
+    /** The URI is also kept as path segments and query values. */
+    private static final int URI_COPY_COUNT = 3;
 
     static RequestHead of(HttpRequest request) {
-        return new RequestHead(
+        if (request.decoderResult().isFailure()) {
+            HttpViolation violation = HttpViolation.ofMalformedRequest(
+                    String.valueOf(request.decoderResult().cause().getMessage()));
+            return new RequestHead(request.method().name(), "", null, List.of(), 0, false, false, false, violation);
+        }
+        HeaderReader reader = readHeaders(request.headers().iteratorCharSequence());
+        String target = request.uri();
+        return reader.createHead(
                 request.method().name(),
-                request.uri(),
-                request.headers().get(HttpHeaderNames.AUTHORIZATION),
-                request.headers().getAll(IDEMPOTENCY_KEY));
+                target.startsWith("/")
+                        ? target
+                        : SCHEME_AND_AUTHORITY.matcher(target).replaceFirst(""),
+                HttpUtil.isTransferEncodingChunked(request) ? UNKNOWN_LENGTH : HttpUtil.getContentLength(request, 0L),
+                !request.protocolVersion().equals(HttpVersion.HTTP_1_0));
     }
 
-    static RequestHead of(Http2Headers headers) {
-        return new RequestHead(
-                Objects.toString(headers.method(), ""),
-                Objects.toString(headers.path(), ""),
-                headers.get(HttpHeaderNames.AUTHORIZATION),
-                headers.getAll(IDEMPOTENCY_KEY));
+    static RequestHead of(Http2Headers headers, boolean endStream) {
+        return readHeaders(headers.iterator())
+                .createHead(
+                        Objects.toString(headers.method(), ""),
+                        Objects.toString(headers.path(), ""),
+                        endStream ? 0 : headers.getLong(HttpHeaderNames.CONTENT_LENGTH, UNKNOWN_LENGTH),
+                        true);
+    }
+
+    long estimateBytes() {
+        long byteCount = method.length()
+                + (long) URI_COPY_COUNT * uri.length()
+                + (authorization == null ? 0 : authorization.length());
+        for (CharSequence key : idempotencyKeys) {
+            byteCount += key.length();
+        }
+        return byteCount;
+    }
+
+    private static HeaderReader readHeaders(Iterator<Map.Entry<CharSequence, CharSequence>> fields) {
+        HeaderReader reader = new HeaderReader();
+        fields.forEachRemaining(field -> reader.readField(AsciiString.of(field.getKey()), field.getValue()));
+        return reader;
     }
 }

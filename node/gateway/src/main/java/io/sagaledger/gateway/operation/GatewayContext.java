@@ -9,7 +9,8 @@ public record GatewayContext(
         GatewayConfig config, Backend backend, SettingsCache settings, Admission admission, GatewayMetrics metrics) {
     public static GatewayContext create(GatewayConfig config, Backend backend, IntSupplier connectionCount) {
         Admission admission = new Admission(config.limits());
-        GatewayMetrics metrics = new GatewayMetrics(connectionCount, admission::getOutstandingCount);
+        GatewayMetrics metrics =
+                new GatewayMetrics(connectionCount, admission::getOutstandingCount, config.memoryBudget());
         return new GatewayContext(config, backend, new SettingsCache(backend), admission, metrics);
     }
 }

@@ -9,6 +9,7 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.prometheus.metrics.model.snapshots.Unit;
+import io.sagaledger.memory.MemoryBudget;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,10 +37,12 @@ public final class GatewayMetrics {
     private final LongAdder durationSumMicros = new LongAdder();
     private final IntSupplier connectionCount;
     private final IntSupplier outstandingCount;
+    private final MemoryBudget memoryBudget;
 
-    GatewayMetrics(IntSupplier connectionCount, IntSupplier outstandingCount) {
+    GatewayMetrics(IntSupplier connectionCount, IntSupplier outstandingCount, MemoryBudget memoryBudget) {
         this.connectionCount = connectionCount;
         this.outstandingCount = outstandingCount;
+        this.memoryBudget = memoryBudget;
     }
 
     public void recordResult(int status) {
@@ -70,9 +73,15 @@ public final class GatewayMetrics {
         MetricSnapshots.Builder snapshots = MetricSnapshots.builder()
                 .metricSnapshot(collectResults())
                 .metricSnapshot(collectDurations())
-                .metricSnapshot(
-                        collectGauge("outstanding_operations", "Operations that await a result.", outstandingCount))
-                .metricSnapshot(collectGauge("connections", "Open client connections.", connectionCount));
+                .metricSnapshot(collectGauge(
+                        "outstanding_operations", "Operations that await a result.", outstandingCount.getAsInt()))
+                .metricSnapshot(collectGauge("connections", "Open client connections.", connectionCount.getAsInt()))
+                .metricSnapshot(collectGauge(
+                        "memory_reserved_bytes",
+                        "Reserved bytes of the memory budget.",
+                        memoryBudget.getReservedBytes()))
+                .metricSnapshot(collectGauge(
+                        "memory_budget_bytes", "Capacity of the memory budget.", memoryBudget.getCapacityBytes()));
         nodeMetrics.forEach(snapshots::metricSnapshot);
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         try {
@@ -113,12 +122,12 @@ public final class GatewayMetrics {
                 .build();
     }
 
-    private static MetricSnapshot collectGauge(String name, String help, IntSupplier value) {
+    private static MetricSnapshot collectGauge(String name, String help, long value) {
         return GaugeSnapshot.builder()
                 .name(PREFIX + name)
                 .help(help)
                 .dataPoint(GaugeSnapshot.GaugeDataPointSnapshot.builder()
-                        .value(value.getAsInt())
+                        .value((double) value)
                         .build())
                 .build();
     }

@@ -183,7 +183,7 @@ public final class BackupRoutes {
             export.readBlock(
                     part,
                     blockIndex,
-                    block -> reply.accept(new HttpReply(200, "application/octet-stream", block)),
+                    block -> reply.accept(HttpReply.ofContent("application/octet-stream", block)),
                     () -> reply.accept(HttpReply.ofProblem(
                             ErrorCode.CONFLICT,
                             "block=%d of shard=%d is damaged on this node".formatted(blockIndex, request.shard()))));

@@ -48,7 +48,7 @@ public final class ConsoleRoutes {
 
     private static ExtraRoute createFileRoute(String path, String fileName, String mediaType) {
         try (InputStream input = Objects.requireNonNull(ConsoleRoutes.class.getResourceAsStream(fileName), fileName)) {
-            HttpReply reply = new HttpReply(200, mediaType + "; charset=utf-8", input.readAllBytes(), HEADERS);
+            HttpReply reply = new HttpReply.Content(mediaType + "; charset=utf-8", input.readAllBytes(), HEADERS);
             return new ExtraRoute("GET", path, Access.PUBLIC, (_, _) -> completedFuture(reply));
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);

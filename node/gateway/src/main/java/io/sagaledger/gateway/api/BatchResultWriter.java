@@ -1,0 +1,82 @@
+package io.sagaledger.gateway.api;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.SerializableString;
+import com.fasterxml.jackson.core.io.SerializedString;
+import io.netty.buffer.ByteBuf;
+import io.sagaledger.gateway.http.Exchange;
+import io.sagaledger.gateway.json.JsonOutput;
+import io.sagaledger.gateway.json.Result;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes the result lines of one batch, in chunks. */
+final class BatchResultWriter {
+    static final int CHUNK_CAPACITY_BYTES = 16 << 10;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(BatchResultWriter.class);
+
+    /** A chunk with less free space is sent, so that a typical result never makes it grow. */
+    private static final int CHUNK_RESERVE_BYTES = 1 << 10;
+
+    private static final SerializableString INDEX = new SerializedString("index");
+    private static final SerializableString STATUS = new SerializedString("status");
+    private static final SerializableString BODY = new SerializedString("body");
+
+    private final Exchange exchange;
+    private final JsonOutput output;
+    private final boolean includeSteps;
+    private @Nullable ByteBuf chunk;
+
+    BatchResultWriter(Exchange exchange, JsonOutput output, boolean includeSteps) {
+        this.exchange = exchange;
+        this.output = output;
+        this.includeSteps = includeSteps;
+    }
+
+    /** The result may stay buffered until {@link #sendChunk}. */
+    void appendResult(long index, Result result) {
+        if (exchange.isClosed()) {
+            return;
+        }
+        if (chunk == null) {
+            chunk = exchange.allocateBuffer(CHUNK_CAPACITY_BYTES);
+        }
+        try {
+            output.appendLine(chunk, _ -> writeResult(index, result));
+        } catch (RuntimeException exception) {
+            LOGGER.error("Aborting a batch, because the result with index={} cannot be written", index, exception);
+            exchange.abortResponse();
+        }
+        if (chunk.readableBytes() > CHUNK_CAPACITY_BYTES - CHUNK_RESERVE_BYTES) {
+            sendChunk();
+        }
+    }
+
+    void sendChunk() {
+        ByteBuf content = chunk;
+        if (content == null) {
+            return;
+        }
+        chunk = null;
+        // A chunk that waits for the client counts with its capacity.
+        if (exchange.getUnsentBytes() > 0 && content.readableBytes() < CHUNK_CAPACITY_BYTES / 2) {
+            exchange.sendContent(content.copy());
+            content.release();
+        } else {
+            exchange.sendContent(content);
+        }
+    }
+
+    private void writeResult(long index, Result result) throws IOException {
+        JsonGenerator json = output.getGenerator();
+        json.writeStartObject();
+        output.writeNumber(INDEX, index);
+        output.writeNumber(STATUS, result.getStatus());
+        json.writeFieldName(BODY);
+        result.writeBody(output, includeSteps);
+        json.writeEndObject();
+    }
+}

@@ -1,0 +1,43 @@
+package io.sagaledger.gateway.api;
+
+import io.sagaledger.gateway.json.Field;
+import io.sagaledger.gateway.json.Fields;
+import io.sagaledger.gateway.operation.Operation;
+
+/** Estimates the most memory that an operation occupies from its start until its result is written. */
+final class ResultSize {
+    /** A problem, an account, or a transfer without its steps and texts. */
+    static final long MIN_BYTES = 640;
+
+    private static final long STEPS_BYTES = 640;
+    /** A transfer whose key and reference are not known from the request. */
+    private static final long STORED_TRANSFER_BYTES = 8 << 10;
+    /** An entry or an account in a list, as an object and as JSON. */
+    private static final long ELEMENT_BYTES = 512;
+
+    private static final int MAX_ELEMENT_COUNT = 1_000;
+    private static final int DEFAULT_ENTRY_COUNT = 100;
+    /** A character of 4 bytes in the input is written as two escapes of 6. */
+    private static final int ESCAPE_FACTOR = 3;
+
+    /** The largest estimate, apart from the term for the input. */
+    static final long MAX_BYTES = MIN_BYTES + MAX_ELEMENT_COUNT * ELEMENT_BYTES;
+
+    private ResultSize() {}
+
+    static long estimateBytes(Operation operation, Fields fields, int inputBytes, boolean includeSteps) {
+        long variableBytes = switch (operation) {
+            case CREATE_TRANSFER, CREATE_HOLD, DEPOSIT, WITHDRAW -> includeSteps ? STEPS_BYTES : 0;
+            case CREATE_ACCOUNT, GET_ACCOUNT, UPDATE_ACCOUNT -> 0;
+            case LIST_ENTRIES ->
+                ELEMENT_BYTES * fields.getIntegerOrDefault(Field.LIMIT, 1, MAX_ELEMENT_COUNT, DEFAULT_ENTRY_COUNT);
+            case GET_ACCOUNTS ->
+                ELEMENT_BYTES
+                        * Math.min(
+                                MAX_ELEMENT_COUNT, fields.getString(Field.IDS).length() / 2 + 1);
+            case GET_STATUS, GET_AUDIT, LIST_PARTICIPANTS, LIST_FEES -> ELEMENT_BYTES * DEFAULT_ENTRY_COUNT;
+            default -> STORED_TRANSFER_BYTES;
+        };
+        return MIN_BYTES + variableBytes + (long) ESCAPE_FACTOR * inputBytes;
+    }
+}

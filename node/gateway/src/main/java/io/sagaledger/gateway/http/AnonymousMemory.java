@@ -1,0 +1,91 @@
+package io.sagaledger.gateway.http;
+
+import io.sagaledger.memory.MemoryBudget;
+import java.util.Comparator;
+import java.util.TreeSet;
+
+/**
+ * The memory that one event loop spends for no participant: on connections that have presented no token, on requests whose
+ * token awaits verification, and on public responses and refusals. Such callers cannot be told apart, so refusing new ones
+ * would let one of them exclude all. Instead, connections are closed to make room: large holders first, then the oldest.
+ */
+public final class AnonymousMemory {
+    private static final int PARTICIPANT_ID = Integer.MIN_VALUE;
+    private static final int BUDGET_TO_LIMIT_RATIO = 4;
+    /** Holders in one size class are ordered by age, so that a new connection's first request does not make it the largest. */
+    private static final long SIZE_CLASS_BYTES = 128 << 10;
+
+    private final MemoryBudget.Reservation reservation;
+    private final long limitBytes;
+    private final TreeSet<Holder> evictionOrder =
+            new TreeSet<>(Comparator.<Holder>comparingLong(holder -> -(holder.byteCount / SIZE_CLASS_BYTES))
+                    .thenComparingLong(holder -> holder.sequence));
+    private long liveBytes;
+    /** The bytes of evicted connections, which Netty frees only after it has read the event loop's other sockets. */
+    private long evictedBytes;
+
+    private long nextSequence;
+
+    public AnonymousMemory(MemoryBudget budget, int eventLoopCount) {
+        reservation = budget.createReservation(PARTICIPANT_ID);
+        limitBytes = budget.getCapacityBytes() / BUDGET_TO_LIMIT_RATIO / eventLoopCount;
+    }
+
+    Holder createHolder(Runnable closeAction) {
+        return new Holder(closeAction);
+    }
+
+    /** The anonymous bytes of one connection. */
+    final class Holder {
+        private final Runnable closeAction;
+        private long byteCount;
+        private long sequence;
+        private boolean evicted;
+
+        private Holder(Runnable closeAction) {
+            this.closeAction = closeAction;
+        }
+
+        /** May close any connection of the event loop, including this one. */
+        void addBytes(long addedBytes) {
+            if (byteCount == 0) {
+                sequence = nextSequence++;
+            }
+            reservation.forceReserve(addedBytes);
+            changeByteCount(addedBytes);
+            while (liveBytes > limitBytes) {
+                boolean evictOthers = evicted || evictedBytes <= limitBytes;
+                (evictOthers ? evictionOrder.first() : this).evictConnection();
+            }
+        }
+
+        void releaseBytes(long releasedBytes) {
+            if (releasedBytes > 0) {
+                reservation.releaseBytes(releasedBytes);
+                changeByteCount(-releasedBytes);
+            }
+        }
+
+        private void changeByteCount(long deltaBytes) {
+            if (evicted) {
+                byteCount += deltaBytes;
+                evictedBytes += deltaBytes;
+                return;
+            }
+            evictionOrder.remove(this);
+            byteCount += deltaBytes;
+            liveBytes += deltaBytes;
+            if (byteCount > 0) {
+                evictionOrder.add(this);
+            }
+        }
+
+        private void evictConnection() {
+            evictionOrder.remove(this);
+            evicted = true;
+            liveBytes -= byteCount;
+            evictedBytes += byteCount;
+            closeAction.run();
+        }
+    }
+}

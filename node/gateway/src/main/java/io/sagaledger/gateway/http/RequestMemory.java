@@ -1,0 +1,81 @@
+package io.sagaledger.gateway.http;
+
+import io.sagaledger.memory.MemoryBudget;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Accounts for the memory of one request. Retained bytes are released together, once the response is sent or abandoned. */
+public final class RequestMemory {
+    /** The objects of a request in Netty and in the gateway. */
+    private static final int OVERHEAD_BYTES = 1_024;
+
+    private final ConnectionMemory connection;
+    private final long headBytes;
+    private MemoryBudget.@Nullable Reservation reservation;
+    private long retainedBytes;
+    private boolean released;
+
+    RequestMemory(ConnectionMemory connection, RequestHead head) {
+        this.connection = connection;
+        this.headBytes = OVERHEAD_BYTES + head.estimateBytes();
+    }
+
+    /** Moves the request from the anonymous memory to the share of {@code participantId}, if that has room. */
+    public boolean tryAssignParticipant(int participantId) {
+        MemoryBudget.Reservation assigned = released ? null : connection.createRequestReservation(participantId);
+        long byteCount = Math.max(retainedBytes, headBytes);
+        if (assigned == null || !assigned.tryReserve(byteCount)) {
+            return false;
+        }
+        connection.releaseAnonymous(retainedBytes);
+        reservation = assigned;
+        retainedBytes = byteCount;
+        return true;
+    }
+
+    /** Returns the reservation of an assigned request, for bytes that the caller releases itself. */
+    public MemoryBudget.Reservation getReservation() {
+        return Objects.requireNonNull(reservation, "the request has no participant");
+    }
+
+    /** Makes the caller responsible for releasing the retained bytes from {@link #getReservation}, and returns them. */
+    public long takeRetainedBytes() {
+        long byteCount = retainedBytes;
+        retainedBytes = 0;
+        return byteCount;
+    }
+
+    /** Retains {@code byteCount} more bytes, and the head if it is not yet counted. */
+    public boolean tryRetainBytes(long byteCount) {
+        long addedBytes = retainedBytes == 0 ? headBytes + byteCount : byteCount;
+        if (released
+                || !(reservation == null
+                        ? connection.tryReserveAnonymous(addedBytes)
+                        : reservation.tryReserve(addedBytes))) {
+            return false;
+        }
+        retainedBytes += addedBytes;
+        return true;
+    }
+
+    /** A participant's response is never refused, because its operation may have had an effect. */
+    boolean tryRetainResponse(long byteCount) {
+        if (reservation == null) {
+            return tryRetainBytes(byteCount);
+        }
+        long addedBytes = retainedBytes == 0 ? headBytes + byteCount : byteCount;
+        reservation.forceReserve(addedBytes);
+        retainedBytes += addedBytes;
+        return true;
+    }
+
+    void releaseRetainedBytes() {
+        released = true;
+        if (reservation == null) {
+            connection.releaseAnonymous(retainedBytes);
+        } else {
+            reservation.releaseBytes(retainedBytes);
+        }
+        retainedBytes = 0;
+    }
+}
