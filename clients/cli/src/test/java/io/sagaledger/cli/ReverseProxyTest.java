@@ -114,7 +114,10 @@ class ReverseProxyTest {
         List<JsonNode> results =
                 MAPPER.readerFor(JsonNode.class).<JsonNode>readValues(output).readAll();
         assertThat(results.size()).isEqualTo(lineCount);
-        assertThat(results.stream().mapToInt(result -> result.get("index").asInt()).sorted().toArray())
+        assertThat(results.stream()
+                        .mapToInt(result -> result.get("index").asInt())
+                        .sorted()
+                        .toArray())
                 .isEqualTo(IntStream.range(0, lineCount).toArray());
         assertThat(results.stream().map(result -> result.get("status").asInt()).distinct())
                 .contains(200)
@@ -138,7 +141,9 @@ class ReverseProxyTest {
 
     @Test
     void servesTheConsoleAndTheMetrics() throws Exception {
-        assertThat(runCurl("/console", "--include")).containsIgnoringCase("content-security-policy").contains("main.js");
+        assertThat(runCurl("/console", "--include"))
+                .containsIgnoringCase("content-security-policy")
+                .contains("main.js");
         assertThat(runCurl("/console/main.js", "--head")).contains("text/javascript");
         assertThat(operator.readJson("/console/latency")).isNotEmpty();
         assertThat(runCurl("/metrics")).contains("sagaledger_gateway_connections");
