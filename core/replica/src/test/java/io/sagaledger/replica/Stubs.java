@@ -49,7 +49,10 @@ public final class Stubs {
         return createStub(ReplicatedStateMachine.class, (method, arguments) -> switch (method) {
             case "getFeatureLevel" -> featureLevel[0];
             case "getFinalizedFeatureLevel" -> finalizedLevel.getAsInt();
-            case "activateFeatureLevel" -> featureLevel[0] = (int) arguments[0];
+            case "activateFeatureLevel" -> {
+                featureLevel[0] = (int) arguments[0];
+                yield null;
+            }
             case "getSettings" -> (MachineSettings) () -> 0;
             case "getStatistics" -> createStub(MachineStatistics.class, (_, _) -> null);
             case "getStateHash", "getKeyCutoffMillis", "getHistoryCutoffMillis" -> 0L;

@@ -5,7 +5,7 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.replica.machine.MachineResponse;
 
 /** A response of the test application, encoded as the code 2, the length 1 and {@code value}. */
-record TestResponse(int value) implements MachineResponse {
+public record TestResponse(int value) implements MachineResponse {
     static TestResponse readFrom(ByteReader reader) {
         reader.skipBytes(1);
         return new TestResponse(reader.readSlice().readByte());

@@ -157,7 +157,7 @@ public final class WriteForwarder {
     }
 
     private void resolveResult(PendingWrite pending, ApplyResult result) {
-        results.resolveResult(result, pending.callback, resubmit -> {
+        results.resolveWriteResult(result, pending.callback, resubmit -> {
             if (resubmit.delayed()) {
                 unsentWrites.add(pending);
             } else {

@@ -142,7 +142,7 @@ public final class CutParticipant {
         CutQuery.Capture capture = query.findTargetCapture();
         if (capture != null) {
             queries.remove(query.id);
-            results.resolveResult(
+            results.resolveReadResult(
                     capture.result(),
                     reply -> query.sendReply(
                             reply instanceof Reply.Executed(MachineResponse response)

@@ -25,7 +25,8 @@ public final class RuntimeState {
     public static RuntimeState restore(int shard, FeatureLevelConfig featureLevels, Supplier<ByteReader> chunks) {
         ByteReader firstChunk = chunks.get();
         ByteReader probe = firstChunk.duplicate();
-        boolean hasLevelChunk = probe.readVarLong() == 0 && probe.readVarLong() == 0;
+        long cutNumber = probe.readVarLong();
+        boolean hasLevelChunk = cutNumber == 0 && probe.readVarLong() == 0;
         int featureLevel = hasLevelChunk ? probe.readVarInt() : FeatureLevel.LEVEL_1;
         featureLevels.checkSupported(featureLevel, shard, "checkpoint");
         return new RuntimeState(featureLevel, ChannelState.restore(hasLevelChunk ? chunks.get() : firstChunk, chunks));

@@ -19,23 +19,28 @@ public final class ResultResolver {
         this.waiters = waiters;
     }
 
-    /** Resolves the result of a read. */
-    public void resolveResult(ApplyResult result, Consumer<Reply> callback) {
-        resolveResult(result, callback, _ -> callback.accept(Reply.Failed.NOT_SERVING));
+    public void resolveReadResult(ApplyResult result, Consumer<Reply> callback) {
+        resolveResult(result, false, callback, _ -> callback.accept(Reply.Failed.NOT_SERVING));
     }
 
     /** Passes a reply to {@code callback}, unless the result asks for the write to be submitted again. */
-    public void resolveResult(ApplyResult result, Consumer<Reply> callback, Consumer<ApplyResult.Resubmit> onResubmit) {
+    public void resolveWriteResult(
+            ApplyResult result, Consumer<Reply> callback, Consumer<ApplyResult.Resubmit> onResubmit) {
+        resolveResult(result, true, callback, onResubmit);
+    }
+
+    private void resolveResult(
+            ApplyResult result, boolean isWrite, Consumer<Reply> callback, Consumer<ApplyResult.Resubmit> onResubmit) {
         switch (result) {
             case ApplyResult.Ready(MachineResponse response) -> callback.accept(new Reply.Executed(response));
-            case ApplyResult.Pending pending -> waiters.addWaiter(pending, callback);
+            case ApplyResult.Pending pending -> waiters.addWaiter(pending, isWrite, callback);
             case ApplyResult.Resubmit resubmit -> onResubmit.accept(resubmit);
             case ApplyResult.Deferred deferred -> {
                 long readId = ++lastReadId;
                 openReads.add(readId, callback);
                 store.readHistory(
                         deferred.task(),
-                        next -> finishRead(readId, () -> resolveResult(next, callback, onResubmit)),
+                        next -> finishRead(readId, () -> resolveResult(next, isWrite, callback, onResubmit)),
                         () -> finishRead(readId, () -> callback.accept(Reply.Failed.INTERRUPTED)));
             }
         }

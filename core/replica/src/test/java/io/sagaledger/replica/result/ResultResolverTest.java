@@ -1,0 +1,86 @@
+package io.sagaledger.replica.result;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.replica.Stubs;
+import io.sagaledger.replica.TestResponse;
+import io.sagaledger.replica.Topology;
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.Effect;
+import io.sagaledger.replica.routing.Reply;
+import io.sagaledger.replica.worker.HostContext;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ResultResolverTest {
+    private static final long WAIT_KEY = -7;
+
+    private long nowNanos;
+    private final HostContext context = new HostContext(
+            Stubs.CONFIG, Topology.createUniform(1, 1, 1), Stubs.PROTOCOL, Stubs.createEnvironment(() -> nowNanos));
+    private final OutcomeWaiters waiters = new OutcomeWaiters(context);
+    private final ResultResolver results = new ResultResolver(Stubs.createStore(_ -> {}), waiters);
+    private final List<Reply> replies = new ArrayList<>();
+
+    @Test
+    void answersEachWaiterAtFirstNotificationThatItsResolverAccepts() {
+        results.resolveReadResult(awaitValue(2), replies::add);
+        results.resolveWriteResult(awaitValue(3), replies::add, _ -> {});
+
+        List.of(1, 2, 3, 4).forEach(this::notifyValue);
+
+        assertThat(replies)
+                .containsExactly(new Reply.Executed(new TestResponse(2)), new Reply.Executed(new TestResponse(3)));
+    }
+
+    @Test
+    void buildsNoResponseWithoutWaiter() {
+        results.resolveReadResult(awaitValue(0), replies::add);
+
+        waiters.notifyWaiters(new Effect.NotifyWaiter(WAIT_KEY + 1, () -> {
+            throw new AssertionError("no request waits for this key");
+        }));
+
+        assertThat(replies).isEmpty();
+    }
+
+    @Test
+    void timesOutEachWaiterOfOneKeyAtItsOwnDeadline() {
+        results.resolveWriteResult(awaitValue(1), replies::add, _ -> {});
+        advanceSeconds(30);
+        results.resolveReadResult(awaitValue(1), replies::add);
+
+        advanceSeconds(30);
+        assertThat(replies).singleElement().asString().contains("OUTCOME_UNKNOWN", "The request is committed");
+
+        advanceSeconds(30);
+        assertThat(replies).hasSize(2).last().asString().contains("OUTCOME_UNKNOWN", "The read has no result");
+    }
+
+    @Test
+    void resubmitsWriteWhenHistoryHasNoOriginal() {
+        List<ApplyResult.Resubmit> resubmissions = new ArrayList<>();
+
+        results.resolveWriteResult(
+                new ApplyResult.Deferred(_ -> new ApplyResult.Resubmit(false)), replies::add, resubmissions::add);
+
+        assertThat(resubmissions).containsExactly(new ApplyResult.Resubmit(false));
+        assertThat(replies).isEmpty();
+    }
+
+    private static ApplyResult awaitValue(int minValue) {
+        return new ApplyResult.Pending(WAIT_KEY, change -> ((TestResponse) change).value() >= minValue ? change : null);
+    }
+
+    private void notifyValue(int value) {
+        waiters.notifyWaiters(new Effect.NotifyWaiter(WAIT_KEY, () -> new TestResponse(value)));
+    }
+
+    private void advanceSeconds(long seconds) {
+        nowNanos += Duration.ofSeconds(seconds).toNanos();
+        context.readClock();
+        waiters.expireWaiters();
+    }
+}
