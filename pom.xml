@@ -15,6 +15,7 @@
     <module>core/replica</module>
     <module>payments/model</module>
     <module>payments/ledger</module>
+    <module>payments/settings</module>
     <module>payments/engine</module>
     <module>node/storage</module>
     <module>node/placement</module>
@@ -93,6 +94,11 @@
         <groupId>com.dynatrace.hash4j</groupId>
         <artifactId>hash4j</artifactId>
         <version>0.31.0</version>
+      </dependency>
+      <dependency>
+        <groupId>org.pcollections</groupId>
+        <artifactId>pcollections</artifactId>
+        <version>5.0.0</version>
       </dependency>
       <dependency>
         <groupId>org.hdrhistogram</groupId>

@@ -15,5 +15,10 @@
       <artifactId>sagaledger-ledger</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.sagaledger</groupId>
+      <artifactId>sagaledger-settings</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

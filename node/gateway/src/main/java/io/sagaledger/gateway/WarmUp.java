@@ -7,6 +7,7 @@ import io.netty.channel.group.DefaultChannelGroup;
 import io.sagaledger.gateway.operation.GatewayContext;
 import io.sagaledger.gateway.operation.GatewayMetrics;
 import io.sagaledger.memory.MemoryBudget;
+import io.sagaledger.model.Tokens;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.UUID;

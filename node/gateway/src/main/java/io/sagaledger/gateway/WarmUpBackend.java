@@ -6,7 +6,6 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.Limits;
 import io.sagaledger.model.Request;
-import io.sagaledger.model.RequestCodec;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.ResponseCodec;
 import io.sagaledger.model.Settings;
@@ -14,6 +13,8 @@ import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.api.Operations;
+import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.replica.machine.Principal;
 import java.util.List;
 import java.util.function.Consumer;
@@ -23,15 +24,15 @@ final class WarmUpBackend implements Backend {
     @Override
     public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
         ByteWriter writer = new ByteWriter();
-        RequestCodec.writeRequest(request, writer);
+        request.writeTo(writer);
         ResponseCodec.writeResponse(createSample(request), writer);
         ByteReader reader = new ByteReader(writer.toByteArray());
-        RequestCodec.readRequest(reader);
+        Operations.readRequest(reader);
         callback.accept(ResponseCodec.readResponse(reader));
     }
 
     private static Response createSample(Request request) {
-        if (request instanceof Request.GetAccount) {
+        if (request instanceof GetAccount) {
             return new Response.Account(1_234_567, "EUR", 1, AccountStatus.OPEN, 10_000, 0, 1, Limits.NONE);
         }
         long nowMillis = System.currentTimeMillis();

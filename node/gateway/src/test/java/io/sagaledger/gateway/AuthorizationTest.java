@@ -8,11 +8,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.handler.codec.http.HttpMethod;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Reason;
-import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.Tokens;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.account.UpdateAccount;
+import io.sagaledger.model.operation.settings.GetSettings;
+import io.sagaledger.model.operation.transfer.CreateRefund;
+import io.sagaledger.model.operation.transfer.FindRefundPayer;
+import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.replica.machine.Principal;
 import java.net.http.HttpResponse;
 import java.util.List;
@@ -23,7 +27,7 @@ import org.junit.jupiter.api.Test;
 
 class AuthorizationTest extends GatewayTestBase {
     private static final Response.Transfer HELD_TRANSFER =
-            FakeBackend.createTransfer("key", TransferState.HELD, -1, null);
+            FakeBackend.createTransfer("key", TransferState.HELD, 2, null);
     private static final Settings SETTINGS_WITH_NEW_TOKEN =
             FakeBackend.createSettings(2, Map.of(Tokens.hashToken("new"), new Principal(1, 4)));
 
@@ -52,7 +56,7 @@ class AuthorizationTest extends GatewayTestBase {
                 }
             }
         }
-        assertThat(backend.requests).containsOnly(new Request.GetSettings(true));
+        assertThat(backend.requests).containsOnly(new GetSettings(true));
     }
 
     @Test
@@ -61,7 +65,7 @@ class AuthorizationTest extends GatewayTestBase {
         batch.writeJson("""
                 {'op':'deposit','id':1,'key':'a','amount':5}
                 {'op':'withdraw','id':1,'key':'a','amount':5}
-                {'op':'create_account','id':1,'currency':'EUR','opening_balance':1}
+                {'op':'sweep_fees','account':1,'currency':'EUR','key':'a'}
                 """);
         batch.endRequest();
 
@@ -72,7 +76,7 @@ class AuthorizationTest extends GatewayTestBase {
     @Test
     void verifiesAnUnknownTokenWithAReadThatStartsAfterTheRequest() throws Exception {
         sendRequest(null, "GET /healthz", "");
-        backend.deferredRequests = Request.GetSettings.class::isInstance;
+        backend.deferredRequests = GetSettings.class::isInstance;
         var earlier = client.sendAsync(
                 buildRequest("unknown", "GET /v1/accounts/1", "").build(), HttpResponse.BodyHandlers.ofString());
         Runnable staleResponse = backend.deferredResponses.take();
@@ -87,7 +91,7 @@ class AuthorizationTest extends GatewayTestBase {
 
         assertThat(earlier.get().statusCode()).isEqualTo(401);
         assertThat(later.get().statusCode()).isEqualTo(200);
-        assertThat(backend.requests).last().isEqualTo(new Request.UpdateAccount(1, AccountStatus.OPEN, null));
+        assertThat(backend.requests).last().isEqualTo(new UpdateAccount(1, AccountStatus.OPEN, null));
     }
 
     @Test
@@ -99,44 +103,14 @@ class AuthorizationTest extends GatewayTestBase {
     }
 
     @Test
-    void showsATransferOnlyToItsPayerAndPayee() throws Exception {
-        for (Response.Transfer transfer : List.of(HELD_TRANSFER, FakeBackend.createCompletedTransfer("key"))) {
-            backend.override = request -> request instanceof Request.GetTransfer ? transfer : null;
-
-            assertThat(getStatusByRole("GET " + TRANSFER_PATH, "")).containsExactly(200, 200, 404);
-        }
-    }
-
-    @Test
-    void hidesATransferFromAPayeeAccountThatWasCreatedLater() throws Exception {
-        Response declined = FakeBackend.createTransfer("key", TransferState.COMPENSATED, -1, Reason.PAYEE_NOT_FOUND);
-        backend.override = request -> request instanceof Request.GetTransfer ? declined : null;
-
-        assertThat(getStatusByRole("GET " + TRANSFER_PATH, "")).containsExactly(200, 404, 404);
-    }
-
-    @Test
-    void onlyThePayeeDecidesAndRefunds() throws Exception {
-        assertThat(getStatusByRole("POST " + TRANSFER_PATH + "/refunds", "{'amount':1}"))
-                .containsExactly(403, 200, 404);
-        backend.override = request -> request instanceof Request.GetTransfer ? HELD_TRANSFER : null;
-
-        assertThat(getStatusByRole("POST " + TRANSFER_PATH + "/accept", "")).containsExactly(403, 200, 404);
-        assertThat(getStatusByRole("POST " + TRANSFER_PATH + "/reject", "")).containsExactly(403, 200, 404);
-        assertThat(getStatusByRole("POST " + TRANSFER_PATH + "/refunds", "{'amount':1}"))
-                .containsExactly(403, 409, 404);
-        assertThat(backend.requests).filteredOn(Request.Write.class::isInstance).hasSize(3);
-    }
-
-    @Test
-    void refusesAVerdictWithoutRevealingTheTransfer() throws Exception {
-        String route = "POST " + TRANSFER_PATH + "/verdict";
-        String body = "{'approved':true,'epoch':7}";
-        backend.override = request ->
-                request instanceof Request.SubmitVerdict ? new Response.Problem(ErrorCode.FORBIDDEN, "") : null;
-
-        assertThat(sendRequest(PAYEE_TOKEN, route, body).status()).isEqualTo(403);
-        assertThat(sendRequest(UNRELATED_TOKEN, route, body).status()).isEqualTo(404);
+    void onlyThePayeeRefunds() throws Exception {
+        String route = "POST " + TRANSFER_PATH + "/refunds";
+        assertThat(sendRequest(PAYER_TOKEN, route, "{'amount':1}").status()).isEqualTo(403);
+        assertThat(sendRequest(PAYEE_TOKEN, route, "{'amount':1}").status()).isEqualTo(200);
+        backend.override = request -> request instanceof GetTransfer ? HELD_TRANSFER : null;
+        assertThat(sendRequest(PAYER_TOKEN, route, "{'amount':1}").status()).isEqualTo(403);
+        assertThat(sendRequest(PAYEE_TOKEN, route, "{'amount':1}").status()).isEqualTo(409);
+        assertThat(backend.requests).filteredOn(CreateRefund.class::isInstance).hasSize(1);
     }
 
     @Test
@@ -145,8 +119,8 @@ class AuthorizationTest extends GatewayTestBase {
         var notFound = new Response.Problem(ErrorCode.TRANSFER_NOT_FOUND, "");
         List<Response> responsesByShard = new CopyOnWriteArrayList<>(List.of(notFound, notFound, notFound));
         backend.override = request -> switch (request) {
-            case Request.GetTransfer _ -> notFound;
-            case Request.FindRefundPayer find -> responsesByShard.get(find.shard());
+            case GetTransfer _ -> notFound;
+            case FindRefundPayer find -> responsesByShard.get(find.shard());
             default -> null;
         };
         assertThat(getStatusByRole(route, "{'amount':1}")).containsOnly(404);
@@ -156,24 +130,12 @@ class AuthorizationTest extends GatewayTestBase {
 
         responsesByShard.set(1, FakeBackend.createAccount(2));
         assertThat(getStatusByRole(route, "{'amount':1}")).containsExactly(404, 200, 404);
-        assertThat(backend.requests).filteredOn(Request.Write.class::isInstance).hasSize(1);
+        assertThat(backend.requests).filteredOn(CreateRefund.class::isInstance).hasSize(1);
     }
 
     @Test
     void confirmsLocalReadsThatAreTooStale() throws Exception {
-        backend.override = request -> switch (request) {
-            case Request.GetTransfer read ->
-                read.confirmed() ? HELD_TRANSFER : new Response.Problem(ErrorCode.TRANSFER_NOT_FOUND, "");
-            case Request.GetAccount read
-            when !read.confirmed() -> new Response.Problem(ErrorCode.ACCOUNT_NOT_FOUND, "");
-            default -> null;
-        };
-        assertThat(sendRequest(PAYEE_TOKEN, "POST " + TRANSFER_PATH + "/accept", "")
-                        .status())
-                .isEqualTo(200);
-
-        backend.override =
-                request -> request instanceof Request.GetTransfer read && !read.confirmed() ? HELD_TRANSFER : null;
+        backend.override = request -> request instanceof GetTransfer read && !read.confirmed() ? HELD_TRANSFER : null;
         assertThat(sendRequest(PAYEE_TOKEN, "POST " + TRANSFER_PATH + "/refunds", "{'amount':1}")
                         .status())
                 .isEqualTo(200);

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpMethod;
-import io.sagaledger.model.Request;
+import io.sagaledger.model.operation.account.GetAccount;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +25,7 @@ class BatchTest extends GatewayTestBase {
 
     @Test
     void writesEachResultWhenItIsReady() throws Exception {
-        backend.deferredRequests = Request.Write.class::isInstance;
+        backend.deferredRequests = request -> request.getWorkClass().isWrite();
         DuplexClient batch = openBatch("");
 
         batch.writeJson("{'op':'create_transfer','key':'é\\n','payer':1,'payee':2,'amount':5}\n" + READ_LINE);
@@ -137,7 +137,7 @@ class BatchTest extends GatewayTestBase {
     @Test
     void cancellationDiscardsAnUnterminatedLineAndReleasesTheQuota() throws Exception {
         restartGateway(new GatewayLimits(1_000, 1_000, 10, 60_000, 1, 1_000_000), null);
-        backend.deferredRequests = Request.GetAccount.class::isInstance;
+        backend.deferredRequests = GetAccount.class::isInstance;
         DuplexClient batch = openBatch("");
         batch.writeJson(READ_LINE + READ_LINE.strip());
         Runnable response = backend.deferredResponses.take();

@@ -6,16 +6,16 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpMethod;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Reason;
-import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.transfer.ListEvents;
+import io.sagaledger.replica.routing.Reply;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -59,18 +59,17 @@ class EventStreamTest extends GatewayTestBase {
     }
 
     @Test
-    void filtersByParticipantAndRetriesAFailedPayeeLookup() throws Exception {
+    void showsThePayeesParticipantOnlyWhatHasReachedIt() throws Exception {
         backend.events
                 .getFirst()
-                .add(FakeBackend.createTransfer("expired", TransferState.COMPENSATED, -1, Reason.EXPIRED));
+                .add(FakeBackend.createTransfer("declined", TransferState.COMPENSATED, -1, Reason.DECLINED));
         addEvent(0, "completed");
-        AtomicBoolean failed = new AtomicBoolean();
-        backend.override = request -> request instanceof Request.GetAccount && !failed.getAndSet(true)
-                ? new Response.Problem(ErrorCode.OVERLOADED, "")
-                : null;
+
+        assertThat(getKeys(openEvents(FakeBackend.PAYER_TOKEN, "follow=false").readRemainingLines()))
+                .containsExactly("declined", "completed");
 
         assertThat(getKeys(openEvents(FakeBackend.PAYEE_TOKEN, "follow=false").readRemainingLines()))
-                .containsExactly("expired", "completed");
+                .containsExactly("completed");
         assertThat(getKeys(
                         openEvents(FakeBackend.UNRELATED_TOKEN, "follow=false").readRemainingLines()))
                 .isEmpty();
@@ -79,7 +78,7 @@ class EventStreamTest extends GatewayTestBase {
     @Test
     void stalledShardDoesNotDelayOtherShards() throws Exception {
         backend.deferredRequests =
-                request -> request instanceof Request.ListEvents read && read.shard() == 0 && !read.confirmed();
+                request -> request instanceof ListEvents read && read.shard() == 0 && !read.confirmed();
         DuplexClient stream = openEvents(FakeBackend.OPERATOR_TOKEN, "");
         stream.readLine();
 
@@ -131,7 +130,7 @@ class EventStreamTest extends GatewayTestBase {
         assertThat(sendAsOperator("GET /v1/events?cursor=" + cursor, "").getText("detail"))
                 .contains("ahead of the history");
 
-        backend.override = request -> request instanceof Request.ListEvents read && read.offset() > 0
+        backend.override = request -> request instanceof ListEvents read && read.offset() > 0
                 ? new Response.Problem(ErrorCode.CURSOR_EXPIRED, "")
                 : null;
         assertThat(sendAsOperator("GET /v1/events?cursor=" + cursor, "").status())
@@ -142,7 +141,7 @@ class EventStreamTest extends GatewayTestBase {
     void firstCursorOfStreamWithoutCursorExpires() throws Exception {
         addEventsToAllShards(3);
         backend.droppedEventCount = 1;
-        backend.deferredRequests = request -> request instanceof Request.ListEvents read && !read.confirmed();
+        backend.deferredRequests = request -> request instanceof ListEvents read && !read.confirmed();
         String cursor = openEvents(FakeBackend.OPERATOR_TOKEN, "")
                 .readLine()
                 .get("cursor")
@@ -175,7 +174,7 @@ class EventStreamTest extends GatewayTestBase {
                 new Response.EventPage(Collections.nCopies(256, FakeBackend.createCompletedTransfer("key")), 7);
         CountDownLatch renewals = new CountDownLatch(FakeBackend.SHARD_COUNT);
         backend.override = request -> {
-            if (request instanceof Request.ListEvents read && read.offset() > 0) {
+            if (request instanceof ListEvents read && read.offset() > 0) {
                 if (read.limit() == 0) {
                     renewals.countDown();
                 }

@@ -10,12 +10,25 @@ import io.sagaledger.model.Limits;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.Retention;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.Step;
+import io.sagaledger.model.Tokens;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.account.GetAccounts;
+import io.sagaledger.model.operation.account.ListEntries;
+import io.sagaledger.model.operation.cluster.GetAudit;
+import io.sagaledger.model.operation.cluster.GetStatus;
+import io.sagaledger.model.operation.fee.GetAccruedFees;
+import io.sagaledger.model.operation.settings.CreateToken;
+import io.sagaledger.model.operation.settings.GetSettings;
+import io.sagaledger.model.operation.transfer.FindRefundPayer;
+import io.sagaledger.model.operation.transfer.FindTransfer;
+import io.sagaledger.model.operation.transfer.ListEvents;
+import io.sagaledger.model.operation.transfer.ListHolds;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.replica.machine.Principal;
 import java.time.Instant;
@@ -45,18 +58,18 @@ class FakeBackend implements Backend {
     static final int SHARD_COUNT = 3;
     static final TransferId TRANSFER_ID = new TransferId(1, 7, 0x1234);
     static final long TIME_MILLIS = Instant.parse("2027-01-08T03:04:05.067Z").toEpochMilli();
-    static final Settings INITIAL_SETTINGS = new Settings(
-            1,
-            Map.of("bank", new Settings.Participant(1, "bank", null, "secret")),
-            Map.of(
+    static final Settings INITIAL_SETTINGS = Settings.EMPTY
+            .withVersion(1)
+            .withParticipant(new Settings.Participant(1, "bank", null, "secret"))
+            .withRetention(Retention.DEFAULT)
+            .withTokens(Map.of(
                     Tokens.hashToken(PAYER_TOKEN),
                     new Principal(1, 1),
                     Tokens.hashToken(PAYEE_TOKEN),
                     new Principal(2, 2),
                     Tokens.hashToken(UNRELATED_TOKEN),
-                    new Principal(3, 3)),
-            Map.of("EUR", new Settings.FeeSchedule(1, 20)),
-            Map.of());
+                    new Principal(3, 3)))
+            .withFees(Map.of("EUR", new Settings.FeeSchedule(1, 20)));
     private static final List<Step> STEPS = Stream.of(
                     Step.Name.HOLD, Step.Name.CHECK, Step.Name.CREDIT, Step.Name.SETTLE)
             .map(name -> new Step(name, 1, 7, TIME_MILLIS))
@@ -108,7 +121,7 @@ class FakeBackend implements Backend {
     }
 
     static Settings createSettings(long version, Map<String, Principal> tokens) {
-        return new Settings(version, INITIAL_SETTINGS.participants(), tokens, INITIAL_SETTINGS.fees(), Map.of());
+        return INITIAL_SETTINGS.withVersion(version).withTokens(tokens);
     }
 
     @Override
@@ -136,29 +149,35 @@ class FakeBackend implements Backend {
     Response createResponse(Request request) {
         return switch (request) {
             case Request.KeyedWrite write -> createCompletedTransfer(write.key());
-            case Request.ForTransfer _, Request.FindTransfer _ -> createCompletedTransfer("key");
-            case Request.ListEntries _ ->
+            case Request.ForTransfer _, FindTransfer _ -> createCompletedTransfer("key");
+            case ListEntries _ ->
                 new Response.EntryPage(
                         List.of(
                                 new AccountEntry(2, TRANSFER_ID, AccountEntry.Type.HOLD, 10, 90, 10, TIME_MILLIS),
                                 new AccountEntry(1, null, AccountEntry.Type.OPENING, 100, 100, 0, TIME_MILLIS)),
                         42);
             case Request.ForAccount forAccount -> createAccount(forAccount.account());
-            case Request.GetAccounts(long[] ids) ->
+            case GetAccounts(long[] ids) ->
                 new Response.Accounts(
                         Arrays.stream(ids).mapToObj(FakeBackend::createAccount).toList());
-            case Request.GetAudit _ -> new Response.Audit(Map.of("EUR", new Response.Audit.Totals(100, 90, 10)), 1);
-            case Request.GetStatus _ ->
-                new Response.SiteStatus(List.of(createShardStatus(1, -1), createShardStatus(0, 2)));
-            case Request.FindRefundPayer _ -> new Response.Problem(ErrorCode.TRANSFER_NOT_FOUND, "");
-            case Request.ListEvents list -> listEvents(list);
-            case Request.CreateToken token ->
-                new Response.CurrentSettings(createSettings(2, Map.of(token.tokenHash(), new Principal(1, 9))));
-            default -> new Response.CurrentSettings(confirmedSettings);
+            case GetAudit _ -> new Response.Audit(Map.of("EUR", new Response.Audit.Totals(100, 90, 10)), 1);
+            case GetStatus _ -> new Response.SiteStatus(List.of(createShardStatus(1, -1), createShardStatus(0, 2)));
+            case FindRefundPayer _ -> new Response.Problem(ErrorCode.TRANSFER_NOT_FOUND, "");
+            case ListEvents list -> listEvents(list);
+            case CreateToken token -> {
+                confirmedSettings = createSettings(2, Map.of(token.tokenHash(), new Principal(1, 9)));
+                yield new Response.SettingsExcerpt(confirmedSettings);
+            }
+            case ListHolds list ->
+                new Response.HoldPage(
+                        list.shard() == 1 ? List.of(createTransfer("key", TransferState.HELD, 2, null)) : List.of(), 0);
+            case GetAccruedFees(String currency) -> new Response.AccruedFees(currency, 5);
+            case GetSettings _ -> new Response.CurrentSettings(confirmedSettings);
+            default -> new Response.SettingsExcerpt(confirmedSettings);
         };
     }
 
-    private Response listEvents(Request.ListEvents request) {
+    private Response listEvents(ListEvents request) {
         List<Response.Transfer> history = List.copyOf(events.get(request.shard()));
         if (request.offset() > 0 && request.offset() <= droppedEventCount) {
             return new Response.Problem(ErrorCode.CURSOR_EXPIRED, "");

@@ -8,6 +8,9 @@ import io.netty.channel.epoll.EpollIoHandler;
 import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.Tokens;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.replica.machine.Principal;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
@@ -141,8 +144,8 @@ final class GatewayBenchmark {
 
         @Override
         Response createResponse(Request request) {
-            if (!(request instanceof Request.ListEvents list)) {
-                TRANSFER_COUNT.add(request instanceof Request.CreateTransfer ? 1 : 0);
+            if (!(request instanceof ListEvents list)) {
+                TRANSFER_COUNT.add(request instanceof CreateTransfer ? 1 : 0);
                 return super.createResponse(request);
             }
             if (list.offset() < 0) {

@@ -1,5 +1,10 @@
 package io.sagaledger.gateway;
 
+import io.sagaledger.model.operation.settings.GetSettings;
+import io.sagaledger.model.operation.cluster.GetStatus;
+import io.sagaledger.model.operation.account.ListEntries;
+import io.sagaledger.model.Tokens;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -88,9 +93,9 @@ final class GatewayProcess implements AutoCloseable {
         @Override
         public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
             switch (request) {
-                case Request.GetSettings _, Request.GetStatus _ ->
+                case GetSettings _, GetStatus _ ->
                     deferredResponses.add(() -> callback.accept(OVERLOADED));
-                case Request.ListEntries list -> callback.accept(createPage(list.limit()));
+                case ListEntries list -> callback.accept(createPage(list.limit()));
                 default -> callback.accept(createResponse(request));
             }
         }

@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.ThreadAwareExecutor;
 import io.sagaledger.memory.MemoryBudget;
+import io.sagaledger.model.Tokens;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;

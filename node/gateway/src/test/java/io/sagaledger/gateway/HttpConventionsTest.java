@@ -1,5 +1,7 @@
 package io.sagaledger.gateway;
 
+import io.sagaledger.model.operation.account.GetAccount;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.model.ErrorCode;
@@ -187,7 +189,7 @@ class HttpConventionsTest extends GatewayTestBase {
 
     @Test
     void runsAForwardedBatchIncrementallyOnRequest() throws Exception {
-        backend.deferredRequests = Request.GetAccount.class::isInstance;
+        backend.deferredRequests = GetAccount.class::isInstance;
         try (Socket _ = sendRaw("POST /v1/batch HTTP/1.1\r\n" + HEADERS
                 + "X-Forwarded-For: 127.0.0.1\r\nIncremental: ?1\r\nTransfer-Encoding: chunked\r\n\r\n"
                 + formatChunk(LINE))) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpMethod;
-import io.sagaledger.gateway.json.Field;
 import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.gateway.operation.Operation;
 import io.sagaledger.model.AccountStatus;
@@ -15,7 +14,29 @@ import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.Tokens;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.api.Field;
+import io.sagaledger.model.operation.account.CreateAccount;
+import io.sagaledger.model.operation.account.Deposit;
+import io.sagaledger.model.operation.account.GetAccount;
+import io.sagaledger.model.operation.account.ListEntries;
+import io.sagaledger.model.operation.account.UpdateAccount;
+import io.sagaledger.model.operation.account.Withdraw;
+import io.sagaledger.model.operation.cluster.GetAudit;
+import io.sagaledger.model.operation.settings.CreateToken;
+import io.sagaledger.model.operation.settings.GetSettings;
+import io.sagaledger.model.operation.settings.ListFees;
+import io.sagaledger.model.operation.settings.PutFee;
+import io.sagaledger.model.operation.settings.RevokeToken;
+import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.CreateRefund;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.FindTransfer;
+import io.sagaledger.model.operation.transfer.GetTransfer;
+import io.sagaledger.model.operation.transfer.RejectHold;
+import io.sagaledger.model.operation.transfer.SubmitVerdict;
+import io.sagaledger.replica.routing.Reply;
 import java.net.http.HttpResponse;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -36,100 +57,96 @@ class RoutesTest extends GatewayTestBase {
                     "POST /v1/accounts",
                     "'id':1,'currency':'EUR','participant':'bank','opening_balance':0,'limits':{'daily':9}",
                     "'create_account'",
-                    new Request.CreateAccount(1, "EUR", "bank", 0, new Limits(0, 9))),
-            new Example("GET /v1/accounts/1", "", "'get_account','id':1", new Request.GetAccount(1, true)),
+                    new CreateAccount(1, "EUR", "bank", 0, new Limits(0, 9))),
+            new Example("GET /v1/accounts/1", "", "'get_account','id':1", new GetAccount(1, true)),
             new Example(
                     "GET /v1/accounts/1?consistency=local",
                     "",
                     "'get_account','id':1,'consistency':'local'",
-                    new Request.GetAccount(1, false)),
+                    new GetAccount(1, false)),
             new Example(
                     "PATCH /v1/accounts/1",
                     "'status':'frozen'",
                     "'update_account','id':1",
-                    new Request.UpdateAccount(1, AccountStatus.FROZEN, null)),
+                    new UpdateAccount(1, AccountStatus.FROZEN, null)),
             new Example(
                     "PATCH /v1/accounts/1",
                     "'limits':{}",
                     "'update_account','id':1",
-                    new Request.UpdateAccount(1, null, Limits.NONE)),
+                    new UpdateAccount(1, null, Limits.NONE)),
             new Example(
                     "POST /v1/accounts/1/deposits",
                     "'amount':9007199254740991",
                     "'deposit','id':1,'key':'key'",
-                    new Request.Deposit(1, "key", 9007199254740991L)),
+                    new Deposit(1, "key", 9007199254740991L)),
             new Example(
                     "POST /v1/accounts/1/withdrawals",
                     "'amount':5",
                     "'withdraw','id':1,'key':'key'",
-                    new Request.Withdraw(1, "key", 5)),
+                    new Withdraw(1, "key", 5)),
             new Example(
                     "GET /v1/accounts/1/entries?limit=&cursor=",
                     "",
                     "'list_entries','id':1,'cursor':null",
-                    new Request.ListEntries(1, 100, 0, true)),
+                    new ListEntries(1, 100, 0, true)),
             new Example(
                     "GET /v1/accounts/1/entries?limit=2&cursor=42",
                     "",
                     "'list_entries','id':1,'limit':2,'cursor':'42'",
-                    new Request.ListEntries(1, 2, 42, true)),
+                    new ListEntries(1, 2, 42, true)),
             new Example(
                     "POST /v1/transfers",
                     "'payer':1,'payee':2,'amount':5",
                     "'create_transfer','key':'key'",
-                    new Request.CreateTransfer(1, "key", 2, 5, 10_000, null, false, true)),
+                    new CreateTransfer(1, "key", 2, 5, 10_000, null, false, true)),
             new Example(
                     "POST /v1/transfers?wait=accepted",
                     "'payer':1,'payee':2,'amount':5,'timeout_ms':25000,'reference':'5 €'",
                     "'create_transfer','key':'key','wait':'accepted'",
-                    new Request.CreateTransfer(1, "key", 2, 5, 25_000, "5 €", false, false)),
+                    new CreateTransfer(1, "key", 2, 5, 25_000, "5 €", false, false)),
             new Example(
                     "POST /v1/holds",
                     "'payer':1,'payee':2,'amount':5,'timeout_ms':7776000000",
                     "'create_hold','key':'key'",
-                    new Request.CreateTransfer(1, "key", 2, 5, 7_776_000_000L, null, true, true)),
+                    new CreateTransfer(1, "key", 2, 5, 7_776_000_000L, null, true, true)),
             new Example(
                     "POST " + TRANSFER_PATH + "/accept",
                     "",
                     "'accept_transfer'" + ID_FIELD,
-                    new Request.AcceptHold(TRANSFER_ID, 0)),
+                    new AcceptHold(TRANSFER_ID, 0)),
             new Example(
                     "POST " + TRANSFER_PATH + "/accept",
                     "'amount':4",
                     "'accept_transfer'" + ID_FIELD,
-                    new Request.AcceptHold(TRANSFER_ID, 4)),
+                    new AcceptHold(TRANSFER_ID, 4)),
             new Example(
                     "POST " + TRANSFER_PATH + "/reject",
                     "",
                     "'reject_transfer'" + ID_FIELD,
-                    new Request.RejectHold(TRANSFER_ID)),
+                    new RejectHold(TRANSFER_ID)),
             new Example(
                     "POST " + TRANSFER_PATH + "/verdict",
                     "'approved':false,'epoch':7",
                     "'submit_verdict'" + ID_FIELD,
-                    new Request.SubmitVerdict(TRANSFER_ID, false, 7)),
+                    new SubmitVerdict(TRANSFER_ID, false, 7)),
             new Example(
                     "POST " + TRANSFER_PATH + "/refunds",
                     "'amount':4",
                     "'create_refund','key':'key'" + ID_FIELD,
-                    new Request.CreateRefund(2, "key", 1, 4, TRANSFER_ID, 400, FakeBackend.TIME_MILLIS)),
-            new Example(
-                    "GET " + TRANSFER_PATH,
-                    "",
-                    "'get_transfer'" + ID_FIELD,
-                    new Request.GetTransfer(TRANSFER_ID, true)),
+                    new CreateRefund(2, "key", 1, 4, TRANSFER_ID, 400, FakeBackend.TIME_MILLIS)),
+            new Example("GET " + TRANSFER_PATH, "", "'get_transfer'" + ID_FIELD, new GetTransfer(TRANSFER_ID, true)),
             new Example(
                     "GET /v1/transfers?payer=1&key=a;b%2B%C3%A9",
-                    "", "'get_transfer','payer':1,'key':'a;b+é'", new Request.FindTransfer(1, "a;b+é", true)),
-            new Example("GET /v1/audit?deep=true", "", null, new Request.GetAudit(true)),
-            new Example("GET /v1/participants", "", null, new Request.GetSettings(true)),
-            new Example("DELETE /v1/participants/bank/tokens/3", "", null, new Request.RevokeToken("bank", 3)),
-            new Example("GET /v1/fees?consistency=local", "", null, new Request.GetSettings(false)),
+                    "", "'get_transfer','payer':1,'key':'a;b+é'", new FindTransfer(1, "a;b+é", true)),
+            new Example("GET /v1/audit?deep=true", "", null, new GetAudit(true)),
+            new Example("GET /v1/participants", "", null, new GetSettings(true)),
+            new Example("DELETE /v1/participants/bank/tokens/3", "", null, new RevokeToken("bank", 3)),
+            new Example("GET /v1/fees?consistency=local", "", null, new ListFees(false)),
             new Example(
                     "PUT /v1/fees/EUR",
                     "'fixed':0,'basis_points':25",
                     null,
-                    new Request.PutFee("EUR", new Settings.FeeSchedule(0, 25))));
+                    new PutFee("EUR", new Settings.FeeSchedule(0, 25))));
 
     @Test
     void translatesSingleRequests() throws Exception {
@@ -193,7 +210,7 @@ class RoutesTest extends GatewayTestBase {
         assertThat(created.getText("id")).isEqualTo("9");
         assertThat(backend.requests)
                 .last()
-                .isEqualTo(new Request.CreateToken("bank", Tokens.hashToken(created.getText("token"))));
+                .isEqualTo(new CreateToken("bank", Tokens.hashToken(created.getText("token"))));
         assertThat(sendRequest(created.getText("token"), "GET /v1/accounts/1", "")
                         .status())
                 .isEqualTo(200);
@@ -278,8 +295,9 @@ class RoutesTest extends GatewayTestBase {
 
     @Test
     void openApiFileListsEveryParameterAndBodyField() {
-        for (Operation operation : Operation.values()) {
-            JsonNode documented = OpenApiValidator.findOperation(operation.getMethod(), operation.getPathPattern());
+        for (Operation operation : Operation.ALL) {
+            JsonNode documented = OpenApiValidator.findOperation(
+                    operation.route().getMethod(), operation.route().getPathPattern());
             Set<String> names = new HashSet<>();
             documented
                     .path("parameters")
@@ -291,13 +309,13 @@ class RoutesTest extends GatewayTestBase {
                     .path("properties")
                     .fieldNames()
                     .forEachRemaining(names::add);
-            long mask = operation.getParameterMask() | operation.getBodyMask();
+            long mask = operation.route().parameterMask() | operation.route().bodyMask();
             Stream<String> implementedNames = Arrays.stream(Field.values())
                     .filter(field -> (mask & field.getBit()) != 0)
                     .map(Field::getName);
 
             assertThat(implementedNames.filter(name -> !name.contains(".")))
-                    .as(operation.getName())
+                    .as(operation.route().methodAndPath())
                     .hasSameElementsAs(names);
         }
     }

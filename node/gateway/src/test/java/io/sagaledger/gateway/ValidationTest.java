@@ -3,6 +3,7 @@ package io.sagaledger.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.model.TransferId;
+import io.sagaledger.replica.routing.Reply;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

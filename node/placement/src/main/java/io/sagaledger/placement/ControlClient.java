@@ -5,6 +5,8 @@ import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.operation.settings.GetSettings;
+import io.sagaledger.model.operation.settings.PutProperty;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.replica.cut.BackupSource;
 import io.sagaledger.replica.host.ShardHost;
@@ -48,12 +50,12 @@ final class ControlClient {
         change.accept(builder);
         ClusterMap changed = builder.build();
         String expectedValue = settings.properties().get(propertyName);
-        return executeRequest(new Request.PutProperty(propertyName, expectedValue, ClusterMapCodec.encodeText(changed)))
+        return executeRequest(new PutProperty(propertyName, expectedValue, ClusterMapCodec.encodeText(changed)))
                 .thenApply(_ -> changed);
     }
 
     CompletableFuture<Settings> readSettings() {
-        return executeRequest(new Request.GetSettings(true))
+        return executeRequest(new GetSettings(true))
                 .thenApply(response -> ((Response.CurrentSettings) response).settings());
     }
 

@@ -3,8 +3,11 @@ package io.sagaledger.engine;
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import io.sagaledger.codec.ByteReader;
+import io.sagaledger.engine.message.MessageCodec;
+import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.ledger.table.SlotTable;
 import io.sagaledger.model.Request;
+import io.sagaledger.replica.machine.MachineRequest;
 import java.util.List;
 
 /**
@@ -25,12 +28,12 @@ final class Prefetcher {
         this.state = state;
     }
 
-    void prefetchCommands(List<? extends Request> requests, List<ByteReader> messages) {
+    void prefetchCommands(List<? extends MachineRequest> requests, List<ByteReader> messages) {
         accountIds.clear();
         keyHashes.clear();
         existingKeyHashes.clear();
         sagaSlots.clear();
-        for (Request request : requests) {
+        for (MachineRequest request : requests) {
             collectRequest(request);
         }
         for (ByteReader message : messages) {
@@ -39,14 +42,12 @@ final class Prefetcher {
         sink = readRows();
     }
 
-    private void collectRequest(Request request) {
+    private void collectRequest(MachineRequest request) {
         if (request instanceof Request.ForAccount forAccount) {
             accountIds.add(forAccount.account());
         }
-        if (request instanceof Request.CreateTransfer transfer) {
-            keyHashes.add(state.context.hashKey(transfer.account(), transfer.key()));
-        } else if (request instanceof Request.FindTransfer lookup) {
-            keyHashes.add(state.context.hashKey(lookup.account(), lookup.key()));
+        if (request instanceof Request.ForKey forKey) {
+            keyHashes.add(state.context.hashKey(forKey.account(), forKey.key()));
         } else if (request instanceof Request.ForTransfer forTransfer) {
             keyHashes.add(forTransfer.id().keyHash());
             existingKeyHashes.add(forTransfer.id().keyHash());

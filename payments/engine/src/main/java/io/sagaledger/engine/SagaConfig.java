@@ -1,10 +1,16 @@
 package io.sagaledger.engine;
 
+import io.sagaledger.model.Retention;
 import io.sagaledger.replica.machine.Sharding;
 
 /**
- * Parameters that are equal on all replicas of a shard for its whole life.
+ * The parameters of one shard's state machine. The first three are equal on all its replicas for its whole life.
  *
  * @param keyHashSeed a cluster secret, so that clients cannot choose colliding keys
+ * @param defaultRetention applies until the replicated one is set; no replicated state depends on it
  */
-public record SagaConfig(int shard, Sharding sharding, long keyHashSeed) {}
+public record SagaConfig(int shard, Sharding sharding, long keyHashSeed, Retention defaultRetention) {
+    public SagaConfig(int shard, Sharding sharding, long keyHashSeed) {
+        this(shard, sharding, keyHashSeed, Retention.DEFAULT);
+    }
+}

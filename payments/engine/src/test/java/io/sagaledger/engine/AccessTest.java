@@ -13,6 +13,16 @@ import io.sagaledger.model.Limits;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.operation.account.CreateAccount;
+import io.sagaledger.model.operation.account.Deposit;
+import io.sagaledger.model.operation.account.GetAccount;
+import io.sagaledger.model.operation.account.ListEntries;
+import io.sagaledger.model.operation.account.UpdateAccount;
+import io.sagaledger.model.operation.account.Withdraw;
+import io.sagaledger.model.operation.settings.CreateToken;
+import io.sagaledger.model.operation.settings.GetSettings;
+import io.sagaledger.model.operation.settings.RevokeToken;
+import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.replica.machine.Principal;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,11 +44,11 @@ class AccessTest {
         for (Request request : List.of(
                 createRequest("used", PAYEE, 2, true),
                 createRequest("unused", PAYEE, 1, true),
-                new Request.FindTransfer(PAYER, "used", true),
-                new Request.FindTransfer(PAYER, "unused", true),
-                new Request.GetAccount(PAYER, true),
-                new Request.ListEntries(PAYER, 1, 0, true),
-                new Request.UpdateAccount(PAYER, null, Limits.NONE))) {
+                new FindTransfer(PAYER, "used", true),
+                new FindTransfer(PAYER, "unused", true),
+                new GetAccount(PAYER, true),
+                new ListEntries(PAYER, 1, 0, true),
+                new UpdateAccount(PAYER, null, Limits.NONE))) {
             assertProblem(cluster.submitRequest(other, request), ErrorCode.FORBIDDEN);
         }
     }
@@ -46,12 +56,12 @@ class AccessTest {
     @Test
     void restrictsIssuanceAndSettingsToTheOperator() {
         for (Request request : List.of(
-                new Request.Deposit(PAYER, "key", 1),
-                new Request.Withdraw(PAYER, "key", 1),
-                new Request.CreateAccount(900, "EUR", null, 1, Limits.NONE),
-                new Request.CreateAccount(900, "EUR", "other", 0, Limits.NONE),
-                new Request.CreateToken("other", "hash"),
-                new Request.GetSettings(true))) {
+                new Deposit(PAYER, "key", 1),
+                new Withdraw(PAYER, "key", 1),
+                new CreateAccount(900, "EUR", null, 1, Limits.NONE),
+                new CreateAccount(900, "EUR", "other", 0, Limits.NONE),
+                new CreateToken("other", "hash"),
+                new GetSettings(true))) {
             assertProblem(cluster.submitRequest(bank, request), ErrorCode.FORBIDDEN);
         }
     }
@@ -65,32 +75,28 @@ class AccessTest {
 
         setStatus(Principal.OPERATOR, AccountStatus.OPEN);
         setStatus(bank, AccountStatus.FROZEN);
-        assertThat(cluster.runSaga(new Request.Withdraw(PAYER, "key", 1)).reason())
-                .isEqualTo(Reason.PAYER_FROZEN);
+        assertThat(cluster.runSaga(new Withdraw(PAYER, "key", 1)).reason()).isEqualTo(Reason.PAYER_FROZEN);
         setStatus(bank, AccountStatus.OPEN);
         assertThat(cluster.getAccount(PAYER).status()).isEqualTo(AccountStatus.OPEN);
     }
 
     @Test
     void reportsRevocationAsEnforcedOnlyAfterEveryShardConfirms() {
-        SagaMachine control = cluster.getOwner(SHARDING.getControlShard()).machine;
-        assertProblem(
-                cluster.submitRequest(new Request.RevokeToken("other", bank.tokenId())), ErrorCode.TOKEN_NOT_FOUND);
-        cluster.submitRequest(new Request.RevokeToken("bank", bank.tokenId()));
+        PaymentMachine control = cluster.getOwner(SHARDING.getControlShard()).machine;
+        assertProblem(cluster.submitRequest(new RevokeToken("other", bank.tokenId())), ErrorCode.TOKEN_NOT_FOUND);
+        var revocation = cluster.startRequest(Principal.OPERATOR, new RevokeToken("bank", bank.tokenId()));
         for (int shard = 0; shard < SHARDING.shardCount(); shard++) {
-            assertThat(control.getEnforcedSettingsVersion())
-                    .isLessThan(control.getSettings().version());
+            assertThat(revocation).isNotDone();
             cluster.deliverMessage(SHARDING.getControlShard());
             cluster.deliverMessage(shard);
         }
-        assertThat(control.getEnforcedSettingsVersion())
-                .isEqualTo(control.getSettings().version());
+        assertThat(revocation).isCompleted();
         assertThat(cluster.getOwner(0).machine.getSettings()).isEqualTo(control.getSettings());
         assertProblem(cluster.submitRequest(bank, createRequest("key", PAYEE, 1, false)), ErrorCode.UNAUTHORIZED);
-        assertProblem(cluster.submitRequest(bank, new Request.GetAccount(PAYER, true)), ErrorCode.UNAUTHORIZED);
+        assertProblem(cluster.submitRequest(bank, new GetAccount(PAYER, true)), ErrorCode.UNAUTHORIZED);
     }
 
     private Response setStatus(Principal principal, AccountStatus status) {
-        return cluster.submitRequest(principal, new Request.UpdateAccount(PAYER, status, null));
+        return cluster.submitRequest(principal, new UpdateAccount(PAYER, status, null));
     }
 }

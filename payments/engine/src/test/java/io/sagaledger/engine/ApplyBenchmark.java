@@ -4,10 +4,16 @@ import com.carrotsearch.hppc.IntArrayList;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.Snapshot;
+import io.sagaledger.engine.message.Message;
+import io.sagaledger.engine.message.MessageCodec;
+import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.Limits;
 import io.sagaledger.model.Request;
-import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.operation.account.CreateAccount;
+import io.sagaledger.model.operation.settings.PutFee;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.replica.machine.Effect;
 import io.sagaledger.replica.machine.HistoryWriter;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.Sharding;
@@ -25,7 +31,7 @@ import java.util.stream.Stream;
  * Measures one thread that applies transfers to the 20 shards of a node, then snapshots. History records are counted and
  * discarded. {@code docs/state-machine.md} has the command.
  */
-final class ApplyBenchmark implements HistoryWriter, SagaEffects {
+final class ApplyBenchmark implements HistoryWriter {
     private static final Sharding SHARDING = new Sharding(20);
     private static final long ACCOUNT_COUNT = 20 * 667_000L;
     private static final int TRANSFERS_PER_ROUND = 2_000;
@@ -36,7 +42,7 @@ final class ApplyBenchmark implements HistoryWriter, SagaEffects {
     private static final int PREFETCH_BATCH_SIZE = 128;
     private static final int HOLD_COUNT = 1_000_000;
 
-    private final SagaMachine[] machines = new SagaMachine[SHARDING.shardCount()];
+    private final PaymentMachine[] machines = new PaymentMachine[SHARDING.shardCount()];
     private final ByteWriter[][] inboxes = new ByteWriter[MESSAGE_DELAY_ROUNDS + 1][SHARDING.getGroupCount()];
     private final SplittableRandom random = new SplittableRandom(1);
     private final long[] historyBytes = new long[SHARDING.shardCount()];
@@ -56,10 +62,13 @@ final class ApplyBenchmark implements HistoryWriter, SagaEffects {
 
     private void createAccounts() {
         Arrays.stream(inboxes).forEach(writers -> Arrays.setAll(writers, _ -> new ByteWriter()));
-        Arrays.setAll(machines, index -> SagaMachines.create(new SagaConfig(index, SHARDING, 1), this, this));
+        Arrays.setAll(
+                machines,
+                index -> new PaymentMachine(
+                        new MachineState(new SagaConfig(index, SHARDING, 1), this::handleEffect), this));
+        Arrays.stream(machines).forEach(machine -> machine.activateFeatureLevel(2));
         ByteWriter fee = new ByteWriter();
-        MessageCodec.writeMessage(
-                new Message.SettingsChange(new Request.PutFee("EUR", new Settings.FeeSchedule(2, 25))), fee);
+        MessageCodec.writeMessage(new Message.SettingsChange(new PutFee("EUR", new Settings.FeeSchedule(2, 25))), fee);
         Arrays.stream(machines)
                 .forEach(
                         machine -> machine.applyMessage(SHARDING.getControlShard(), new ByteReader(fee.toByteArray())));
@@ -68,7 +77,7 @@ final class ApplyBenchmark implements HistoryWriter, SagaEffects {
             shard = SHARDING.getShard(account);
             machines[shard].applyWrite(
                     Principal.OPERATOR,
-                    new Request.CreateAccount(account, "EUR", null, 100_000_000, new Limits(1_000_000, 10_000_000)),
+                    new CreateAccount(account, "EUR", null, 100_000_000, new Limits(1_000_000, 10_000_000)),
                     false);
         }
         System.out.printf("heap: %d B/account%n", (measureHeapBytes() - heapBytes) / ACCOUNT_COUNT);
@@ -78,7 +87,7 @@ final class ApplyBenchmark implements HistoryWriter, SagaEffects {
         long initialBytes = Arrays.stream(historyBytes).sum();
         long elapsedNanos = 0;
         for (int count = 0; count < ROUNDS_PER_RUN; count++, round++) {
-            List<List<Request.Write>> writes = Stream.<List<Request.Write>>generate(ArrayList::new)
+            List<List<Request>> writes = Stream.<List<Request>>generate(ArrayList::new)
                     .limit(machines.length)
                     .toList();
             for (int index = 0; index < TRANSFERS_PER_ROUND; index++) {
@@ -97,8 +106,8 @@ final class ApplyBenchmark implements HistoryWriter, SagaEffects {
                 elapsedNanos / transferCount, (Arrays.stream(historyBytes).sum() - initialBytes) / transferCount);
     }
 
-    private void applyEntry(List<Request.Write> writes) {
-        SagaMachine machine = machines[shard];
+    private void applyEntry(List<Request> writes) {
+        PaymentMachine machine = machines[shard];
         machine.beginEntry(1_800_000_000_000L + 20L * round, 1, 3);
         ByteWriter inbox = inboxes[round % inboxes.length][shard];
         IntArrayList sourceShards = new IntArrayList();
@@ -143,10 +152,10 @@ final class ApplyBenchmark implements HistoryWriter, SagaEffects {
     /** Returns the elapsed milliseconds. */
     private double applyThousandHolds() {
         shard = 0;
-        List<Request.Write> holds = random.longs(1, ACCOUNT_COUNT)
+        List<Request> holds = random.longs(1, ACCOUNT_COUNT)
                 .filter(id -> SHARDING.getShard(id) == 0)
                 .limit(1_000)
-                .<Request.Write>mapToObj(id -> createTransfer(id, true))
+                .<Request>mapToObj(id -> createTransfer(id, true))
                 .toList();
         return measureMillis(() -> applyEntry(holds));
     }
@@ -162,16 +171,15 @@ final class ApplyBenchmark implements HistoryWriter, SagaEffects {
                     measureMillis(
                             () -> snapshot[0].writeChunks(chunk -> chunks.add(new ByteReader(chunk.toByteArray())))),
                     chunks.stream().mapToLong(ByteReader::getRemaining).sum(),
-                    measureMillis(
-                            () -> SagaMachines.restore(new SagaConfig(0, SHARDING, 1), this, this, chunks::remove)));
+                    measureMillis(() -> new DetachedState(new SagaConfig(0, SHARDING, 1), chunks::remove)));
         }
     }
 
-    private Request.Write createTransfer(long payer, boolean hold) {
-        return new Request.CreateTransfer(
+    private Request createTransfer(long payer, boolean hold) {
+        return new CreateTransfer(
                 payer,
                 new UUID(random.nextLong(), random.nextLong()).toString(),
-                1 + random.nextLong(ACCOUNT_COUNT),
+                hold ? payer : 1 + random.nextLong(ACCOUNT_COUNT),
                 1 + random.nextLong(10_000),
                 10_000,
                 null,
@@ -207,26 +215,11 @@ final class ApplyBenchmark implements HistoryWriter, SagaEffects {
         return 1 + historyBytes[shard];
     }
 
-    @Override
-    public void sendMessage(int destinationShard, ByteWriter message) {
-        ByteWriter inbox = inboxes[(round + MESSAGE_DELAY_ROUNDS) % inboxes.length][destinationShard];
-        inbox.writeByte(shard);
-        inbox.writeBytes(message.getArray(), 0, message.size());
+    private void handleEffect(Effect effect) {
+        if (effect instanceof Effect.SendMessage(int destinationShard, ByteWriter message)) {
+            ByteWriter inbox = inboxes[(round + MESSAGE_DELAY_ROUNDS) % inboxes.length][destinationShard];
+            inbox.writeByte(shard);
+            inbox.writeBytes(message.getArray(), 0, message.size());
+        }
     }
-
-    @Override
-    public boolean isWatched(long sequence) {
-        return false;
-    }
-
-    @Override
-    public void onTransferChanged(Response.Transfer transfer) {}
-
-    @Override
-    public boolean isOwner() {
-        return false;
-    }
-
-    @Override
-    public void onApprovalTask(ApprovalTask task) {}
 }

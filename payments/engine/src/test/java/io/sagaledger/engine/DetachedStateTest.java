@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
-import io.sagaledger.model.Request;
+import io.sagaledger.engine.message.Message;
+import io.sagaledger.engine.message.MessageCodec;
+import io.sagaledger.engine.runtime.PaymentProtocol;
+import io.sagaledger.model.operation.settings.PutProperty;
+import io.sagaledger.replica.machine.MachineConfig;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -21,17 +25,20 @@ class DetachedStateTest {
     @Test
     void discardsAppliedAndUndeliveredPropertiesButKeepsLaterOnes() {
         cluster.createParticipant("bank", null);
-        long version = cluster.changeSettings(new Request.PutProperty("applied", null, "1"))
-                .version();
+        long version =
+                cluster.changeSettings(new PutProperty("applied", null, "1")).version();
         DetachedState state = new DetachedState(CONFIG, encodeChunks(replica.machine.takeSnapshot())::remove);
         state.discardProperties(version + 1);
-        SagaMachine machine =
-                SagaMachines.restore(CONFIG, replica.history, replica, encodeChunks(state.takeSnapshot())::remove);
+        PaymentMachine machine = (PaymentMachine) PaymentProtocol.INSTANCE.restoreMachine(
+                new MachineConfig(0, TestCluster.SHARDING, 0),
+                replica.history,
+                _ -> {},
+                encodeChunks(state.takeSnapshot())::remove);
 
         for (String name : List.of("undelivered", "later")) {
             assertThat(machine.getSettings().properties()).isEmpty();
             ByteWriter message = new ByteWriter();
-            MessageCodec.writeMessage(new Message.SettingsChange(new Request.PutProperty(name, null, "1")), message);
+            MessageCodec.writeMessage(new Message.SettingsChange(new PutProperty(name, null, "1")), message);
             machine.applyMessage(TestCluster.SHARDING.getControlShard(), new ByteReader(message.toByteArray()));
         }
         assertThat(machine.getSettings().properties()).containsOnlyKeys("later");

@@ -5,9 +5,9 @@ import static io.sagaledger.engine.TestCluster.SHARDING;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.Limits;
 import io.sagaledger.model.Reason;
-import io.sagaledger.model.Request;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,7 +24,7 @@ final class ReferenceModel {
     static final Limits LIMITS = new Limits(450, 1_500);
 
     static final class ModelSaga {
-        final Request.CreateTransfer terms;
+        final CreateTransfer terms;
         final ModelSaga original;
         final long startMillis;
         final Settings.FeeSchedule schedule;
@@ -32,8 +32,9 @@ final class ReferenceModel {
         Reason reason;
         long capturedAmount;
         boolean credited;
+        boolean resolving;
 
-        ModelSaga(Request.CreateTransfer terms, ModelSaga original, long startMillis, Settings.FeeSchedule schedule) {
+        ModelSaga(CreateTransfer terms, ModelSaga original, long startMillis, Settings.FeeSchedule schedule) {
             this.terms = terms;
             this.original = original;
             this.startMillis = startMillis;
@@ -52,6 +53,7 @@ final class ReferenceModel {
     final List<ModelSaga> sagas = new ArrayList<>();
     final Map<Long, AccountStatus> statuses = new HashMap<>();
     private final Map<Integer, ArrayDeque<Runnable>> outboxes = new HashMap<>();
+    private long deliveryMillis;
 
     static boolean needsApproval(long account) {
         return account % 3 == 0;
@@ -107,9 +109,35 @@ final class ReferenceModel {
 
     void approveSaga(ModelSaga saga) {
         if (saga.terms.hold()) {
-            saga.state = TransferState.HELD;
+            resolvePayee(saga);
         } else {
             captureAmount(saga, saga.terms.amount());
+        }
+    }
+
+    private void resolvePayee(ModelSaga saga) {
+        long payer = saga.terms.account();
+        long payee = saga.terms.payee();
+        saga.state = TransferState.APPROVING;
+        saga.resolving = true;
+        // A step within one shard runs in the commit that has just checked the deadline.
+        deliveryMillis = 0;
+        sendMessage(payer, payee, () -> {
+            Reason refusal = checkPayee(payee);
+            Runnable onReply =
+                    refusal == null ? () -> saga.state = TransferState.HELD : () -> finishSaga(saga, refusal);
+            sendMessage(payee, payer, () -> decideSaga(saga, TransferState.APPROVING, deliveryMillis, onReply));
+        });
+    }
+
+    /** Applies the operator's change. */
+    void setStatus(long account, AccountStatus status) {
+        statuses.put(account, status);
+        if (status != AccountStatus.OPEN) {
+            listDebits(account)
+                    .filter(saga -> saga.state == TransferState.APPROVING)
+                    .forEach(saga -> finishSaga(
+                            saga, status == AccountStatus.FROZEN ? Reason.PAYER_FROZEN : Reason.PAYER_CLOSED));
         }
     }
 
@@ -130,7 +158,8 @@ final class ReferenceModel {
         saga.reason = reason;
     }
 
-    void deliverMessage(int sourceShard) {
+    void deliverMessage(int sourceShard, long timeMillis) {
+        deliveryMillis = timeMillis;
         outboxes.get(sourceShard).remove().run();
     }
 
@@ -159,16 +188,21 @@ final class ReferenceModel {
             return Reason.REFUND_EXCEEDS_CAPTURED;
         }
         AccountStatus status = statuses.getOrDefault(payer, AccountStatus.OPEN);
-        if (status != AccountStatus.OPEN) {
+        // The test submits refunds as the operator.
+        if (status == AccountStatus.CLOSED || (status == AccountStatus.FROZEN && saga.original == null)) {
             return status == AccountStatus.FROZEN ? Reason.PAYER_FROZEN : Reason.PAYER_CLOSED;
         }
         if (saga.addFee(amount) > getBalance(payer)) {
             return Reason.INSUFFICIENT_FUNDS;
         }
+        if (saga.original != null) {
+            return null;
+        }
         long dailyUsage = sumDebits(
                 payer,
-                other -> Duration.ofMillis(other.startMillis).toDays()
-                        == Duration.ofMillis(saga.startMillis).toDays());
+                other -> other.original == null
+                        && Duration.ofMillis(other.startMillis).toDays()
+                                == Duration.ofMillis(saga.startMillis).toDays());
         return amount > LIMITS.perTransfer() || dailyUsage + amount > LIMITS.daily() ? Reason.LIMIT_EXCEEDED : null;
     }
 

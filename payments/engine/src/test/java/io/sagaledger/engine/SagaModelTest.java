@@ -9,13 +9,24 @@ import io.sagaledger.engine.ReferenceModel.ModelSaga;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Patch;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.Retention;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.account.CreateAccount;
+import io.sagaledger.model.operation.account.UpdateAccount;
+import io.sagaledger.model.operation.settings.PutFee;
+import io.sagaledger.model.operation.settings.PutRetention;
+import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.CreateRefund;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.RejectHold;
+import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,9 +53,10 @@ class SagaModelTest {
         model = new ReferenceModel();
         startedSagas = new ArrayList<>();
         cluster.createParticipant("bank", "https://bank.example/approvals");
-        cluster.changeSettings(new Request.PutFee("EUR", SCHEDULE));
+        cluster.changeSettings(new PutFee("EUR", SCHEDULE));
+        cluster.changeSettings(new PutRetention(Retention.DEFAULT.localHistoryHours(), 0, Patch.ofAbsent()));
         for (long account = 1; account <= ReferenceModel.ACCOUNT_COUNT; account++) {
-            cluster.submitRequest(new Request.CreateAccount(
+            cluster.submitRequest(new CreateAccount(
                     account,
                     "EUR",
                     ReferenceModel.needsApproval(account) ? "bank" : null,
@@ -94,7 +106,7 @@ class SagaModelTest {
     private void startTransfer(Random random) {
         long payer = 1 + random.nextLong(ReferenceModel.ACCOUNT_COUNT);
         long payee = 1 + (payer + random.nextInt(ReferenceModel.ACCOUNT_COUNT)) % (ReferenceModel.ACCOUNT_COUNT + 1);
-        Request.CreateTransfer request = new Request.CreateTransfer(
+        CreateTransfer request = new CreateTransfer(
                 payer,
                 createKey(payer),
                 payee,
@@ -111,7 +123,7 @@ class SagaModelTest {
         if (original.state() != TransferState.COMPLETED) {
             return;
         }
-        Request.CreateRefund request = new Request.CreateRefund(
+        CreateRefund request = new CreateRefund(
                 original.payee(),
                 createKey(original.payee()),
                 original.payer(),
@@ -119,9 +131,10 @@ class SagaModelTest {
                 original.id(),
                 original.capturedAmount(),
                 original.steps().getLast().timeMillis());
-        Request.CreateTransfer terms = new Request.CreateTransfer(
+        CreateTransfer terms = new CreateTransfer(
                 request.account(), request.key(), request.payee(), request.amount(), TIMEOUT_MILLIS, null, false, true);
-        startSaga(request, new ModelSaga(terms, started.expected(), cluster.getTimeMillis(), SCHEDULE));
+        startSaga(
+                request, new ModelSaga(terms, started.expected(), cluster.getTimeMillis(), Settings.FeeSchedule.NONE));
     }
 
     /** Different accounts use the same keys. */
@@ -139,7 +152,7 @@ class SagaModelTest {
 
     private void acceptHold(Started started, Random random) {
         long amount = 1 + random.nextLong(started.expected().terms.amount());
-        cluster.submitRequest(new Request.AcceptHold(started.id(), amount));
+        cluster.submitRequest(new AcceptHold(started.id(), amount));
         model.decideSaga(
                 started.expected(),
                 TransferState.HELD,
@@ -148,7 +161,7 @@ class SagaModelTest {
     }
 
     private void rejectHold(Started started) {
-        cluster.submitRequest(new Request.RejectHold(started.id()));
+        cluster.submitRequest(new RejectHold(started.id()));
         model.decideSaga(
                 started.expected(),
                 TransferState.HELD,
@@ -157,13 +170,16 @@ class SagaModelTest {
     }
 
     private void submitVerdict(Started started, boolean approved, boolean stale) {
-        Response response = cluster.submitRequest(
-                new Request.SubmitVerdict(started.id(), approved, cluster.getEpoch() - (stale ? 1 : 0)));
+        Response response =
+                cluster.submitRequest(new SubmitVerdict(started.id(), approved, cluster.getEpoch() - (stale ? 1 : 0)));
         if (stale) {
             assertProblem(response, ErrorCode.STALE_EPOCH);
             return;
         }
         ModelSaga saga = started.expected();
+        if (saga.resolving) {
+            return;
+        }
         model.decideSaga(
                 saga,
                 TransferState.APPROVING,
@@ -172,8 +188,8 @@ class SagaModelTest {
     }
 
     private void changeStatus(long account, AccountStatus status) {
-        cluster.submitRequest(new Request.UpdateAccount(account, status, null));
-        model.statuses.put(account, status);
+        cluster.submitRequest(new UpdateAccount(account, status, null));
+        model.setStatus(account, status);
     }
 
     private void expireSagas() {
@@ -183,7 +199,7 @@ class SagaModelTest {
 
     private void deliverMessage(int sourceShard) {
         if (cluster.deliverMessage(sourceShard)) {
-            model.deliverMessage(sourceShard);
+            model.deliverMessage(sourceShard, cluster.getTimeMillis());
         }
     }
 

@@ -3,18 +3,33 @@ package io.sagaledger.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.codec.ByteReader;
+import io.sagaledger.engine.runtime.PaymentProtocol;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Limits;
+import io.sagaledger.model.Patch;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.operation.account.CreateAccount;
+import io.sagaledger.model.operation.account.GetAccount;
+import io.sagaledger.model.operation.account.ListEntries;
+import io.sagaledger.model.operation.cluster.GetAudit;
+import io.sagaledger.model.operation.settings.CreateToken;
+import io.sagaledger.model.operation.settings.PutParticipant;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.FindTransfer;
+import io.sagaledger.model.operation.transfer.GetTransfer;
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.KeyUsage;
+import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.Sharding;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -43,7 +58,23 @@ final class TestCluster {
     }
 
     TestCluster(int entriesPerRestart) {
+        this(entriesPerRestart, true);
+    }
+
+    private TestCluster(int entriesPerRestart, boolean upgraded) {
         this.entriesPerRestart = entriesPerRestart;
+        if (upgraded) {
+            activateLevel2();
+        }
+    }
+
+    static TestCluster createAtLevel1() {
+        return new TestCluster(1, false);
+    }
+
+    void activateLevel2() {
+        IntStream.range(0, owners.size())
+                .forEach(shard -> applyEntry(shard, replica -> replica.machine.activateFeatureLevel(2)));
     }
 
     static long findAccountId(int shard, long minimumId) {
@@ -53,8 +84,8 @@ final class TestCluster {
                 .orElseThrow();
     }
 
-    static Request.CreateTransfer createRequest(String key, long payee, long amount, boolean hold) {
-        return new Request.CreateTransfer(PAYER, key, payee, amount, TIMEOUT_MILLIS, null, hold, true);
+    static CreateTransfer createRequest(String key, long payee, long amount, boolean hold) {
+        return new CreateTransfer(PAYER, key, payee, amount, TIMEOUT_MILLIS, null, hold, true);
     }
 
     static void assertProblem(Response response, ErrorCode expected) {
@@ -88,7 +119,7 @@ final class TestCluster {
 
     void expireSagas() {
         IntStream.range(0, owners.size())
-                .forEach(shard -> applyEntry(shard, replica -> replica.machine.applyExpiry(epoch, Integer.MAX_VALUE)));
+                .forEach(shard -> applyEntry(shard, replica -> replica.machine.applyTimers(epoch, Integer.MAX_VALUE)));
     }
 
     void applyEntry(int shard, Consumer<TestReplica> command) {
@@ -128,56 +159,84 @@ final class TestCluster {
         return submitRequest(Principal.OPERATOR, request);
     }
 
-    /** Returns the response after the first commit, or null for {@link Answer.Retry}. */
+    /** Returns the response, or the transfer after the first commit if the client must wait. Null means that it is submitted again. */
     Response submitRequest(Principal principal, Request request) {
-        int shard = switch (request) {
-            case Request.ForAccount forAccount -> SHARDING.getShard(forAccount.account());
-            case Request.ForTransfer forTransfer -> forTransfer.id().shard();
-            case Request.ForShard forShard -> forShard.shard();
-            default -> SHARDING.getControlShard();
-        };
+        CompletableFuture<Response> response = startRequest(principal, request);
+        if (response.isDone()) {
+            return response.join();
+        }
+        return request instanceof Request.KeyedWrite write
+                ? submitRequest(new FindTransfer(write.account(), write.key(), true))
+                : getTransfer(((Request.ForTransfer) request).id());
+    }
+
+    /** Returns the response that the client gets, which may need further commits. */
+    CompletableFuture<Response> startRequest(Principal principal, Request request) {
+        int shard = request.getShard(SHARDING);
         TestReplica owner = owners.get(shard);
-        return resolveAnswer(
-                owner,
-                switch (request) {
-                    case Request.Read read -> owner.machine.executeRead(principal, read);
-                    case Request.KeyedWrite write
-                    when isKeyUsed(owner, write) -> owner.machine.resolveRetry(principal, write);
-                    default -> applyWrite(shard, principal, (Request.Write) request);
-                });
+        if (!request.getWorkClass().isWrite()) {
+            return owner.resolveResult(owner.machine.executeRead(principal, request));
+        }
+        // At level 1 the test stands for the released owner, to which each spelling was another key.
+        boolean retry = owner.machine.getFeatureLevel() > 1
+                && request instanceof Request.KeyedWrite write
+                && isKeyUsed(owner, write);
+        return owner.resolveResult(
+                retry ? owner.machine.resolveRetry(principal, request) : applyWrite(shard, principal, request));
+    }
+
+    /** Submits {@code request}, delivers all messages, and returns the response that the client then has. */
+    Response awaitResponse(Principal principal, Request request) {
+        CompletableFuture<Response> response = startRequest(principal, request);
+        deliverAllMessages();
+        assertThat(response).isDone();
+        return response.join();
+    }
+
+    /** Executes a query at a cut, which is consistent because no shard applies anything meanwhile. */
+    Response queryCut(Request.CutQuery query) {
+        List<MachineResponse> parts = new ArrayList<>();
+        List<ByteReader> inTransit = new ArrayList<>();
+        for (int shard : query.getShards(SHARDING)) {
+            TestReplica owner = owners.get(shard);
+            parts.add(owner.resolveResult(owner.machine.captureCut(Principal.OPERATOR, query))
+                    .join());
+            for (TestReplica.SentMessage message : owner.outbox) {
+                if (owner.machine.affectsCut(query, new ByteReader(message.bytes()))) {
+                    inTransit.add(new ByteReader(message.bytes()));
+                }
+            }
+        }
+        return PaymentProtocol.INSTANCE.combineCut(query, parts, inTransit);
     }
 
     /** Submits {@code write}, delivers all messages, and returns the resulting state of its transfer. */
-    Response.Transfer runSaga(Request.Write write) {
+    Response.Transfer runSaga(Request write) {
         TransferId id = ((Response.Transfer) submitRequest(write)).id();
         deliverAllMessages();
         return getTransfer(id);
     }
 
     Settings changeSettings(Request.SettingsWrite write) {
-        Settings settings = ((Response.CurrentSettings) submitRequest(write)).settings();
-        deliverAllMessages();
-        return settings;
+        return ((Response.SettingsExcerpt) awaitResponse(Principal.OPERATOR, write)).excerpt();
     }
 
     Principal createParticipant(String name, String approvalUrl) {
-        changeSettings(new Request.PutParticipant(name, approvalUrl, "secret"));
-        return changeSettings(new Request.CreateToken(name, name + "-hash"))
-                .tokens()
-                .get(name + "-hash");
+        changeSettings(new PutParticipant(name, Patch.of(approvalUrl), "secret"));
+        return changeSettings(new CreateToken(name, name + "-hash")).tokens().get(name + "-hash");
     }
 
     void createAccount(long id, String participant, long openingBalance) {
-        assertThat(submitRequest(new Request.CreateAccount(id, "EUR", participant, openingBalance, Limits.NONE)))
+        assertThat(submitRequest(new CreateAccount(id, "EUR", participant, openingBalance, Limits.NONE)))
                 .isInstanceOf(Response.Account.class);
     }
 
     Response.Account getAccount(long id) {
-        return (Response.Account) submitRequest(new Request.GetAccount(id, true));
+        return (Response.Account) submitRequest(new GetAccount(id, true));
     }
 
     Response.Transfer getTransfer(TransferId id) {
-        return (Response.Transfer) submitRequest(new Request.GetTransfer(id, true));
+        return (Response.Transfer) submitRequest(new GetTransfer(id, true));
     }
 
     /** Returns all entries, oldest first, read in small pages. */
@@ -185,8 +244,7 @@ final class TestCluster {
         List<AccountEntry> entries = new ArrayList<>();
         long cursor = 0;
         do {
-            Response.EntryPage page =
-                    (Response.EntryPage) submitRequest(new Request.ListEntries(account, 3, cursor, true));
+            Response.EntryPage page = (Response.EntryPage) submitRequest(new ListEntries(account, 3, cursor, true));
             entries.addAll(page.entries());
             cursor = page.nextCursor();
         } while (cursor != 0);
@@ -200,52 +258,37 @@ final class TestCluster {
 
     /** Checks that running and deep totals agree and that money is conserved, and returns the total issued. */
     long auditTotals() {
-        long issued = 0;
-        long accounted = 0;
-        for (TestReplica owner : owners) {
-            Response.Audit audit = (Response.Audit) resolveAnswer(owner, owner.machine.captureAudit(false));
-            assertThat(resolveAnswer(owner, owner.machine.captureAudit(true))).isEqualTo(audit);
-            for (Response.Audit.Totals totals : audit.currencies().values()) {
-                issued += totals.issued();
-                accounted += totals.balances() + totals.openHolds();
-            }
-            for (TestReplica.SentMessage message : owner.outbox) {
-                CreditedAmount credited = owner.machine.decodeCreditedAmount(new ByteReader(message.bytes()));
-                accounted -= credited == null ? 0 : credited.amount();
-            }
-        }
-        assertThat(accounted).isEqualTo(issued);
-        return issued;
+        Response.Audit audit = (Response.Audit) queryCut(new GetAudit(false));
+        assertThat(queryCut(new GetAudit(true))).isEqualTo(audit);
+        assertThat(audit.currencies().values())
+                .allSatisfy(totals ->
+                        assertThat(totals.balances() + totals.openHolds()).isEqualTo(totals.issued()));
+        return audit.currencies().values().stream()
+                .mapToLong(Response.Audit.Totals::issued)
+                .sum();
     }
 
-    private Answer applyWrite(int shard, Principal principal, Request.Write write) {
+    private ApplyResult applyWrite(int shard, Principal principal, Request write) {
         owners.get(shard).machine.prefetchCommands(List.of(write), List.of());
-        List<Answer> answers = new ArrayList<>();
+        List<ApplyResult> answers = new ArrayList<>();
         applyEntry(shard, replica -> answers.add(replica.machine.applyWrite(principal, write, replica.isOwner())));
         return answers.getFirst();
     }
 
     private static boolean isKeyUsed(TestReplica owner, Request.KeyedWrite write) {
-        long keyHash = owner.machine.hashKey(write);
-        return owner.machine.isKeyInFlight(keyHash, write)
-                || owner.machine.isKeyInHistory(owner.history, keyHash, write);
+        KeyUsage usage = owner.machine.checkKey(owner.machine.hashKey(write), write, _ -> true);
+        return usage instanceof KeyUsage.Unknown unknown
+                ? unknown.isUsed().test(owner.history)
+                : usage == KeyUsage.Known.USED;
     }
 
-    private static Response resolveAnswer(TestReplica replica, Answer answer) {
-        return switch (answer) {
-            case Answer.Ready ready -> ready.response();
-            case Answer.Deferred deferred -> deferred.task().apply(replica.history);
-            case Answer.Retry _ -> null;
-        };
-    }
-
-    private static List<Object> describeState(SagaMachine machine) {
+    private static List<Object> describeState(PaymentMachine machine) {
         return List.of(
                 machine.getStateHash(),
                 machine.getStatistics(),
-                machine.listApprovalTasks(),
+                machine.listEndpointCalls(),
                 machine.getSettings(),
-                machine.getEnforcedSettingsVersion());
+                machine.getKeyCutoffMillis());
     }
 
     private static List<TestReplica> createReplicas(boolean owner) {

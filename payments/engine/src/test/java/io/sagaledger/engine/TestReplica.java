@@ -3,31 +3,39 @@ package io.sagaledger.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.codec.ByteReader;
-import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.Snapshot;
+import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.Response;
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.Effect;
+import io.sagaledger.replica.machine.MachineResponse;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** A state machine with its history and recorded outputs. Its key hash has four values, so most keys collide. */
-final class TestReplica implements SagaEffects {
+final class TestReplica {
     record SentMessage(int destination, byte[] bytes) {}
 
     final MemoryHistory history = new MemoryHistory();
     final ArrayDeque<SentMessage> outbox = new ArrayDeque<>();
     final List<Response.Transfer> changes = new ArrayList<>();
     final List<ApprovalTask> tasks = new ArrayList<>();
-    SagaMachine machine;
-
+    PaymentMachine machine;
     private final SagaConfig config;
     private final boolean owner;
+    private final Map<Long, List<Waiter>> waitersByKey = new HashMap<>();
+
+    private record Waiter(ApplyResult.Pending pending, CompletableFuture<Response> response) {}
 
     TestReplica(SagaConfig config, boolean owner) {
         this.config = config;
         this.owner = owner;
-        machine = new ShardMachine(createState(), history);
+        machine = new PaymentMachine(createState(), history);
     }
 
     static ArrayDeque<ByteReader> encodeChunks(Snapshot snapshot) {
@@ -36,40 +44,57 @@ final class TestReplica implements SagaEffects {
         return chunks;
     }
 
+    boolean isOwner() {
+        return owner;
+    }
+
     void restartFromSnapshot() {
         ArrayDeque<ByteReader> chunks = encodeChunks(machine.takeSnapshot());
         MachineState state = createState();
         state.restore(new ChunkReader(chunks::remove));
         assertThat(chunks).isEmpty();
-        machine = new ShardMachine(state, history);
+        machine = new PaymentMachine(state, history);
     }
 
-    @Override
-    public void sendMessage(int destinationShard, ByteWriter message) {
-        outbox.add(new SentMessage(destinationShard, message.toByteArray()));
+    /** Returns the response that a client would get, which is null if the replica would submit the request again. */
+    CompletableFuture<Response> resolveResult(ApplyResult result) {
+        return switch (result) {
+            case ApplyResult.Ready ready -> CompletableFuture.completedFuture((Response) ready.response());
+            case ApplyResult.Deferred deferred -> resolveResult(deferred.task().apply(history));
+            case ApplyResult.Resubmit _ -> CompletableFuture.completedFuture(null);
+            case ApplyResult.Pending pending -> {
+                var waiter = new Waiter(pending, new CompletableFuture<>());
+                waitersByKey
+                        .computeIfAbsent(pending.waitKey(), _ -> new ArrayList<>())
+                        .add(waiter);
+                yield waiter.response();
+            }
+        };
     }
 
-    @Override
-    public boolean isWatched(long sequence) {
-        return owner;
+    private void handleEffect(Effect effect) {
+        switch (effect) {
+            case Effect.SendMessage send ->
+                outbox.add(
+                        new SentMessage(send.destinationShard(), send.message().toByteArray()));
+            case Effect.CallEndpoint call -> tasks.add((ApprovalTask) call.call());
+            case Effect.NotifyWaiter notification ->
+                notifyWaiters(notification.waitKey(), notification.response().get());
+        }
     }
 
-    @Override
-    public void onTransferChanged(Response.Transfer transfer) {
-        changes.add(transfer);
-    }
-
-    @Override
-    public boolean isOwner() {
-        return owner;
-    }
-
-    @Override
-    public void onApprovalTask(ApprovalTask task) {
-        tasks.add(task);
+    private void notifyWaiters(long waitKey, MachineResponse change) {
+        if (change instanceof Response.Transfer transfer) {
+            changes.add(transfer);
+        }
+        for (Waiter waiter : waitersByKey.getOrDefault(waitKey, List.of())) {
+            if (waiter.pending().resolver().apply(change) instanceof Response response) {
+                waiter.response().complete(response);
+            }
+        }
     }
 
     private MachineState createState() {
-        return new MachineState(new MachineContext(config, this, (_, key) -> key.hashCode() & 3));
+        return new MachineState(config, this::handleEffect, (_, key) -> key.hashCode() & 3);
     }
 }

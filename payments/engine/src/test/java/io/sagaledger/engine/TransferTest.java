@@ -9,6 +9,7 @@ import static io.sagaledger.engine.TestCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.sagaledger.engine.state.RefundCounters;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;
@@ -20,6 +21,18 @@ import io.sagaledger.model.Settings;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.account.CreateAccount;
+import io.sagaledger.model.operation.account.Deposit;
+import io.sagaledger.model.operation.account.ListEntries;
+import io.sagaledger.model.operation.account.UpdateAccount;
+import io.sagaledger.model.operation.account.Withdraw;
+import io.sagaledger.model.operation.settings.PutFee;
+import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.CreateRefund;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.FindTransfer;
+import io.sagaledger.model.operation.transfer.ListEvents;
+import io.sagaledger.model.operation.transfer.RejectHold;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -33,7 +46,7 @@ class TransferTest {
 
     @BeforeEach
     void createAccounts() {
-        cluster.changeSettings(new Request.PutFee("EUR", new Settings.FeeSchedule(2, 100)));
+        cluster.changeSettings(new PutFee("EUR", new Settings.FeeSchedule(2, 100)));
         cluster.createAccount(PAYER, null, 1_000);
         cluster.createAccount(PAYEE, null, 0);
     }
@@ -69,18 +82,18 @@ class TransferTest {
                 cluster.runSaga(createRequest("accepted", PAYEE, 100, true)).id();
         TransferId rejected =
                 cluster.runSaga(createRequest("rejected", PAYEE, 100, true)).id();
-        cluster.submitRequest(new Request.UpdateAccount(PAYER, AccountStatus.CLOSED, null));
+        cluster.submitRequest(new UpdateAccount(PAYER, AccountStatus.CLOSED, null));
 
         assertThat(cluster.runSaga(createRequest("new", PAYEE, 1, false)).reason())
                 .isEqualTo(Reason.PAYER_CLOSED);
-        cluster.runSaga(new Request.AcceptHold(accepted, 100));
-        cluster.runSaga(new Request.RejectHold(rejected));
+        cluster.runSaga(new AcceptHold(accepted, 100));
+        cluster.runSaga(new RejectHold(rejected));
         cluster.assertBalances(PAYER, 897, 0);
         cluster.assertBalances(PAYEE, 100, 0);
         assertThat(cluster.auditTotals()).isEqualTo(1_000);
 
-        cluster.submitRequest(new Request.UpdateAccount(PAYER, AccountStatus.OPEN, null));
-        cluster.runSaga(new Request.Withdraw(PAYER, "withdrawal", 897));
+        cluster.submitRequest(new UpdateAccount(PAYER, AccountStatus.OPEN, null));
+        cluster.runSaga(new Withdraw(PAYER, "withdrawal", 897));
         cluster.assertBalances(PAYER, 0, 0);
     }
 
@@ -95,7 +108,7 @@ class TransferTest {
 
     @Test
     void compensatesCreditInAnotherCurrency() {
-        cluster.submitRequest(new Request.CreateAccount(900, "USD", null, 0, Limits.NONE));
+        cluster.submitRequest(new CreateAccount(900, "USD", null, 0, Limits.NONE));
         assertThat(cluster.runSaga(createRequest("key", 900, 100, false)).reason())
                 .isEqualTo(Reason.CURRENCY_MISMATCH);
         cluster.assertBalances(PAYER, 1_000, 0);
@@ -104,10 +117,10 @@ class TransferTest {
     @Test
     void chargesPartialCaptureUnderTheScheduleAtHoldTime() {
         TransferId id = cluster.runSaga(createRequest("key", PAYEE, 500, true)).id();
-        cluster.changeSettings(new Request.PutFee("EUR", new Settings.FeeSchedule(400, 0)));
-        assertProblem(cluster.submitRequest(new Request.AcceptHold(id, 501)), ErrorCode.INVALID_REQUEST);
+        cluster.changeSettings(new PutFee("EUR", new Settings.FeeSchedule(400, 0)));
+        assertProblem(cluster.submitRequest(new AcceptHold(id, 501)), ErrorCode.INVALID_REQUEST);
 
-        assertThat(cluster.runSaga(new Request.AcceptHold(id, 200)).fee()).isEqualTo(4);
+        assertThat(cluster.runSaga(new AcceptHold(id, 200)).fee()).isEqualTo(4);
         assertThat(cluster.listEntries(PAYER))
                 .extracting(AccountEntry::type, AccountEntry::amount, AccountEntry::transferId)
                 .containsExactly(
@@ -122,7 +135,7 @@ class TransferTest {
         TransferId id = cluster.runSaga(createRequest("key", PAYEE, 500, true)).id();
         cluster.advanceTime(TIMEOUT_MILLIS);
         for (int attempt = 0; attempt < 3; attempt++) {
-            assertThat(cluster.runSaga(new Request.AcceptHold(id, 0)).reason()).isEqualTo(Reason.EXPIRED);
+            assertThat(cluster.runSaga(new AcceptHold(id, 0)).reason()).isEqualTo(Reason.EXPIRED);
         }
         cluster.expireSagas();
         assertThat(cluster.listEntries(PAYEE)).isEmpty();
@@ -133,17 +146,17 @@ class TransferTest {
     @Test
     void expiresHoldsWithOneDeadlineInBatchesAfterTakeoverAndNeverEarly() {
         IntStream.range(0, 300).forEach(index -> cluster.submitRequest(createRequest("key" + index, PAYEE, 1, true)));
-        SagaMachine machine = cluster.getOwner(0).machine;
+        PaymentMachine machine = cluster.getOwner(0).machine;
         cluster.advanceTime(TIMEOUT_MILLIS - 1);
         cluster.changeOwners();
         cluster.expireSagas();
-        assertThat(machine.getNextDeadlineMillis()).isEqualTo(cluster.getTimeMillis() + 1);
+        assertThat(machine.getNextTimerMillis()).isEqualTo(cluster.getTimeMillis() + 1);
 
         cluster.advanceTime(1);
-        cluster.applyEntry(0, replica -> replica.machine.applyExpiry(1, 100));
+        cluster.applyEntry(0, replica -> replica.machine.applyTimers(1, 100));
         assertThat(machine.getInFlightCount()).isEqualTo(300);
         assertThat(machine.getStatistics().fencedDecisions()).isEqualTo(1);
-        cluster.applyEntry(0, replica -> replica.machine.applyExpiry(2, 100));
+        cluster.applyEntry(0, replica -> replica.machine.applyTimers(2, 100));
         assertThat(machine.getInFlightCount()).isEqualTo(200);
         cluster.expireSagas();
         cluster.assertBalances(PAYER, 1_000, 0);
@@ -152,9 +165,9 @@ class TransferTest {
     @Test
     void refusesDecisionOnPlainOrUnknownTransfer() {
         TransferId id = cluster.runSaga(createRequest("key", PAYEE, 1, false)).id();
-        assertProblem(cluster.submitRequest(new Request.RejectHold(id)), ErrorCode.INVALID_STATE);
+        assertProblem(cluster.submitRequest(new RejectHold(id)), ErrorCode.INVALID_STATE);
         assertProblem(
-                cluster.submitRequest(new Request.AcceptHold(new TransferId(0, 99, id.keyHash()), 0)),
+                cluster.submitRequest(new AcceptHold(new TransferId(0, 99, id.keyHash()), 0)),
                 ErrorCode.TRANSFER_NOT_FOUND);
     }
 
@@ -163,28 +176,27 @@ class TransferTest {
     void comparesEveryFieldOfRetry(boolean hold) {
         String key = "k".repeat(255);
         Response.Transfer original =
-                cluster.runSaga(new Request.CreateTransfer(PAYER, key, PAYEE, 5, 900, "invoice", hold, true));
+                cluster.runSaga(new CreateTransfer(PAYER, key, PAYEE, 5, 900, "invoice", hold, true));
         cluster.advanceTime(1);
-        assertThat(cluster.submitRequest(new Request.CreateTransfer(PAYER, key, PAYEE, 5, 900, "invoice", hold, false)))
+        assertThat(cluster.submitRequest(new CreateTransfer(PAYER, key, PAYEE, 5, 900, "invoice", hold, false)))
                 .isEqualTo(original);
-        assertThat(cluster.submitRequest(new Request.FindTransfer(PAYER, key, true)))
-                .isEqualTo(original);
+        assertThat(cluster.submitRequest(new FindTransfer(PAYER, key, true))).isEqualTo(original);
         for (Request changed : List.of(
-                new Request.CreateTransfer(PAYER, key, 900, 5, 900, "invoice", hold, true),
-                new Request.CreateTransfer(PAYER, key, PAYEE, 6, 900, "invoice", hold, true),
-                new Request.CreateTransfer(PAYER, key, PAYEE, 5, 901, "invoice", hold, true),
-                new Request.CreateTransfer(PAYER, key, PAYEE, 5, 900, null, hold, true),
-                new Request.CreateTransfer(PAYER, key, PAYEE, 5, 900, "invoice", !hold, true),
-                new Request.CreateRefund(PAYER, key, PAYEE, 5, original.id(), 5, cluster.getTimeMillis()),
-                new Request.Deposit(PAYER, key, 5),
-                new Request.Withdraw(PAYER, key, 5))) {
+                new CreateTransfer(PAYER, key, 900, 5, 900, "invoice", hold, true),
+                new CreateTransfer(PAYER, key, PAYEE, 6, 900, "invoice", hold, true),
+                new CreateTransfer(PAYER, key, PAYEE, 5, 901, "invoice", hold, true),
+                new CreateTransfer(PAYER, key, PAYEE, 5, 900, null, hold, true),
+                new CreateTransfer(PAYER, key, PAYEE, 5, 900, "invoice", !hold, true),
+                new CreateRefund(PAYER, key, PAYEE, 5, original.id(), 5, cluster.getTimeMillis()),
+                new Deposit(PAYER, key, 5),
+                new Withdraw(PAYER, key, 5))) {
             assertProblem(cluster.submitRequest(changed), ErrorCode.IDEMPOTENCY_KEY_REUSED);
         }
     }
 
     @Test
     void neverRefundsAgainAfterTheCounterIsEvicted() {
-        cluster.submitRequest(new Request.Deposit(PAYEE, "deposit", 1_000));
+        cluster.submitRequest(new Deposit(PAYEE, "deposit", 1_000));
         Response.Transfer old = cluster.runSaga(createRequest("old", PAYEE, 100, false));
         assertThat(cluster.runSaga(createFullRefund("first", old)).state()).isEqualTo(TransferState.COMPLETED);
         cluster.advanceTime(Duration.ofDays(RefundCounters.REFUND_WINDOW_DAYS).toMillis() - 1);
@@ -202,7 +214,7 @@ class TransferTest {
         cluster.runSaga(createRequest("key", SAME_SHARD_PAYEE, 100, false));
         int pageCount = 0;
         for (long cursor = -2; cursor < 300; cursor++) {
-            Response response = cluster.submitRequest(new Request.ListEntries(PAYER, 10, cursor, true));
+            Response response = cluster.submitRequest(new ListEntries(PAYER, 10, cursor, true));
             if (response instanceof Response.EntryPage) {
                 pageCount++;
             } else {
@@ -219,7 +231,7 @@ class TransferTest {
         Response.EventPage page = listEvents(0);
         assertThat(page.transfers()).containsExactly(first);
         assertThat(listEvents(page.nextOffset()).transfers()).containsExactly(second);
-        assertProblem(cluster.submitRequest(new Request.ListEvents(0, 2, 1, true)), ErrorCode.INVALID_REQUEST);
+        assertProblem(cluster.submitRequest(new ListEvents(0, 2, 1, true)), ErrorCode.INVALID_REQUEST);
 
         long endOffset = listEvents(-1).nextOffset();
         cluster.getOwner(0).history.dropAllRecords();
@@ -228,17 +240,16 @@ class TransferTest {
         assertThat(cluster.listEntries(PAYER))
                 .extracting(AccountEntry::sequence)
                 .containsExactly(4L, 5L);
-        assertProblem(
-                cluster.submitRequest(new Request.ListEvents(0, page.nextOffset(), 1, true)), ErrorCode.CURSOR_EXPIRED);
-        assertProblem(cluster.submitRequest(new Request.ListEntries(PAYER, 1, 1, true)), ErrorCode.CURSOR_EXPIRED);
+        assertProblem(cluster.submitRequest(new ListEvents(0, page.nextOffset(), 1, true)), ErrorCode.CURSOR_EXPIRED);
+        assertProblem(cluster.submitRequest(new ListEntries(PAYER, 1, 1, true)), ErrorCode.CURSOR_EXPIRED);
     }
 
     private Response.EventPage listEvents(long offset) {
-        return (Response.EventPage) cluster.submitRequest(new Request.ListEvents(0, offset, 1, true));
+        return (Response.EventPage) cluster.submitRequest(new ListEvents(0, offset, 1, true));
     }
 
-    private static Request.CreateRefund createFullRefund(String key, Response.Transfer original) {
-        return new Request.CreateRefund(
+    private static CreateRefund createFullRefund(String key, Response.Transfer original) {
+        return new CreateRefund(
                 PAYEE,
                 key,
                 PAYER,

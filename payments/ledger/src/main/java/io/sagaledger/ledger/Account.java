@@ -37,8 +37,6 @@ public final class Account {
     /** Usage saturates here, far above any limit, because an unlimited account can turn over any sum in a day. */
     private static final long MAX_DAILY_USAGE = 1L << 62;
 
-    private static final AccountStatus[] STATUSES = AccountStatus.values();
-
     private final Row row;
     private final ProfilePool profiles;
     private AccountProfile profile;
@@ -90,7 +88,7 @@ public final class Account {
     }
 
     public AccountStatus getStatus() {
-        return STATUSES[(int) ((row.get(ATTRIBUTES) & STATUS_MASK) >>> STATUS_SHIFT)];
+        return AccountStatus.CODES.get((int) ((row.get(ATTRIBUTES) & STATUS_MASK) >>> STATUS_SHIFT));
     }
 
     /** Returns whether the operator froze or closed the account, so that only the operator may change its status. */
@@ -105,12 +103,17 @@ public final class Account {
     public void setStatus(AccountStatus status, boolean lockedByOperator) {
         setAttributes(
                 STATUS_MASK | OPERATOR_LOCK,
-                ((long) status.ordinal() << STATUS_SHIFT) | (lockedByOperator ? OPERATOR_LOCK : 0));
+                ((long) status.getCode() << STATUS_SHIFT) | (lockedByOperator ? OPERATOR_LOCK : 0));
     }
 
-    public void setLimits(Limits limits) {
+    public Limits getOperatorLimits() {
+        return profile.operatorLimits();
+    }
+
+    public void setLimits(Limits limits, boolean byOperator) {
         profiles.releaseIndex(getProfileIndex(row));
-        profile = new AccountProfile(profile.currency(), profile.participantId(), limits);
+        profile = new AccountProfile(
+                profile.currency(), profile.participantId(), limits, byOperator ? limits : profile.operatorLimits());
         setAttributes(PROFILE_MASK, profiles.acquireIndex(profile));
     }
 
@@ -121,12 +124,14 @@ public final class Account {
     }
 
     /** Returns why {@code amount} cannot be debited, or null if it can. */
-    public @Nullable Reason checkDebit(long amount) {
-        return switch (getStatus()) {
-            case FROZEN -> Reason.PAYER_FROZEN;
-            case CLOSED -> Reason.PAYER_CLOSED;
-            case OPEN -> amount > getBalance() ? Reason.INSUFFICIENT_FUNDS : null;
-        };
+    public @Nullable Reason checkDebit(long amount, boolean ignoreFreeze) {
+        if (getStatus() == AccountStatus.CLOSED) {
+            return Reason.PAYER_CLOSED;
+        }
+        if (getStatus() == AccountStatus.FROZEN && !ignoreFreeze) {
+            return Reason.PAYER_FROZEN;
+        }
+        return amount > getBalance() ? Reason.INSUFFICIENT_FUNDS : null;
     }
 
     /** Returns why an amount in {@code currency} cannot be credited, or null if it can. */

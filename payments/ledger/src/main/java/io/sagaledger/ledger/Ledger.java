@@ -27,6 +27,14 @@ public final class Ledger {
     private final List<CurrencyTotals> currencies = new ArrayList<>();
     private final Map<String, CurrencyTotals> currenciesByCode = new HashMap<>();
 
+    /** Reads the operator's limits that follow the {@code limits} of a stored account. */
+    @FunctionalInterface
+    public interface OperatorLimitsReader {
+        OperatorLimitsReader CURRENT = (reader, _) -> Limits.readFrom(reader);
+
+        Limits readLimits(ByteReader reader, Limits limits);
+    }
+
     public int getAccountCount() {
         return accounts.size();
     }
@@ -51,8 +59,10 @@ public final class Ledger {
     }
 
     /** Creates an open, empty account with an unused {@code id}. The caller deposits {@code openingBalance}. */
-    public Account createAccount(long id, String currency, int participantId, Limits limits, long openingBalance) {
-        AccountProfile profile = new AccountProfile(getTotals(currency), participantId, limits);
+    public Account createAccount(
+            long id, String currency, int participantId, Limits limits, boolean limitsByOperator, long openingBalance) {
+        AccountProfile profile =
+                new AccountProfile(getTotals(currency), participantId, limits, limitsByOperator ? limits : Limits.NONE);
         return Account.initializeRow(
                 accounts.findOrInsert(id), profiles, profile, creationTerms.createHandle(openingBalance, limits));
     }
@@ -68,6 +78,20 @@ public final class Ledger {
 
     public String getCurrencyCode(int index) {
         return currencies.get(index).code;
+    }
+
+    public long getAccruedFees(String currency) {
+        CurrencyTotals totals = currenciesByCode.get(currency);
+        return totals == null ? 0 : totals.feeAccountBalance;
+    }
+
+    /** Empties the fee account of {@code currency}, and returns what it held. */
+    public long withdrawAccruedFees(String currency) {
+        long amount = getAccruedFees(currency);
+        if (amount > 0) {
+            getTotals(currency).feeAccountBalance = 0;
+        }
+        return amount;
     }
 
     /** Returns the running totals by currency. */
@@ -90,12 +114,12 @@ public final class Ledger {
     }
 
     /** Loads a snapshot into this empty ledger. */
-    public void restore(ChunkReader chunks) {
+    public void restore(ChunkReader chunks, OperatorLimitsReader operatorLimitsReader) {
         ByteReader reader = chunks.beginItem();
         for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
             getTotals(reader.readString()).readAmounts(reader);
         }
-        profiles.restore(chunks, currencies);
+        profiles.restore(chunks, currencies, operatorLimitsReader);
         creationTerms.restore(chunks);
         accounts.restore(chunks);
     }

@@ -7,7 +7,7 @@ public final class Money {
     /** The greatest amount, and the cap on a currency's total issued: the greatest integer that is safe in JSON. */
     public static final long MAX_AMOUNT = (1L << 53) - 1;
 
-    public static final int BASIS_POINTS_PER_UNIT = 10_000;
+    private static final int BASIS_POINTS_PER_UNIT = Settings.FeeSchedule.BASIS_POINTS_PER_UNIT;
 
     private Money() {}
 

@@ -54,11 +54,12 @@ final class ProfilePool {
         };
     }
 
-    void restore(ChunkReader chunks, List<CurrencyTotals> currencies) {
+    void restore(
+            ChunkReader chunks, List<CurrencyTotals> currencies, Ledger.OperatorLimitsReader operatorLimitsReader) {
         int profileCount = chunks.beginItem().readVarInt();
         for (int index = 0; index < profileCount; index++) {
             ByteReader reader = chunks.beginItem();
-            profiles.add(AccountProfile.readFrom(reader, currencies));
+            profiles.add(AccountProfile.readFrom(reader, currencies, operatorLimitsReader));
             referenceCounts.add(reader.readVarInt());
             if (referenceCounts.get(index) == 0) {
                 freeIndexes.add(index);

@@ -38,7 +38,7 @@ class LedgerTest {
 
     @Test
     void doesNotRestoreUsageOfThePreviousDay() {
-        Account account = ledger.createAccount(1, "EUR", 0, new Limits(0, 100), 0);
+        Account account = ledger.createAccount(1, "EUR", 0, new Limits(0, 100), false, 0);
         account.addDailyUsage(100, MIDNIGHT_MILLIS - 1);
         assertThat(account.exceedsLimits(1, MIDNIGHT_MILLIS - 1)).isTrue();
         assertThat(account.exceedsLimits(100, MIDNIGHT_MILLIS)).isFalse();
@@ -50,20 +50,20 @@ class LedgerTest {
 
     @Test
     void saturatesDailyUsage() {
-        Account account = ledger.createAccount(1, "EUR", 0, Limits.NONE, 0);
+        Account account = ledger.createAccount(1, "EUR", 0, Limits.NONE, false, 0);
         for (int count = 0; count < 1_500; count++) {
             account.addDailyUsage(Money.MAX_AMOUNT, MIDNIGHT_MILLIS);
         }
-        account.setLimits(new Limits(0, Money.MAX_AMOUNT));
+        account.setLimits(new Limits(0, Money.MAX_AMOUNT), false);
         assertThat(account.exceedsLimits(1, MIDNIGHT_MILLIS)).isTrue();
     }
 
     @Test
     void changesLimitsOfOnlyOneAccountWithSharedProfile() {
-        ledger.createAccount(1, "EUR", 0, new Limits(5, 0), 0);
-        ledger.createAccount(2, "EUR", 0, new Limits(5, 0), 0).setLimits(new Limits(6, 0));
-        ledger.getAccount(2).setLimits(new Limits(7, 0));
-        ledger.createAccount(3, "EUR", 0, new Limits(6, 0), 0);
+        ledger.createAccount(1, "EUR", 0, new Limits(5, 0), false, 0);
+        ledger.createAccount(2, "EUR", 0, new Limits(5, 0), false, 0).setLimits(new Limits(6, 0), false);
+        ledger.getAccount(2).setLimits(new Limits(7, 0), false);
+        ledger.createAccount(3, "EUR", 0, new Limits(6, 0), false, 0);
         assertThat(LongStream.of(1, 2, 3)
                         .map(id -> ledger.getAccount(id).toResponse().limits().perTransfer()))
                 .containsExactly(5L, 7L, 6L);
@@ -72,7 +72,7 @@ class LedgerTest {
     @ParameterizedTest
     @ValueSource(longs = {29, 30, 31})
     void deepAuditSumsHoldRecordsAndIgnoresLaterDeposits(long recordedHold) {
-        Account account = ledger.createAccount(1, "EUR", 0, Limits.NONE, 0);
+        Account account = ledger.createAccount(1, "EUR", 0, Limits.NONE, false, 0);
         account.depositFunds(100);
         account.holdFunds(30);
         DeepAudit audit = ledger.captureDeepAudit();
@@ -83,7 +83,7 @@ class LedgerTest {
 
     @Test
     void throwsInsteadOfOverdrawing() {
-        Account account = ledger.createAccount(1, "EUR", 0, Limits.NONE, 0);
+        Account account = ledger.createAccount(1, "EUR", 0, Limits.NONE, false, 0);
         assertThatThrownBy(() -> account.holdFunds(1)).isInstanceOf(IllegalStateException.class);
     }
 }

@@ -1,5 +1,7 @@
 package io.sagaledger.model;
 
+import io.sagaledger.codec.CodeTable;
+import io.sagaledger.codec.Coded;
 import org.jspecify.annotations.Nullable;
 
 /** One change of an account, with the balances after it. Only an opening entry has no transfer. */
@@ -11,13 +13,26 @@ public record AccountEntry(
         long balance,
         long held,
         long timeMillis) {
-    public enum Type {
-        OPENING,
-        DEPOSIT,
-        WITHDRAWAL,
-        HOLD,
-        RELEASE,
-        CREDIT,
-        SETTLE
+    public enum Type implements Coded {
+        OPENING(0),
+        DEPOSIT(1),
+        WITHDRAWAL(2),
+        HOLD(3),
+        RELEASE(4),
+        CREDIT(5),
+        SETTLE(6);
+
+        public static final CodeTable<Type> CODES = CodeTable.of(Type.class);
+
+        private final int code;
+
+        Type(int code) {
+            this.code = code;
+        }
+
+        @Override
+        public int getCode() {
+            return code;
+        }
     }
 }

@@ -1,32 +1,43 @@
 package io.sagaledger.model;
 
+import io.sagaledger.codec.CodeTable;
+import io.sagaledger.codec.Coded;
 import java.util.Locale;
 
 /** The stable error codes that shards and routers answer with. */
-public enum ErrorCode {
-    INVALID_REQUEST(400),
-    UNAUTHORIZED(401),
-    FORBIDDEN(403),
-    ACCOUNT_NOT_FOUND(404),
-    TRANSFER_NOT_FOUND(404),
-    PARTICIPANT_NOT_FOUND(404),
-    TOKEN_NOT_FOUND(404),
-    ACCOUNT_EXISTS(409),
-    INVALID_STATE(409),
-    STALE_EPOCH(409),
-    CONFLICT(409),
-    CURSOR_EXPIRED(410),
-    IDEMPOTENCY_KEY_REUSED(422),
+public enum ErrorCode implements Coded {
+    INVALID_REQUEST(0, 400),
+    UNAUTHORIZED(1, 401),
+    FORBIDDEN(2, 403),
+    ACCOUNT_NOT_FOUND(3, 404),
+    TRANSFER_NOT_FOUND(4, 404),
+    PARTICIPANT_NOT_FOUND(5, 404),
+    TOKEN_NOT_FOUND(6, 404),
+    ACCOUNT_EXISTS(7, 409),
+    INVALID_STATE(8, 409),
+    STALE_EPOCH(9, 409),
+    CONFLICT(10, 409),
+    CURSOR_EXPIRED(11, 410),
+    IDEMPOTENCY_KEY_REUSED(12, 422),
     /** The attempt has no effect, ever. */
-    OVERLOADED(429),
+    OVERLOADED(13, 429),
     /** The attempt has no effect, ever. */
-    NO_QUORUM(503),
-    OUTCOME_UNKNOWN(504);
+    NO_QUORUM(14, 503),
+    OUTCOME_UNKNOWN(15, 504);
 
+    public static final CodeTable<ErrorCode> CODES = CodeTable.of(ErrorCode.class);
+
+    private final int code;
     private final int httpStatus;
 
-    ErrorCode(int httpStatus) {
+    ErrorCode(int code, int httpStatus) {
+        this.code = code;
         this.httpStatus = httpStatus;
+    }
+
+    @Override
+    public int getCode() {
+        return code;
     }
 
     public int getHttpStatus() {

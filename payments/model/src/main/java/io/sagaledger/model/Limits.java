@@ -8,6 +8,15 @@ public record Limits(long perTransfer, long daily) {
     public static final long UNLIMITED = 0;
     public static final Limits NONE = new Limits(UNLIMITED, UNLIMITED);
 
+    /** Returns whether neither limit is looser than that of {@code ceiling}. */
+    public boolean isWithin(Limits ceiling) {
+        return isWithin(perTransfer, ceiling.perTransfer) && isWithin(daily, ceiling.daily);
+    }
+
+    private static boolean isWithin(long limit, long ceiling) {
+        return ceiling == UNLIMITED || (limit != UNLIMITED && limit <= ceiling);
+    }
+
     public void writeTo(ByteWriter writer) {
         writer.writeVarLong(perTransfer);
         writer.writeVarLong(daily);

@@ -1,17 +1,33 @@
 package io.sagaledger.model;
 
+import io.sagaledger.codec.CodeTable;
+import io.sagaledger.codec.Coded;
+
 /** Why a saga was compensated. */
-public enum Reason {
-    INSUFFICIENT_FUNDS,
-    LIMIT_EXCEEDED,
-    PAYER_FROZEN,
-    PAYER_CLOSED,
-    PAYEE_NOT_FOUND,
-    PAYEE_CLOSED,
-    CURRENCY_MISMATCH,
-    DECLINED,
-    REJECTED,
-    EXPIRED,
-    REFUND_EXCEEDS_CAPTURED,
-    ISSUANCE_LIMIT_EXCEEDED
+public enum Reason implements Coded {
+    INSUFFICIENT_FUNDS(0),
+    LIMIT_EXCEEDED(1),
+    PAYER_FROZEN(2),
+    PAYER_CLOSED(3),
+    PAYEE_NOT_FOUND(4),
+    PAYEE_CLOSED(5),
+    CURRENCY_MISMATCH(6),
+    DECLINED(7),
+    REJECTED(8),
+    EXPIRED(9),
+    REFUND_EXCEEDS_CAPTURED(10),
+    ISSUANCE_LIMIT_EXCEEDED(11);
+
+    public static final CodeTable<Reason> CODES = CodeTable.of(Reason.class);
+
+    private final int code;
+
+    Reason(int code) {
+        this.code = code;
+    }
+
+    @Override
+    public int getCode() {
+        return code;
+    }
 }

@@ -1,206 +1,111 @@
 package io.sagaledger.model;
 
+
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.replica.machine.CutRequest;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.Sharding;
 import io.sagaledger.replica.machine.WorkClass;
-import java.util.Arrays;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** An operation that a gateway has parsed and validated. */
-public sealed interface Request extends MachineRequest {
+/** A parsed and validated operation. Its {@link OperationSpec} tells every layer how to handle it. */
+public interface Request extends MachineRequest {
+    OperationSpec<?> getSpec();
+
+    /** Writes what the spec's decoder reads. */
+    void writeFields(ByteWriter writer);
+
     @Override
     default WorkClass getWorkClass() {
-        return switch (this) {
-            case SettingsWrite _ -> WorkClass.CONTROL_WRITE;
-            case Write write -> write instanceof ForTransfer ? WorkClass.DECISION : WorkClass.NEW_WRITE;
-            case Read _ -> WorkClass.READ;
-            case GetAccounts _ -> WorkClass.CUT;
-            case GetAudit _ -> WorkClass.CONTROL_CUT;
-            case GetStatus _ -> WorkClass.CONTROL_READ;
-        };
+        return getSpec().workClass();
     }
 
     @Override
     default Idempotency getIdempotency() {
-        return switch (this) {
-            case KeyedWrite _ -> Idempotency.KEYED;
-            case UpdateAccount _, SettingsWrite _ -> Idempotency.NONE;
-            default -> Idempotency.NATURAL;
-        };
+        return getSpec().idempotency();
     }
 
     @Override
     default int getShard(Sharding sharding) {
-        return switch (this) {
-            case ForAccount forAccount -> sharding.getShard(forAccount.account());
-            case ForTransfer forTransfer -> forTransfer.id().shard();
-            case ForShard forShard -> forShard.shard();
-            default -> sharding.getControlShard();
-        };
+        return getSpec().shardKey().getShard(this, sharding);
     }
 
     @Override
     default void writeTo(ByteWriter writer) {
-        RequestCodec.writeRequest(this, writer);
-    }
-
-    /** A request that goes through the log. */
-    sealed interface Write extends Request {}
-
-    /** A request that changes no account or transfer. */
-    sealed interface Read extends Request {
-        /** Returns whether the read must reflect every previously acknowledged write. */
-        @Override
-        boolean confirmed();
+        int bodyStart = writer.beginRecord(getSpec().code());
+        writeFields(writer);
+        writer.endRecord(bodyStart);
     }
 
     /** Executes on the shard of an account. */
-    sealed interface ForAccount extends Request {
+    interface ForAccount extends Request {
         long account();
+
+        /** Returns the name that {@link #account} has in the public request. */
+        default Field getAccountField() {
+            return Field.ID;
+        }
     }
 
     /** Executes on the shard of a transfer. */
-    sealed interface ForTransfer extends Request {
+    interface ForTransfer extends Request {
         TransferId id();
     }
 
     /** Executes on an explicit shard. */
-    sealed interface ForShard extends Request {
+    interface ForShard extends Request {
         int shard();
     }
 
-    /** A write with an idempotency key, which is scoped to {@code account()}. */
-    sealed interface KeyedWrite extends Write, ForAccount {
+    /** Names a key in the scope of {@code account()}. */
+    interface ForKey extends ForAccount {
+        /** Returns the key in the syntax of the header; see {@link IdempotencyKeys}. */
         String key();
     }
 
-    /** Executes on the control shard, and is answered when every shard enforces it. */
-    sealed interface SettingsWrite extends Write {}
+    /** A write that creates a transfer once per key. */
+    interface KeyedWrite extends ForKey {
+        /** Returns whether this request is a retry of the one that created {@code original}, which has the same key. */
+        boolean isRetryOf(Response.Transfer original);
 
-    /** Creates an account; {@code participant} is null for the caller's own. */
-    record CreateAccount(
-            long account, String currency, @Nullable String participant, long openingBalance, Limits limits)
-            implements Write, ForAccount {}
-
-    record UpdateAccount(
-            long account,
-            @Nullable AccountStatus status,
-            @Nullable Limits limits) implements Write, ForAccount {}
-
-    record Deposit(long account, String key, long amount) implements KeyedWrite {}
-
-    record Withdraw(long account, String key, long amount) implements KeyedWrite {}
-
-    /**
-     * Starts a saga that debits {@code account}.
-     *
-     * @param hold whether the saga stops before the credit until it is decided
-     * @param waitForOutcome false to answer after the first commit; not compared on a retry
-     */
-    record CreateTransfer(
-            long account,
-            String key,
-            long payee,
-            long amount,
-            long timeoutMillis,
-            @Nullable String reference,
-            boolean hold,
-            boolean waitForOutcome)
-            implements KeyedWrite {}
-
-    /** Starts a saga from the original payee {@code account}. The gateway copies the fields of the completed original. */
-    record CreateRefund(
-            long account,
-            String key,
-            long payee,
-            long amount,
-            TransferId original,
-            long originalCapturedAmount,
-            long originalFinishedAtMillis)
-            implements KeyedWrite {}
-
-    /** Accepts a hold; {@code amount} 0 captures all of it. The gateway has checked that the caller holds the payee. */
-    record AcceptHold(TransferId id, long amount) implements Write, ForTransfer {}
-
-    /** Rejects a hold. The gateway has checked that the caller holds the payee. */
-    record RejectHold(TransferId id) implements Write, ForTransfer {}
-
-    record SubmitVerdict(TransferId id, boolean approved, long epoch) implements Write, ForTransfer {}
-
-    /** Records that an endpoint received a cancel notice, unless {@code epoch} is stale. Only an owner logs it. */
-    record RecordCancelDelivered(TransferId id, long epoch) implements Write, ForTransfer {}
-
-    /** Creates or updates a participant. An existing participant keeps its signing secret. */
-    record PutParticipant(String name, @Nullable String approvalUrl, String signingSecret) implements SettingsWrite {
-        /** Omits the signing secret, and the URL, which can contain a credential. */
-        @Override
-        public String toString() {
-            return "PutParticipant[name=%s]".formatted(name);
+        /** Returns whether the caller's wait ends when its transfer has {@code state}. */
+        default boolean isAnsweredIn(TransferState state) {
+            return state.isTerminal();
         }
     }
 
-    record CreateToken(String participant, String tokenHash) implements SettingsWrite {}
-
-    record RevokeToken(String participant, int tokenId) implements SettingsWrite {}
-
-    record PutFee(String currency, Settings.FeeSchedule schedule) implements SettingsWrite {}
-
-    /** Sets a property if its value is {@code expectedValue}, and answers {@code CONFLICT} otherwise. */
-    record PutProperty(String name, @Nullable String expectedValue, String value) implements SettingsWrite {}
-
-    record GetAccount(long account, boolean confirmed) implements Read, ForAccount {}
-
-    /** Lists entries, newest first, from {@code cursor}, or from the newest if it is 0. The cursor is untrusted. */
-    record ListEntries(long account, int limit, long cursor, boolean confirmed) implements Read, ForAccount {}
-
-    /** Reads a transfer for any valid principal; the gateway decides whether the caller may see it. */
-    record GetTransfer(TransferId id, boolean confirmed) implements Read, ForTransfer {}
-
-    record FindTransfer(long account, String key, boolean confirmed) implements Read, ForAccount {}
-
-    /** Lists terminal transfers in log order from the untrusted history {@code offset}; 0 is the oldest retained. */
-    record ListEvents(int shard, long offset, int limit, boolean confirmed) implements Read, ForShard {
-        public static final long END_OF_HISTORY = -1;
-
-        /** Returns a confirmed read whose page is empty, with the end of the history as its next offset. */
-        public static ListEvents createEndQuery(int shard) {
-            return new ListEvents(shard, END_OF_HISTORY, 1, true);
-        }
+    /** Starts a saga from {@code account()} to {@code payee()}. */
+    interface Payment extends KeyedWrite {
+        long payee();
     }
 
-    /** Reads the account of {@code shard} from which a refund of {@code original} was requested. For the operator only. */
-    record FindRefundPayer(int shard, TransferId original, boolean confirmed) implements Read, ForShard {}
-
-    /** Reads the control shard's settings. */
-    record GetSettings(boolean confirmed) implements Read {}
-
-    /** Reads accounts of any shards at one consistent cut. */
-    record GetAccounts(long[] accounts) implements Request, CutRequest {
-        @Override
-        public Set<Integer> getShards(Sharding sharding) {
-            return Arrays.stream(accounts).mapToObj(sharding::getShard).collect(Collectors.toSet());
+    /** Executes on the control shard and then on every other, and is answered when all of them enforce it. */
+    interface SettingsWrite extends Request {
+        /** Returns why the control shard refuses this write, or null. {@code issuedTokens} maps token ids to participant ids. */
+        default Response.@Nullable Problem findProblem(Settings settings, Map<Integer, Integer> issuedTokens) {
+            return null;
         }
+
+        /** Returns {@code settings} with this change. Its version is already that of the change. */
+        Settings applyTo(Settings settings);
+
+        /** Returns the part of the changed {@code settings} that answers this write. */
+        Settings selectExcerpt(Settings settings);
     }
 
-    /** Sums all shards at one consistent cut. */
-    record GetAudit(boolean deep) implements Request, CutRequest {
+    /** Executes on several shards at one consistent cut. */
+    interface CutQuery extends Request, CutRequest {
         @Override
-        public Set<Integer> getShards(Sharding sharding) {
-            return IntStream.range(0, sharding.shardCount()).boxed().collect(Collectors.toSet());
-        }
-
-        @Override
-        public boolean capturesSnapshot() {
-            return deep;
+        default Set<Integer> getShards(Sharding sharding) {
+            return IntStream.range(0, sharding.shardCount()).boxed().collect(Collectors.toCollection(TreeSet::new));
         }
     }
-
-    /** Collects the status of this site's replicas. Needs no quorum. */
-    record GetStatus() implements Request {}
 }

@@ -3,12 +3,13 @@ package io.sagaledger.model;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.replica.machine.MachineResponse;
+import io.sagaledger.replica.machine.Principal;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The result of a {@link Request}. */
-public sealed interface Response extends MachineResponse {
+public sealed interface Response extends MachineResponse, View {
     @Override
     default boolean isProblem() {
         return this instanceof Problem;
@@ -42,7 +43,7 @@ public sealed interface Response extends MachineResponse {
             implements Response {}
 
     /**
-     * A saga, or a deposit ({@code payer} 0) or withdrawal ({@code payee} 0).
+     * A saga, a deposit or fee sweep ({@code payer} 0), or withdrawal ({@code payee} 0).
      *
      * @param payeeParticipantId -1 until the payee's shard has reported it
      */
@@ -64,20 +65,42 @@ public sealed interface Response extends MachineResponse {
             @Nullable String reference,
             @Nullable TransferId refundOf,
             List<Step> steps)
-            implements Response {}
+            implements Response {
+        public static final int UNKNOWN_PARTICIPANT = -1;
+
+        public boolean isVisibleTo(Principal principal) {
+            return principal.isOperator()
+                    || kind.isVisibleTo(
+                            principal,
+                            payerParticipantId,
+                            payeeParticipantId,
+                            steps.stream().anyMatch(step -> step.name() == Step.Name.CREDIT));
+        }
+    }
 
     /** A page of entries; {@code nextCursor} is 0 after the oldest retained entry. */
     record EntryPage(List<AccountEntry> entries, long nextCursor) implements Response {}
 
     record EventPage(List<Transfer> transfers, long nextOffset) implements Response {}
 
-    /** Answers settings reads and writes. */
+    /** A page of open holds; {@code nextCursor} is 0 after the last. */
+    record HoldPage(List<Transfer> holds, long nextCursor) implements Response {}
+
     record CurrentSettings(Settings settings) implements Response {}
+
+    /** The version of the settings, with only the part that a request changed or asked for. */
+    record SettingsExcerpt(Settings excerpt) implements Response {}
+
+    record AccruedFees(String currency, long amount) implements Response {}
 
     record Accounts(List<Account> accounts) implements Response {}
 
     record Audit(Map<String, Totals> currencies, long inFlight) implements Response {
-        public record Totals(long issued, long balances, long openHolds) {}
+        public record Totals(long issued, long balances, long openHolds) {
+            public Totals plus(Totals other) {
+                return new Totals(issued + other.issued, balances + other.balances, openHolds + other.openHolds);
+            }
+        }
     }
 
     /** The replicas of this site that answered. */

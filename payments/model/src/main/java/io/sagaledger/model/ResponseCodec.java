@@ -5,7 +5,7 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.replica.ShardStatus;
 
-/** The binary form of a {@link Response} in frames: a type tag, then the components in order. */
+/** The binary form of a {@link Response} in frames: a type code and a length, then the components in order. */
 public final class ResponseCodec {
     private static final int TRANSFER = 1;
     private static final int ACCOUNT = 2;
@@ -16,70 +16,82 @@ public final class ResponseCodec {
     private static final int ACCOUNTS = 7;
     private static final int AUDIT = 8;
     private static final int SITE_STATUS = 9;
-
-    private static final ErrorCode[] ERROR_CODES = ErrorCode.values();
-    private static final AccountStatus[] ACCOUNT_STATUSES = AccountStatus.values();
-    private static final TransferKind[] KINDS = TransferKind.values();
-    private static final TransferState[] STATES = TransferState.values();
-    private static final Reason[] REASONS = Reason.values();
-    private static final Step.Name[] STEP_NAMES = Step.Name.values();
-    private static final AccountEntry.Type[] ENTRY_TYPES = AccountEntry.Type.values();
+    private static final int HOLD_PAGE = 10;
+    private static final int SETTINGS_EXCERPT = 11;
+    private static final int ACCRUED_FEES = 12;
 
     private ResponseCodec() {}
 
     public static void writeResponse(Response response, ByteWriter writer) {
+        int bodyStart = writer.beginRecord(getTypeCode(response));
+        writeBody(response, writer);
+        writer.endRecord(bodyStart);
+    }
+
+    private static int getTypeCode(Response response) {
+        return switch (response) {
+            case Response.Transfer _ -> TRANSFER;
+            case Response.Account _ -> ACCOUNT;
+            case Response.Problem _ -> PROBLEM;
+            case Response.EntryPage _ -> ENTRY_PAGE;
+            case Response.EventPage _ -> EVENT_PAGE;
+            case Response.CurrentSettings _ -> CURRENT_SETTINGS;
+            case Response.Accounts _ -> ACCOUNTS;
+            case Response.Audit _ -> AUDIT;
+            case Response.SiteStatus _ -> SITE_STATUS;
+            case Response.HoldPage _ -> HOLD_PAGE;
+            case Response.SettingsExcerpt _ -> SETTINGS_EXCERPT;
+            case Response.AccruedFees _ -> ACCRUED_FEES;
+        };
+    }
+
+    private static void writeBody(Response response, ByteWriter writer) {
         switch (response) {
-            case Response.Transfer value -> {
-                writer.writeByte(TRANSFER);
-                writeTransfer(value, writer);
-            }
-            case Response.Account value -> {
-                writer.writeByte(ACCOUNT);
-                writeAccount(value, writer);
-            }
+            case Response.Transfer value -> writeTransfer(value, writer);
+            case Response.Account value -> writeAccount(value, writer);
             case Response.Problem value -> {
-                writer.writeByte(PROBLEM);
-                writer.writeEnum(value.code());
+                writer.writeCode(value.code());
                 writer.writeString(value.detail());
                 writer.writeNullableString(value.field());
             }
             case Response.EntryPage value -> {
-                writer.writeByte(ENTRY_PAGE);
                 writer.writeList(value.entries(), ResponseCodec::writeEntry);
                 writer.writeVarLong(value.nextCursor());
             }
             case Response.EventPage value -> {
-                writer.writeByte(EVENT_PAGE);
                 writer.writeList(value.transfers(), ResponseCodec::writeTransfer);
                 writer.writeVarLong(value.nextOffset());
             }
-            case Response.CurrentSettings value -> {
-                writer.writeByte(CURRENT_SETTINGS);
-                value.settings().writeTo(writer);
-            }
-            case Response.Accounts value -> {
-                writer.writeByte(ACCOUNTS);
-                writer.writeList(value.accounts(), ResponseCodec::writeAccount);
-            }
+            case Response.CurrentSettings value -> value.settings().writeTo(writer);
+            case Response.Accounts value -> writer.writeList(value.accounts(), ResponseCodec::writeAccount);
             case Response.Audit value -> {
-                writer.writeByte(AUDIT);
                 writer.writeMap(value.currencies(), ResponseCodec::writeTotals);
                 writer.writeVarLong(value.inFlight());
             }
-            case Response.SiteStatus value -> {
-                writer.writeByte(SITE_STATUS);
-                writer.writeList(value.shards(), ShardStatus::writeTo);
+            case Response.SiteStatus value -> writer.writeList(value.shards(), ShardStatus::writeTo);
+            case Response.HoldPage value -> {
+                writer.writeList(value.holds(), ResponseCodec::writeTransfer);
+                writer.writeVarLong(value.nextCursor());
+            }
+            case Response.SettingsExcerpt value -> value.excerpt().writeTo(writer);
+            case Response.AccruedFees value -> {
+                writer.writeString(value.currency());
+                writer.writeVarLong(value.amount());
             }
         }
     }
 
     public static Response readResponse(ByteReader reader) {
-        int tag = reader.readByte();
-        return switch (tag) {
+        return readBody(reader.readByte(), reader.readSlice());
+    }
+
+    private static Response readBody(int typeCode, ByteReader reader) {
+        return switch (typeCode) {
             case TRANSFER -> readTransfer(reader);
             case ACCOUNT -> readAccount(reader);
             case PROBLEM ->
-                new Response.Problem(reader.readEnum(ERROR_CODES), reader.readString(), reader.readNullableString());
+                new Response.Problem(
+                        reader.readCode(ErrorCode.CODES), reader.readString(), reader.readNullableString());
             case ENTRY_PAGE -> new Response.EntryPage(reader.readList(ResponseCodec::readEntry), reader.readVarLong());
             case EVENT_PAGE ->
                 new Response.EventPage(reader.readList(ResponseCodec::readTransfer), reader.readVarLong());
@@ -89,7 +101,10 @@ public final class ResponseCodec {
             case SITE_STATUS ->
                 new Response.SiteStatus(
                         reader.readList(source -> ShardStatus.readFrom(source, SagaStatistics::readFrom)));
-            default -> throw new MalformedDataException("unknown response tag=" + tag);
+            case HOLD_PAGE -> new Response.HoldPage(reader.readList(ResponseCodec::readTransfer), reader.readVarLong());
+            case SETTINGS_EXCERPT -> new Response.SettingsExcerpt(Settings.readFrom(reader));
+            case ACCRUED_FEES -> new Response.AccruedFees(reader.readString(), reader.readVarLong());
+            default -> throw new MalformedDataException("typeCode=%d is not a known response".formatted(typeCode));
         };
     }
 
@@ -97,7 +112,7 @@ public final class ResponseCodec {
         writer.writeVarLong(account.id());
         writer.writeString(account.currency());
         writer.writeVarLong(account.participantId());
-        writer.writeEnum(account.status());
+        writer.writeCode(account.status());
         writer.writeVarLong(account.balance());
         writer.writeVarLong(account.held());
         writer.writeVarLong(account.sequence());
@@ -109,7 +124,7 @@ public final class ResponseCodec {
                 reader.readVarLong(),
                 reader.readString(),
                 reader.readVarInt(),
-                reader.readEnum(ACCOUNT_STATUSES),
+                reader.readCode(AccountStatus.CODES),
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),
@@ -118,7 +133,7 @@ public final class ResponseCodec {
 
     private static void writeTransfer(Response.Transfer transfer, ByteWriter writer) {
         transfer.id().writeTo(writer);
-        writer.writeEnum(transfer.kind());
+        writer.writeCode(transfer.kind());
         KeyCodec.writeKey(transfer.key(), writer);
         writer.writeVarLong(transfer.payer());
         writer.writeVarLong(transfer.payee());
@@ -127,9 +142,9 @@ public final class ResponseCodec {
         writer.writeVarLong(transfer.amount());
         writer.writeVarLong(transfer.fee());
         writer.writeString(transfer.currency());
-        writer.writeEnum(transfer.state());
+        writer.writeCode(transfer.state());
         writer.writeVarLong(transfer.capturedAmount());
-        writer.writeNullableEnum(transfer.reason());
+        writer.writeNullableCode(transfer.reason());
         writer.writeVarLong(transfer.deadlineMillis());
         writer.writeNullableString(transfer.reference());
         writer.writeNullable(transfer.refundOf(), TransferId::writeTo);
@@ -139,7 +154,7 @@ public final class ResponseCodec {
     private static Response.Transfer readTransfer(ByteReader reader) {
         return new Response.Transfer(
                 TransferId.readFrom(reader),
-                reader.readEnum(KINDS),
+                reader.readCode(TransferKind.CODES),
                 KeyCodec.readKey(reader),
                 reader.readVarLong(),
                 reader.readVarLong(),
@@ -148,9 +163,9 @@ public final class ResponseCodec {
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readString(),
-                reader.readEnum(STATES),
+                reader.readCode(TransferState.CODES),
                 reader.readVarLong(),
-                reader.readNullableEnum(REASONS),
+                reader.readNullableCode(Reason.CODES),
                 reader.readVarLong(),
                 reader.readNullableString(),
                 reader.readNullable(TransferId::readFrom),
@@ -158,7 +173,7 @@ public final class ResponseCodec {
     }
 
     private static void writeStep(Step step, ByteWriter writer) {
-        writer.writeEnum(step.name());
+        writer.writeCode(step.name());
         writer.writeSignedVarLong(step.site());
         writer.writeVarLong(step.epoch());
         writer.writeVarLong(step.timeMillis());
@@ -166,7 +181,7 @@ public final class ResponseCodec {
 
     private static Step readStep(ByteReader reader) {
         return new Step(
-                reader.readEnum(STEP_NAMES),
+                reader.readCode(Step.Name.CODES),
                 (int) reader.readSignedVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong());
@@ -175,7 +190,7 @@ public final class ResponseCodec {
     private static void writeEntry(AccountEntry entry, ByteWriter writer) {
         writer.writeVarLong(entry.sequence());
         writer.writeNullable(entry.transferId(), TransferId::writeTo);
-        writer.writeEnum(entry.type());
+        writer.writeCode(entry.type());
         writer.writeVarLong(entry.amount());
         writer.writeVarLong(entry.balance());
         writer.writeVarLong(entry.held());
@@ -186,7 +201,7 @@ public final class ResponseCodec {
         return new AccountEntry(
                 reader.readVarLong(),
                 reader.readNullable(TransferId::readFrom),
-                reader.readEnum(ENTRY_TYPES),
+                reader.readCode(AccountEntry.Type.CODES),
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),

@@ -5,24 +5,33 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.replica.machine.MachineSettings;
 import io.sagaledger.replica.machine.Principal;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
 
 /**
- * The immutable cluster-wide settings. Every shard holds a copy.
+ * The immutable cluster-wide settings. Every shard holds a copy. The maps are persistent, so a change takes logarithmic time, and
+ * sorted, so they iterate in the same order in every process.
  *
  * @param participants by name
  * @param tokens by the hexadecimal SHA-256 hash of the secret
  * @param fees by currency
  * @param properties values that the ledger does not interpret, such as shard placement
+ * @param retention null until it is set; each node's default applies meanwhile
+ * @param featureLevel the level that the operator has finalized, or 0
  */
 public record Settings(
         long version,
-        Map<String, Participant> participants,
-        Map<String, Principal> tokens,
-        Map<String, FeeSchedule> fees,
-        Map<String, String> properties)
+        PSortedMap<String, Participant> participants,
+        PSortedMap<String, Principal> tokens,
+        PSortedMap<String, FeeSchedule> fees,
+        PSortedMap<String, String> properties,
+        @Nullable Retention retention,
+        int featureLevel)
         implements MachineSettings {
-    public static final Settings EMPTY = new Settings(0, Map.of(), Map.of(), Map.of(), Map.of());
+    public static final Settings EMPTY =
+            new Settings(0, TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), null, 0);
 
     /** A member bank. Ids start at 1. */
     public record Participant(int id, String name, @Nullable String approvalUrl, String signingSecret) {
@@ -33,44 +42,95 @@ public record Settings(
             writer.writeString(signingSecret);
         }
 
+        static Participant readFrom(ByteReader reader) {
+            return new Participant(
+                    reader.readVarInt(), reader.readString(), reader.readNullableString(), reader.readString());
+        }
+
         /** Omits the signing secret, and the URL, which can contain a credential. */
         @Override
         public String toString() {
             return "Participant[id=%d, name=%s]".formatted(id, name);
         }
-
-        static Participant readFrom(ByteReader reader) {
-            return new Participant(
-                    reader.readVarInt(), reader.readString(), reader.readNullableString(), reader.readString());
-        }
     }
 
     public record FeeSchedule(long fixed, int basisPoints) {
-        void writeTo(ByteWriter writer) {
+        public static final FeeSchedule NONE = new FeeSchedule(0, 0);
+        public static final int BASIS_POINTS_PER_UNIT = 10_000;
+
+        public void writeTo(ByteWriter writer) {
             writer.writeVarLong(fixed);
             writer.writeVarLong(basisPoints);
         }
 
-        static FeeSchedule readFrom(ByteReader reader) {
+        public static FeeSchedule readFrom(ByteReader reader) {
             return new FeeSchedule(reader.readVarLong(), reader.readVarInt());
         }
     }
 
-    /** Writes the maps in key order, so equal settings have equal bytes. */
+    /** Returns a participant that is known to exist. Participants are never deleted. */
+    public Participant getParticipant(String name) {
+        return Objects.requireNonNull(participants.get(name), () -> "participant=" + name + " does not exist");
+    }
+
+    /** Returns settings of this version without content, to which an excerpt adds its part. */
+    public Settings createEmptyExcerpt() {
+        return EMPTY.withVersion(version);
+    }
+
+    public Settings withVersion(long newVersion) {
+        return new Settings(newVersion, participants, tokens, fees, properties, retention, featureLevel);
+    }
+
+    public Settings withParticipant(Participant participant) {
+        return withParticipants(participants.plus(participant.name(), participant));
+    }
+
+    public Settings withParticipants(Map<String, Participant> newParticipants) {
+        return new Settings(version, toSorted(newParticipants), tokens, fees, properties, retention, featureLevel);
+    }
+
+    public Settings withTokens(Map<String, Principal> newTokens) {
+        return new Settings(version, participants, toSorted(newTokens), fees, properties, retention, featureLevel);
+    }
+
+    public Settings withFees(Map<String, FeeSchedule> newFees) {
+        return new Settings(version, participants, tokens, toSorted(newFees), properties, retention, featureLevel);
+    }
+
+    public Settings withProperties(Map<String, String> newProperties) {
+        return new Settings(version, participants, tokens, fees, toSorted(newProperties), retention, featureLevel);
+    }
+
+    public Settings withRetention(@Nullable Retention newRetention) {
+        return new Settings(version, participants, tokens, fees, properties, newRetention, featureLevel);
+    }
+
+    public Settings withFeatureLevel(int newFeatureLevel) {
+        return new Settings(version, participants, tokens, fees, properties, retention, newFeatureLevel);
+    }
+
+    private static <V> PSortedMap<String, V> toSorted(Map<String, V> map) {
+        return map instanceof PSortedMap<String, V> sorted ? sorted : TreePMap.from(map);
+    }
+
     public void writeTo(ByteWriter writer) {
         writer.writeVarLong(version);
         writer.writeMap(participants, Participant::writeTo);
         writer.writeMap(tokens, Principal::writeTo);
         writer.writeMap(fees, FeeSchedule::writeTo);
         writer.writeMap(properties, (value, target) -> target.writeString(value));
+        writer.writeNullable(retention, Retention::writeTo);
+        writer.writeVarLong(featureLevel);
     }
 
     public static Settings readFrom(ByteReader reader) {
-        return new Settings(
-                reader.readVarLong(),
-                reader.readMap(Participant::readFrom),
-                reader.readMap(Principal::readFrom),
-                reader.readMap(FeeSchedule::readFrom),
-                reader.readMap(ByteReader::readString));
+        return EMPTY.withVersion(reader.readVarLong())
+                .withParticipants(reader.readMap(Participant::readFrom))
+                .withTokens(reader.readMap(Principal::readFrom))
+                .withFees(reader.readMap(FeeSchedule::readFrom))
+                .withProperties(reader.readMap(ByteReader::readString))
+                .withRetention(reader.readNullable(Retention::readFrom))
+                .withFeatureLevel(reader.readVarInt());
     }
 }

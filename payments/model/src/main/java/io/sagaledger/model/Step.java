@@ -1,14 +1,33 @@
 package io.sagaledger.model;
 
+import io.sagaledger.codec.CodeTable;
+import io.sagaledger.codec.Coded;
+
 /** An executed saga step, with the site index and epoch of the owner that logged it. */
 public record Step(Name name, int site, long epoch, long timeMillis) {
-    public enum Name {
-        HOLD,
-        CHECK,
-        APPROVE,
-        ACCEPT,
-        CREDIT,
-        SETTLE,
-        RELEASE
+    /** Declared in the order in which a transfer lists its steps. */
+    public enum Name implements Coded {
+        HOLD(0),
+        CHECK(1),
+        APPROVE(2),
+        RESOLVE_PAYEE(7),
+        ACCEPT(3),
+        COLLECT_FEES(8),
+        CREDIT(4),
+        SETTLE(5),
+        RELEASE(6);
+
+        public static final CodeTable<Name> CODES = CodeTable.of(Name.class);
+
+        private final int code;
+
+        Name(int code) {
+            this.code = code;
+        }
+
+        @Override
+        public int getCode() {
+            return code;
+        }
     }
 }

@@ -1,12 +1,28 @@
 package io.sagaledger.model;
 
+import io.sagaledger.codec.CodeTable;
+import io.sagaledger.codec.Coded;
+
 /** The position of a saga in its life cycle. */
-public enum TransferState {
-    APPROVING,
-    HELD,
-    CREDITING,
-    COMPLETED,
-    COMPENSATED;
+public enum TransferState implements Coded {
+    APPROVING(0),
+    HELD(1),
+    CREDITING(2),
+    COMPLETED(3),
+    COMPENSATED(4);
+
+    public static final CodeTable<TransferState> CODES = CodeTable.of(TransferState.class);
+
+    private final int code;
+
+    TransferState(int code) {
+        this.code = code;
+    }
+
+    @Override
+    public int getCode() {
+        return code;
+    }
 
     public boolean isTerminal() {
         return this == COMPLETED || this == COMPENSATED;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.model.api.Operations;
 import io.sagaledger.replica.machine.MachineStatistics;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -14,7 +15,6 @@ import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.function.BiConsumer;
@@ -22,13 +22,14 @@ import java.util.function.Consumer;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
 
 class ProtocolCodecTest {
     @Property
     void roundTripsEveryRequest(@ForAll Random random) throws ReflectiveOperationException {
         Request request = (Request) generateValue(Request.class, random);
-        ByteReader reader = new ByteReader(encodeValue(request, RequestCodec::writeRequest));
-        assertThat(RequestCodec.readRequest(reader))
+        ByteReader reader = new ByteReader(encodeValue(request, Request::writeTo));
+        assertThat(Operations.readRequest(reader))
                 .hasSameClassAs(request)
                 .usingRecursiveComparison()
                 .isEqualTo(request);
@@ -46,9 +47,9 @@ class ProtocolCodecTest {
     @Property(tries = 5_000)
     void throwsOnlyMalformedDataForCorruptBytes(@ForAll Random random) throws ReflectiveOperationException {
         decodeCorrupted(
-                encodeValue((Request) generateValue(Request.class, random), RequestCodec::writeRequest),
+                encodeValue((Request) generateValue(Request.class, random), Request::writeTo),
                 random,
-                RequestCodec::readRequest);
+                Operations::readRequest);
         decodeCorrupted(
                 encodeValue((Response) generateValue(Response.class, random), ResponseCodec::writeResponse),
                 random,
@@ -77,11 +78,16 @@ class ProtocolCodecTest {
             Type[] arguments = generic.getActualTypeArguments();
             Object first = generateValue(arguments[0], random);
             Object second = generateValue(arguments[arguments.length - 1], random);
-            return generic.getRawType().equals(List.class) ? List.of(first, second) : Map.of(first, second);
+            if (generic.getRawType().equals(Patch.class)) {
+                return new Patch<>(random.nextBoolean(), random.nextBoolean() ? first : null);
+            }
+            return generic.getRawType().equals(List.class)
+                    ? List.of(first, second)
+                    : TreePMap.singleton((String) first, second);
         }
         return switch (type.getTypeName()) {
             case "long" -> random.nextLong() >>> random.nextInt(64);
-            case "int" -> random.nextInt(100_000);
+            case "int", "java.lang.Integer" -> random.nextInt(100_000);
             case "boolean" -> random.nextBoolean();
             case "long[]" -> random.longs(3).toArray();
             case "java.lang.String" ->
@@ -98,6 +104,10 @@ class ProtocolCodecTest {
         }
         if (type == MachineStatistics.class) {
             return generateInstance(SagaStatistics.class, random);
+        }
+        if (type == Request.class) {
+            return generateInstance(
+                    Operations.ALL.get(random.nextInt(Operations.ALL.size())).type(), random);
         }
         if (type.isSealed()) {
             return generateInstance(

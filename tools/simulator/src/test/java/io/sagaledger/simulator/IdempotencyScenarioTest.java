@@ -5,10 +5,11 @@ import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.account.Deposit;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.history.Operation;
 import java.util.List;
@@ -20,7 +21,7 @@ class IdempotencyScenarioTest {
     private final Scenario scenario = new Scenario(1);
     private final long payer = scenario.createAccount(0);
     private final long payee = scenario.createAccount(1);
-    private final Request.CreateTransfer transfer = scenario.createTransfer(payer, payee, 30);
+    private final CreateTransfer transfer = scenario.createTransfer(payer, payee, 30);
 
     @AfterEach
     void checkHistory() {
@@ -58,7 +59,7 @@ class IdempotencyScenarioTest {
     @Test
     void findsKeyOnDiskAfterEveryNodeRestarts() {
         Response.Transfer original = scenario.executeTransfer("s1n1", transfer);
-        List<Request.CreateTransfer> later = Stream.generate(() -> scenario.createTransfer(payer, payee, 1))
+        List<CreateTransfer> later = Stream.generate(() -> scenario.createTransfer(payer, payee, 1))
                 .limit(200)
                 .toList();
         scenario.client.executeAll(scenario.getNode("s1n1"), later, Response.Transfer.class);
@@ -66,7 +67,7 @@ class IdempotencyScenarioTest {
         scenario.healCluster();
 
         assertThat(scenario.executeTransfer("s5n1", transfer)).isEqualTo(original);
-        assertThat(scenario.awaitError(scenario.submitRequest("s5n1", new Request.Deposit(payer, transfer.key(), 30))))
+        assertThat(scenario.awaitError(scenario.submitRequest("s5n1", new Deposit(payer, transfer.key(), 30))))
                 .isEqualTo(ErrorCode.IDEMPOTENCY_KEY_REUSED);
     }
 

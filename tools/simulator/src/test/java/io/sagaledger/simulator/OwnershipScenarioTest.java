@@ -6,12 +6,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Patch;
 import io.sagaledger.model.Reason;
-import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.account.Deposit;
+import io.sagaledger.model.operation.settings.PutParticipant;
+import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.GetTransfer;
+import io.sagaledger.model.operation.transfer.RejectHold;
+import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.simulator.cluster.ApprovalEndpoint;
 import io.sagaledger.simulator.history.Operation;
 import java.util.HashSet;
@@ -30,7 +37,7 @@ class OwnershipScenarioTest {
 
     @BeforeEach
     void createAccounts() {
-        scenario.executeRequest("s1n1", new Request.PutParticipant("bank", ApprovalEndpoint.URL, "secret"));
+        scenario.executeRequest("s1n1", new PutParticipant("bank", Patch.of(ApprovalEndpoint.URL), "secret"));
         payer = scenario.createAccount(0, "bank");
         payee = scenario.createAccount(1);
     }
@@ -43,7 +50,7 @@ class OwnershipScenarioTest {
     @Test
     void discardsVerdictThatPausedOwnerReceived() {
         endpoint.setPolicy(line -> line.epoch() == 1 ? ApprovalBatch.Verdict.APPROVED : ApprovalBatch.Verdict.DECLINED);
-        Request.CreateTransfer transfer = scenario.createTransfer(payer, payee, 30);
+        CreateTransfer transfer = scenario.createTransfer(payer, payee, 30);
         scenario.submitRequest("s1n1", transfer);
         scenario.runUntil(() -> !endpoint.getCalls().isEmpty(), SECOND);
 
@@ -66,13 +73,11 @@ class OwnershipScenarioTest {
 
         Operation stale = scenario.submitRequest(
                 "s3n1",
-                new Request.SubmitVerdict(
-                        id, false, endpoint.getCalls().getFirst().epoch()));
+                new SubmitVerdict(id, false, endpoint.getCalls().getFirst().epoch()));
         assertThat(scenario.awaitError(stale)).isEqualTo(ErrorCode.STALE_EPOCH);
         scenario.executeRequest(
                 "s3n1",
-                new Request.SubmitVerdict(
-                        id, true, endpoint.getCalls().getLast().epoch()));
+                new SubmitVerdict(id, true, endpoint.getCalls().getLast().epoch()));
 
         assertThat(scenario.awaitResponse(attempt)).extracting("state").isEqualTo(TransferState.COMPLETED);
         assertThat(SagaStatistics.of(scenario.getStatus("s3n1", 0)).fencedDecisions())
@@ -112,7 +117,7 @@ class OwnershipScenarioTest {
         scenario.getNode("s1n1").crashProcess();
         scenario.runFor(6 * SECOND);
 
-        Response.Transfer expired = scenario.executeTransfer("s3n1", new Request.GetTransfer(hold.id(), false));
+        Response.Transfer expired = scenario.executeTransfer("s3n1", new GetTransfer(hold.id(), false));
 
         assertThat(expired.reason()).isEqualTo(Reason.EXPIRED);
         assertThat(expired.steps().getLast().site()).isEqualTo(1);
@@ -124,15 +129,15 @@ class OwnershipScenarioTest {
     void movesOwnershipOffStalledDiskAndKeepsAcceptedHoldAfterwards() {
         Response.Transfer hold = scenario.executeTransfer("s3n1", scenario.createHold(payer, payee, 30, 10_000));
         scenario.getNode("s1n1").findProcess().getWalThread().suspendTasks();
-        scenario.executeRequest("s3n1", new Request.Deposit(payer, "starts-an-fsync", 1));
+        scenario.executeRequest("s3n1", new Deposit(payer, "starts-an-fsync", 1));
         scenario.runUntil(() -> scenario.getStatus("s3n1", 0).ownerSite() > 0, 4 * SECOND);
 
-        Response.Transfer accepted = scenario.executeTransfer("s3n1", new Request.AcceptHold(hold.id(), 0));
+        Response.Transfer accepted = scenario.executeTransfer("s3n1", new AcceptHold(hold.id(), 0));
         scenario.runFor(60 * SECOND);
         scenario.healCluster();
 
         assertThat(accepted.state()).isEqualTo(TransferState.COMPLETED);
-        assertThat(scenario.executeTransfer("s1n1", new Request.GetTransfer(hold.id(), true)))
+        assertThat(scenario.executeTransfer("s1n1", new GetTransfer(hold.id(), true)))
                 .isEqualTo(accepted);
     }
 
@@ -142,9 +147,8 @@ class OwnershipScenarioTest {
         for (int round = 0; round < 12; round++) {
             Response.Transfer hold = scenario.executeTransfer("s1n1", scenario.createHold(payer, payee, 30, 700));
             scenario.runFor(round * 50L * MILLISECOND);
-            Operation accept =
-                    scenario.submitRequest(round % 2 == 0 ? "s2n1" : "s4n1", new Request.AcceptHold(hold.id(), 20));
-            Operation reject = scenario.submitRequest("s3n1", new Request.RejectHold(hold.id()));
+            Operation accept = scenario.submitRequest(round % 2 == 0 ? "s2n1" : "s4n1", new AcceptHold(hold.id(), 20));
+            Operation reject = scenario.submitRequest("s3n1", new RejectHold(hold.id()));
 
             assertThat(scenario.awaitResponse(accept)).isEqualTo(scenario.awaitResponse(reject));
             reasons.add(((Response.Transfer) accept.getResponse()).reason());

@@ -4,8 +4,11 @@ import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.operation.account.Deposit;
+import io.sagaledger.model.operation.account.GetAccount;
+import io.sagaledger.model.operation.account.GetAccounts;
+import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.simulator.history.Operation;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,9 +29,9 @@ class ReadScenarioTest {
     void resumedOwnerDoesNotAnswerConfirmedReadFromStaleState() {
         scenario.getNode("s1n1").pauseProcess();
         Runnable reconnect = scenario.isolateNodes("s1n1");
-        scenario.executeRequest("s3n1", new Request.Deposit(payer, "deposit", 5));
+        scenario.executeRequest("s3n1", new Deposit(payer, "deposit", 5));
 
-        Operation read = scenario.submitRequest("s1n1", new Request.GetAccount(payer, true));
+        Operation read = scenario.submitRequest("s1n1", new GetAccount(payer, true));
         scenario.getNode("s1n1").resumeProcess();
 
         assertThat(scenario.awaitError(read)).isEqualTo(ErrorCode.NO_QUORUM);
@@ -42,8 +45,8 @@ class ReadScenarioTest {
         List<Operation> audits = new ArrayList<>();
         for (int round = 0; round < 50; round++) {
             scenario.submitRequest("s1n1", scenario.createTransfer(payer, payee, 7));
-            reads.add(scenario.submitRequest("s3n1", new Request.GetAccounts(new long[] {payer, payee})));
-            audits.add(scenario.submitRequest("s5n1", new Request.GetAudit(round % 2 == 0)));
+            reads.add(scenario.submitRequest("s3n1", new GetAccounts(new long[] {payer, payee})));
+            audits.add(scenario.submitRequest("s5n1", new GetAudit(round % 2 == 0)));
             scenario.runFor(20 * MILLISECOND);
         }
 
@@ -65,7 +68,7 @@ class ReadScenarioTest {
     @Test
     void completesDeepAuditsWhileOtherCutsOvertakeTheirRegistration() {
         try (Scenario degraded = new Scenario(4, Scenario.TWO_NODES_PER_SITE)) {
-            var read = new Request.GetAccounts(new long[] {degraded.createAccount(0)});
+            var read = new GetAccounts(new long[] {degraded.createAccount(0)});
             // Site 5 then registers shards 5 to 9 with site 3, which takes longer than one cut of shard 0.
             degraded.getNode("s5n2").crashProcess();
             degraded.getNode("s4n2").crashProcess();
@@ -73,7 +76,7 @@ class ReadScenarioTest {
             for (int round = 0; round < 400; round++) {
                 degraded.submitRequest("s1n1", read);
                 if (round % 40 == 0) {
-                    audits.add(degraded.submitRequest("s5n1", new Request.GetAudit(true)));
+                    audits.add(degraded.submitRequest("s5n1", new GetAudit(true)));
                 }
                 degraded.runFor(20 * MILLISECOND);
             }
@@ -92,7 +95,7 @@ class ReadScenarioTest {
                 .orElseThrow()
                 .toString();
         Runnable reconnect = scenario.cutOneWay(gateway, "s1n1");
-        Operation read = scenario.submitRequest(gateway, new Request.GetAccounts(new long[] {payer}));
+        Operation read = scenario.submitRequest(gateway, new GetAccounts(new long[] {payer}));
         scenario.runFor(400 * MILLISECOND);
         assertThat(read.isDone()).isFalse();
 

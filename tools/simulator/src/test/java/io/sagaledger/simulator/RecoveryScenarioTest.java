@@ -4,9 +4,9 @@ import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.SagaStatistics;
+import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.history.HistoryChecker;
 import io.sagaledger.simulator.runtime.TraceEvent;
@@ -130,8 +130,8 @@ class RecoveryScenarioTest {
 
     private void assertAcknowledgedTransfersAt(String node) {
         List<Response.Transfer> acknowledged = load.getResults();
-        List<Request.FindTransfer> reads = acknowledged.stream()
-                .map(transfer -> new Request.FindTransfer(transfer.payer(), transfer.key(), true))
+        List<FindTransfer> reads = acknowledged.stream()
+                .map(transfer -> new FindTransfer(transfer.payer(), transfer.key(), true))
                 .toList();
         assertThat(scenario.client.executeAll(scenario.getNode(node), reads, Response.Transfer.class))
                 .hasSizeGreaterThan(100)

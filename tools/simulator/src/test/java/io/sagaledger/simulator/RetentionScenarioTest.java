@@ -3,10 +3,12 @@ package io.sagaledger.simulator;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sagaledger.model.Request;
+import io.sagaledger.model.Patch;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.Retention;
+import io.sagaledger.model.operation.settings.PutRetention;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.simulator.history.Operation;
-import io.sagaledger.storage.StorageConfig;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -15,6 +17,8 @@ import org.junit.jupiter.api.Test;
 
 /** These scenarios omit the history check, which needs every transfer to be retained. */
 class RetentionScenarioTest {
+    private static final long RETENTION_MILLIS =
+            Duration.ofHours(Retention.DEFAULT.keyHours()).toMillis();
     private static final long MARGIN_MILLIS = Duration.ofMinutes(5).toMillis();
     /** Exceeds the interval after which a nearly idle replica writes a checkpoint. */
     private static final long CHECKPOINT_TIMEOUT_NANOS = 30 * SECOND;
@@ -22,12 +26,13 @@ class RetentionScenarioTest {
     private final Scenario scenario = new Scenario(1);
     private final long payer = scenario.createAccount(0);
     private final long payee = scenario.createAccount(1);
-    private final Request.CreateTransfer transfer = scenario.createTransfer(payer, payee, 30);
+    private final CreateTransfer transfer = scenario.createTransfer(payer, payee, 30);
     private final Response.Transfer original = scenario.executeTransfer("s1n1", transfer);
 
     @BeforeEach
     void fillHistorySegment() {
-        List<Request.CreateTransfer> transfers = Stream.generate(() -> scenario.createTransfer(payer, payee, 1))
+        scenario.executeRequest("s1n1", new PutRetention(0, 0, Patch.of(Retention.DEFAULT.keyHours())));
+        List<CreateTransfer> transfers = Stream.generate(() -> scenario.createTransfer(payer, payee, 1))
                 .limit(200)
                 .toList();
         scenario.client.executeAll(scenario.getNode("s1n1"), transfers, Response.Transfer.class);
@@ -36,14 +41,14 @@ class RetentionScenarioTest {
 
     @Test
     void returnsOriginalJustBeforeRetentionEnds() {
-        checkpointFollowersAfter(StorageConfig.MIN_RETENTION_MILLIS - MARGIN_MILLIS);
+        checkpointFollowersAfter(RETENTION_MILLIS - MARGIN_MILLIS);
 
         assertThat(scenario.executeTransfer("s5n1", transfer)).isEqualTo(original);
     }
 
     @Test
     void reusesExpiredKeyOnceAndWithoutDelayBeforeOwnerDeletesIt() {
-        checkpointFollowersAfter(StorageConfig.MIN_RETENTION_MILLIS + MARGIN_MILLIS);
+        checkpointFollowersAfter(RETENTION_MILLIS + MARGIN_MILLIS);
 
         Operation reuse = scenario.submitRequest("s5n1", transfer);
         scenario.runUntil(reuse::isDone, SECOND);

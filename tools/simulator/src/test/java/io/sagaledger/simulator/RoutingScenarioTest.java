@@ -5,9 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Request;
+import io.sagaledger.model.Patch;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.account.GetAccount;
+import io.sagaledger.model.operation.account.ListEntries;
+import io.sagaledger.model.operation.settings.CreateToken;
+import io.sagaledger.model.operation.settings.PutParticipant;
+import io.sagaledger.model.operation.settings.RevokeToken;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.simulator.cluster.ClusterConfig;
 import io.sagaledger.simulator.cluster.NodeProcess;
@@ -25,7 +31,7 @@ class RoutingScenarioTest {
     private final Scenario scenario = new Scenario(3, Scenario.TWO_NODES_PER_SITE);
     private final long payer = scenario.createAccount(0);
     private final long payee = scenario.createAccount(5);
-    private final Request.CreateTransfer transfer = scenario.createTransfer(payer, payee, 30);
+    private final CreateTransfer transfer = scenario.createTransfer(payer, payee, 30);
 
     @AfterEach
     void checkHistory() {
@@ -39,9 +45,9 @@ class RoutingScenarioTest {
 
         assertThat(scenario.awaitError(scenario.submitRequest("s1n1", transfer)))
                 .isEqualTo(ErrorCode.NO_QUORUM);
-        assertThat(scenario.awaitError(scenario.submitRequest("s2n2", new Request.GetAccount(payer, true))))
+        assertThat(scenario.awaitError(scenario.submitRequest("s2n2", new GetAccount(payer, true))))
                 .isEqualTo(ErrorCode.NO_QUORUM);
-        assertThat(scenario.awaitResponse(scenario.submitRequest("s2n2", new Request.GetAccount(payer, false))))
+        assertThat(scenario.awaitResponse(scenario.submitRequest("s2n2", new GetAccount(payer, false))))
                 .isInstanceOf(Response.Account.class);
         scenario.healCluster();
         assertThat(scenario.getBalance("s1n1", payer)).isEqualTo(Scenario.OPENING_BALANCE);
@@ -51,7 +57,7 @@ class RoutingScenarioTest {
     void failsOverWhenReplicaCanSendButNotReceive() {
         scenario.cutOneWay("s3n2", "s3n1");
         // This unanswered call makes s3n1 ping the gateway, which therefore keeps receiving frames from it.
-        scenario.submitRequest("s3n1", new Request.GetAccount(payee, false));
+        scenario.submitRequest("s3n1", new GetAccount(payee, false));
 
         assertThat(scenario.awaitResponse(scenario.submitRequest("s3n2", transfer)))
                 .extracting("state")
@@ -83,7 +89,7 @@ class RoutingScenarioTest {
         scenario.cutOneWay("s2n1", "s4n1");
         scenario.runFor(3 * SECOND);
 
-        assertThat(scenario.awaitResponse(scenario.submitRequest("s5n2", new Request.GetAccount(payer, true))))
+        assertThat(scenario.awaitResponse(scenario.submitRequest("s5n2", new GetAccount(payer, true))))
                 .isInstanceOf(Response.Account.class);
     }
 
@@ -91,7 +97,7 @@ class RoutingScenarioTest {
     void failsOverHistoryReadWhenItsReplicaMovesAway() {
         NodeProcess source = scenario.getNode("s3n1").findProcess();
         source.getReadThreads().suspendTasks();
-        Operation read = scenario.submitRequest("s3n1", new Request.ListEntries(payer, 10, 0, false));
+        Operation read = scenario.submitRequest("s3n1", new ListEntries(payer, 10, 0, false));
 
         source.changePlacement(agent -> agent.startMove(0, NodeIds.parse("s3n2")));
 
@@ -103,7 +109,7 @@ class RoutingScenarioTest {
         // With five shards, node 3 of each site starts without a replica.
         var config = new ClusterConfig(3, 5, 1, ClusterConfig.Delays.WAN, ClusterConfig.Capacities.DEFAULT);
         try (Scenario growing = new Scenario(1, config)) {
-            var read = new Request.GetAccount(growing.createAccount(1), true);
+            var read = new GetAccount(growing.createAccount(1), true);
             growing.executeRequest("s3n3", read);
 
             List<Operation> reads = new ArrayList<>();
@@ -160,7 +166,7 @@ class RoutingScenarioTest {
         scenario.isolateNodes("s5n2");
         scenario.runFor(2 * SECOND);
         Principal token = createParticipant("bank");
-        var request = new Request.GetAccount(scenario.createAccount(5, "bank"), false);
+        var request = new GetAccount(scenario.createAccount(5, "bank"), false);
 
         Operation read = scenario.client.submitRequest(scenario.getNode("s5n2"), token, request, _ -> {});
 
@@ -173,20 +179,20 @@ class RoutingScenarioTest {
         long account = scenario.createAccount(5, "bank");
         scenario.getNodes("s1n2", "s2n2", "s3n2").forEach(SimulatedNode::crashProcess);
 
-        Operation revocation = scenario.submitRequest("s1n1", new Request.RevokeToken("bank", token.tokenId()));
+        Operation revocation = scenario.submitRequest("s1n1", new RevokeToken("bank", token.tokenId()));
         scenario.runFor(5 * SECOND);
         assertThat(revocation.isDone()).isFalse();
         scenario.healCluster();
 
-        assertThat(scenario.awaitResponse(revocation)).isInstanceOf(Response.CurrentSettings.class);
+        assertThat(scenario.awaitResponse(revocation)).isInstanceOf(Response.SettingsExcerpt.class);
         Operation debit = scenario.client.submitRequest(
                 scenario.getNode("s5n2"), token, scenario.createTransfer(account, payer, 1), _ -> {});
         assertThat(scenario.awaitError(debit)).isEqualTo(ErrorCode.UNAUTHORIZED);
     }
 
     private Principal createParticipant(String name) {
-        scenario.executeRequest("s1n1", new Request.PutParticipant(name, null, "secret"));
-        var created = (Response.CurrentSettings) scenario.executeRequest("s1n1", new Request.CreateToken(name, "hash"));
-        return created.settings().tokens().get("hash");
+        scenario.executeRequest("s1n1", new PutParticipant(name, Patch.ofAbsent(), "secret"));
+        var created = (Response.SettingsExcerpt) scenario.executeRequest("s1n1", new CreateToken(name, "hash"));
+        return created.excerpt().tokens().get("hash");
     }
 }

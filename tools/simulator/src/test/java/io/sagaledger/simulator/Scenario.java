@@ -7,6 +7,9 @@ import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Limits;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.operation.account.CreateAccount;
+import io.sagaledger.model.operation.account.GetAccount;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.simulator.cluster.ClusterConfig;
 import io.sagaledger.simulator.cluster.SimulatedCluster;
@@ -61,18 +64,17 @@ final class Scenario implements AutoCloseable {
 
     long createAccount(int shard, String participant) {
         lastAccount = LivenessProbe.findAccountInShard(cluster.getTopology().sharding(), shard, lastAccount + 1);
-        executeRequest(
-                "s1n1", new Request.CreateAccount(lastAccount, "EUR", participant, OPENING_BALANCE, Limits.NONE));
+        executeRequest("s1n1", new CreateAccount(lastAccount, "EUR", participant, OPENING_BALANCE, Limits.NONE));
         return lastAccount;
     }
 
-    Request.CreateTransfer createTransfer(long payer, long payee, long amount) {
-        return new Request.CreateTransfer(
+    CreateTransfer createTransfer(long payer, long payee, long amount) {
+        return new CreateTransfer(
                 payer, "key-" + ++keyCount, payee, amount, TRANSFER_TIMEOUT_MILLIS, null, false, true);
     }
 
-    Request.CreateTransfer createHold(long payer, long payee, long amount, long timeoutMillis) {
-        return new Request.CreateTransfer(payer, "key-" + ++keyCount, payee, amount, timeoutMillis, null, true, true);
+    CreateTransfer createHold(long payer, long payee, long amount, long timeoutMillis) {
+        return new CreateTransfer(payer, "key-" + ++keyCount, payee, amount, timeoutMillis, null, true, true);
     }
 
     Operation submitRequest(String node, Request request) {
@@ -99,7 +101,7 @@ final class Scenario implements AutoCloseable {
     }
 
     long getBalance(String node, long account) {
-        return ((Response.Account) executeRequest(node, new Request.GetAccount(account, true))).balance();
+        return ((Response.Account) executeRequest(node, new GetAccount(account, true))).balance();
     }
 
     ShardStatus getStatus(String node, int shard) {

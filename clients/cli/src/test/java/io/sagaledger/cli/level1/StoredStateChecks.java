@@ -193,7 +193,15 @@ abstract class StoredStateChecks {
     }
 
     @Test
-    void conservesFundsOfHoldsThatNoPayeeCanAccept() throws Exception {
+    void releasesHoldsWithoutPayeeAndConservesTheirFunds() throws Exception {
+        for (String prefix : expectations.keyPrefixes()) {
+            for (String key : List.of("hold-for-missing-payee", "second-hold-for-missing-payee")) {
+                assertThat(waitForState(getId(prefix + key), "compensated")
+                                .get("reason")
+                                .asText())
+                        .isEqualTo("payee_not_found");
+            }
+        }
         for (long payer : List.of(7L, 17L, 27L)) {
             JsonNode account = api.fetchJson("/v1/accounts/" + payer);
 

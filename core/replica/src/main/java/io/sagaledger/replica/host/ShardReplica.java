@@ -233,7 +233,7 @@ final class ShardReplica implements ReplicaView {
         if (newEpoch) {
             ownership.removeOwner();
         }
-        store.advanceTime(entry.timeMillis());
+        advanceStoreTime(entry.timeMillis());
         applier.applyEntry(entry);
         ownership.onEntryApplied(entry);
         if (newEpoch) {
@@ -340,7 +340,14 @@ final class ShardReplica implements ReplicaView {
         if (settings.version() != publishedSettingsVersion) {
             publishedSettingsVersion = settings.version();
             context.getEnvironment().onSettings(settings);
+            // A longer retention must apply to the next key lookup, which can precede the next entry.
+            advanceStoreTime(getState().getPosition().timeMillis());
         }
+    }
+
+    private void advanceStoreTime(long timeMillis) {
+        store.advanceTime(
+                timeMillis, getMachine().getKeyCutoffMillis(), getMachine().getHistoryCutoffMillis());
     }
 
     void onTick() {

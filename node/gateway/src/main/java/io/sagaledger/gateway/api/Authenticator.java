@@ -1,13 +1,13 @@
 package io.sagaledger.gateway.api;
 
-import io.sagaledger.gateway.Tokens;
 import io.sagaledger.gateway.http.Exchange;
 import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.operation.BackendClient;
 import io.sagaledger.gateway.operation.SettingsCache;
 import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.Tokens;
+import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.replica.machine.Principal;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -91,7 +91,7 @@ final class Authenticator {
         Set<WaitingRequest> requests = waitingRequests;
         waitingRequests = new LinkedHashSet<>();
         readInFlight = true;
-        client.submitRequest(Principal.OPERATOR, new Request.GetSettings(true), response -> {
+        client.submitRequest(Principal.OPERATOR, new GetSettings(true), response -> {
             readInFlight = false;
             readSettings();
             if (response instanceof Response.CurrentSettings current) {

@@ -1,5 +1,7 @@
 package io.sagaledger.gateway.api;
 
+import io.sagaledger.model.api.Field;
+
 import io.netty.buffer.ByteBuf;
 import io.sagaledger.gateway.http.ContentQueue;
 import io.sagaledger.gateway.http.Exchange;
@@ -7,7 +9,6 @@ import io.sagaledger.gateway.http.ExchangeListener;
 import io.sagaledger.gateway.http.RequestHead;
 import io.sagaledger.gateway.http.RequestMemory;
 import io.sagaledger.gateway.json.ApiException;
-import io.sagaledger.gateway.json.Field;
 import io.sagaledger.gateway.json.Fields;
 
 /**

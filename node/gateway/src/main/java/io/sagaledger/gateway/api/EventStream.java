@@ -12,6 +12,7 @@ import io.sagaledger.gateway.operation.Admission;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.replica.machine.Principal;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -71,7 +72,7 @@ final class EventStream implements ExchangeListener {
 
     /** Returns a read of no transfers, whose page continues at {@code offset}, or at the oldest record if that is 0. */
     static Request createPositionQuery(int shard, long offset, boolean confirmed) {
-        return new Request.ListEvents(shard, offset, 0, confirmed);
+        return new ListEvents(shard, offset, 0, confirmed);
     }
 
     void startStreaming() {
@@ -212,7 +213,7 @@ final class EventStream implements ExchangeListener {
 
         void requestPage() {
             pageInFlight = true;
-            Request request = new Request.ListEvents(shard, offsets[shard], PAGE_TRANSFER_COUNT, false);
+            Request request = new ListEvents(shard, offsets[shard], PAGE_TRANSFER_COUNT, false);
             context.backendClient().submitRequest(Principal.OPERATOR, request, this::onResponse);
         }
 
@@ -226,17 +227,17 @@ final class EventStream implements ExchangeListener {
 
         private void onResponse(Response response) {
             if (response instanceof Response.EventPage page) {
-                VisibilityFilter filter = new VisibilityFilter(
-                        page.transfers(), visibleTransfers -> onPage(page, visibleTransfers), this::onFailure);
-                filter.startFiltering(context.authorizer(), credential.principal());
+                onPage(page);
             } else {
                 onFailure((Response.Problem) response);
             }
         }
 
-        private void onPage(Response.EventPage page, List<Response.Transfer> visibleTransfers) {
+        private void onPage(Response.EventPage page) {
             endIfRevoked();
-            sendTransfers(visibleTransfers);
+            sendTransfers(page.transfers().stream()
+                    .filter(transfer -> transfer.isVisibleTo(credential.principal()))
+                    .toList());
             exchange.getMemory().getReservation().releaseBytes(PAGE_MEMORY_BYTES);
             // A replica that lags behind the cursor must not move it back.
             offsets[shard] = Math.max(offsets[shard], page.nextOffset());

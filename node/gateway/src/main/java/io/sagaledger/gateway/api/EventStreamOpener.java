@@ -1,11 +1,13 @@
 package io.sagaledger.gateway.api;
 
 import io.sagaledger.gateway.json.ApiException;
-import io.sagaledger.gateway.json.Field;
 import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.gateway.operation.Admission;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.api.Field;
+import io.sagaledger.model.operation.settings.GetSettings;
+import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.replica.machine.Principal;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -59,12 +61,12 @@ final class EventStreamOpener {
         // Events are read as the operator, so no shard would refuse a token whose revocation this node has yet to
         // apply.
         sendProbe(
-                new Request.GetSettings(true),
+                new GetSettings(true),
                 response ->
                         context.gateway().settings().recordSettings(((Response.CurrentSettings) response).settings()));
         IntStream.range(0, endOffsets.length).forEach(shard -> {
             sendProbe(
-                    Request.ListEvents.createEndQuery(shard),
+                    ListEvents.createEndQuery(shard),
                     response -> endOffsets[shard] = ((Response.EventPage) response).nextOffset());
             if (!startsAtEnd) {
                 sendProbe(

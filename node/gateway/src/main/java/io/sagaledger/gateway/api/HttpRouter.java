@@ -33,10 +33,10 @@ public final class HttpRouter implements RequestHandler {
             GatewayContext gateway, EventExecutor eventLoop, FlushQueue flushQueue, List<ExtraRoute> extraRoutes) {
         context = LoopContext.create(gateway, eventLoop, flushQueue);
         responder = context.responder();
-        for (Operation operation : Operation.values()) {
+        for (Operation operation : Operation.ALL) {
             routes.add(Route.of(
-                    operation.getMethod(),
-                    operation.getPathPattern(),
+                    operation.route().getMethod(),
+                    operation.route().getPathPattern(),
                     operation.getAccess(),
                     new OperationEndpoint(context, operation)::serveRequest));
         }
@@ -130,6 +130,7 @@ public final class HttpRouter implements RequestHandler {
                 .filter(route -> route.matchesPath(segments))
                 .map(route -> route.matchesMethod("HEAD") ? "GET, HEAD" : route.method())
                 .distinct()
+                .sorted()
                 .collect(Collectors.joining(", "));
         if (methods.isEmpty()) {
             boolean trailingSlash = segments.length > 2 && segments[segments.length - 1].isEmpty();

@@ -9,7 +9,6 @@ import io.sagaledger.gateway.json.JsonOutput;
 import io.sagaledger.gateway.operation.BackendClient;
 import io.sagaledger.gateway.operation.GatewayContext;
 import io.sagaledger.gateway.operation.OperationExecutor;
-import io.sagaledger.gateway.operation.TransferAuthorizer;
 import java.util.concurrent.TimeUnit;
 
 /** The state that is confined to one event loop. */
@@ -19,7 +18,7 @@ record LoopContext(
         FlushQueue flushQueue,
         BackendClient backendClient,
         Authenticator authenticator,
-        TransferAuthorizer authorizer,
+
         OverloadFilter overloadFilter,
         OperationExecutor executor,
         FieldParser parser,
@@ -28,8 +27,7 @@ record LoopContext(
         Responder responder) {
     static LoopContext create(GatewayContext gateway, EventExecutor eventLoop, FlushQueue flushQueue) {
         BackendClient client = new BackendClient(gateway.backend(), eventLoop, flushQueue);
-        TransferAuthorizer authorizer =
-                new TransferAuthorizer(client, gateway.config().shardCount());
+
         JsonOutput output = new JsonOutput();
         return new LoopContext(
                 gateway,
@@ -37,11 +35,10 @@ record LoopContext(
                 flushQueue,
                 client,
                 new Authenticator(gateway.config().operatorTokenHash(), gateway.settings(), client),
-                authorizer,
                 new OverloadFilter(gateway.backend()),
-                new OperationExecutor(gateway, client, authorizer),
+                new OperationExecutor(gateway, client),
                 new FieldParser(),
-                new Fields(),
+                new Fields(gateway.config().shardCount()),
                 output,
                 new Responder(output, gateway.metrics()));
     }

@@ -4,10 +4,11 @@ import io.sagaledger.gateway.http.Exchange;
 import io.sagaledger.gateway.http.RequestHead;
 import io.sagaledger.gateway.http.RequestMemory;
 import io.sagaledger.gateway.json.ApiException;
-import io.sagaledger.gateway.json.Field;
 import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.gateway.operation.Operation;
 import io.sagaledger.gateway.operation.OperationExecutor;
+import io.sagaledger.model.IdempotencyKeys;
+import io.sagaledger.model.api.Field;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -22,8 +23,8 @@ final class OperationEndpoint {
     OperationEndpoint(LoopContext context, Operation operation) {
         this.context = context;
         this.operation = operation;
-        this.keyInHeader =
-                operation.getMethod().equals("POST") && (operation.getParameterMask() & Field.KEY.getBit()) != 0;
+        this.keyInHeader = operation.route().getMethod().equals("POST")
+                && (operation.route().parameterMask() & Field.KEY.getBit()) != 0;
     }
 
     void serveRequest(ApiRequest request) {
@@ -61,12 +62,11 @@ final class OperationEndpoint {
     private Fields collectFields(ApiRequest request, byte[] body) {
         Fields fields = context.clearFields();
         context.parser().parseObject(body, 0, body.length, fields);
-        fields.checkAllowed(operation.getBodyMask());
-        long parameterMask = operation.getParameterMask();
+        fields.checkAllowed(operation.route().bodyMask());
+        long parameterMask = operation.route().parameterMask();
         request.pathParameters().forEach((name, value) -> fields.putParameter(name, value, parameterMask));
         if (keyInHeader) {
-            fields.putParameter(
-                    Field.KEY.getName(), decodeKey(request.exchange().getHead()), parameterMask);
+            fields.putKeyHeader(decodeKey(request.exchange().getHead()));
         }
         fields.putQuery(request.query(), parameterMask);
         return fields;
@@ -82,8 +82,10 @@ final class OperationEndpoint {
         if (!Arrays.equals(bytes, key.getBytes(StandardCharsets.UTF_8))) {
             throw ApiException.ofInvalidField(KEY_HEADER, "must be valid UTF-8");
         }
-        if (key.isEmpty() || key.codePointCount(0, key.length()) > Operation.MAX_KEY_LENGTH) {
-            throw ApiException.ofInvalidField(KEY_HEADER, "must have 1 to " + Operation.MAX_KEY_LENGTH + " characters");
+        String namedKey = IdempotencyKeys.parseSpelling(key);
+        if (key.isEmpty() || namedKey.codePointCount(0, namedKey.length()) > IdempotencyKeys.MAX_LENGTH) {
+            throw ApiException.ofInvalidField(
+                    KEY_HEADER, "must have 1 to " + IdempotencyKeys.MAX_LENGTH + " characters");
         }
         return key;
     }

@@ -5,15 +5,17 @@ import io.sagaledger.gateway.operation.Operation;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses the {@link Backend#getRefusedFraction} of new operations, where possible before they are parsed. */
 record OverloadFilter(Backend backend) {
-    private static final Operation[] FREQUENT_OPERATIONS = {
-        Operation.CREATE_TRANSFER, Operation.GET_TRANSFER, Operation.GET_ACCOUNT, Operation.CREATE_HOLD
-    };
+    private static final Operation[] FREQUENT_OPERATIONS = Stream.of(
+                    "create_transfer", "get_transfer", "get_account", "create_hold")
+            .map(Operation::getByBatchName)
+            .toArray(Operation[]::new);
     private static final byte[][] LINE_PREFIXES = Arrays.stream(FREQUENT_OPERATIONS)
-            .map(operation -> ("{\"op\":\"" + operation.getName() + "\"").getBytes(StandardCharsets.US_ASCII))
+            .map(operation -> ("{\"op\":\"" + operation.route().batchName() + "\"").getBytes(StandardCharsets.US_ASCII))
             .toArray(byte[][]::new);
 
     /** Returns the operation with which a batch line starts, or null if it starts otherwise or nothing is being refused. */
@@ -39,12 +41,10 @@ record OverloadFilter(Backend backend) {
     }
 
     private static double computeAdmissionProbability(Operation operation, double admittedFraction) {
-        return switch (operation) {
-            case CREATE_TRANSFER, CREATE_HOLD, CREATE_REFUND, CREATE_ACCOUNT, UPDATE_ACCOUNT, DEPOSIT, WITHDRAW ->
-                admittedFraction;
+        return switch (operation.spec().workClass()) {
+            case NEW_WRITE -> admittedFraction;
             // Refused clients poll, and their polls would displace transfers.
-            case GET_ACCOUNT, GET_ACCOUNTS, GET_TRANSFER, FIND_TRANSFER, LIST_ENTRIES ->
-                admittedFraction * admittedFraction;
+            case READ, CUT -> admittedFraction * admittedFraction;
             default -> 1;
         };
     }

@@ -1,6 +1,9 @@
 package io.sagaledger.gateway.api;
 
-import io.sagaledger.gateway.json.Field;
+import io.sagaledger.model.api.FieldParsers;
+
+import io.sagaledger.model.api.Field;
+
 import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.gateway.operation.Operation;
 
@@ -16,7 +19,7 @@ final class ResultSize {
     private static final long ELEMENT_BYTES = 512;
 
     private static final int MAX_ELEMENT_COUNT = 1_000;
-    private static final int DEFAULT_ENTRY_COUNT = 100;
+    private static final int REPORT_ELEMENT_COUNT = 100;
     /** A character of 4 bytes in the input is written as two escapes of 6. */
     private static final int ESCAPE_FACTOR = 3;
 
@@ -26,17 +29,16 @@ final class ResultSize {
     private ResultSize() {}
 
     static long estimateBytes(Operation operation, Fields fields, int inputBytes, boolean includeSteps) {
-        long variableBytes = switch (operation) {
-            case CREATE_TRANSFER, CREATE_HOLD, DEPOSIT, WITHDRAW -> includeSteps ? STEPS_BYTES : 0;
-            case CREATE_ACCOUNT, GET_ACCOUNT, UPDATE_ACCOUNT -> 0;
-            case LIST_ENTRIES ->
-                ELEMENT_BYTES * fields.getIntegerOrDefault(Field.LIMIT, 1, MAX_ELEMENT_COUNT, DEFAULT_ENTRY_COUNT);
-            case GET_ACCOUNTS ->
+        long variableBytes = switch (operation.route().resultShape()) { case NEW_TRANSFER -> includeSteps ? STEPS_BYTES : 0;
+            case ACCOUNT -> 0;
+            case ENTRY_PAGE -> ELEMENT_BYTES * FieldParsers.parsePageSize(fields, MAX_ELEMENT_COUNT);
+case HOLD_PAGE -> ELEMENT_BYTES * MAX_ELEMENT_COUNT;
+            case ACCOUNT_LIST ->
                 ELEMENT_BYTES
                         * Math.min(
                                 MAX_ELEMENT_COUNT, fields.getString(Field.IDS).length() / 2 + 1);
-            case GET_STATUS, GET_AUDIT, LIST_PARTICIPANTS, LIST_FEES -> ELEMENT_BYTES * DEFAULT_ENTRY_COUNT;
-            default -> STORED_TRANSFER_BYTES;
+            case REPORT -> ELEMENT_BYTES * REPORT_ELEMENT_COUNT;
+            case STORED_OBJECT -> STORED_TRANSFER_BYTES;
         };
         return MIN_BYTES + variableBytes + (long) ESCAPE_FACTOR * inputBytes;
     }

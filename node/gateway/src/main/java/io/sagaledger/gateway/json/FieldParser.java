@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.async.ByteArrayFeeder;
 import io.sagaledger.gateway.json.Fields.ValueType;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.api.Field;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;

@@ -1,5 +1,10 @@
 package io.sagaledger.gateway.json;
 
+import io.sagaledger.model.IdempotencyKeys;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.RequestFields;
 import java.util.List;
 import java.util.Map;
 
@@ -7,13 +12,9 @@ import java.util.Map;
  * The inputs of one operation, collected from JSON, the path and the query. The getters validate, and throw an
  * {@link ApiException} that names the field. An event loop reuses one instance. JSON null counts as absent.
  */
-public final class Fields {
-    /** The largest integer that every JSON implementation represents exactly. */
-    public static final long MAX_INTEGER = (1L << 53) - 1;
+public final class Fields implements RequestFields {
 
     private static final Field[] ALL_FIELDS = Field.values();
-    /** Any number of this many decimal digits fits in a long. */
-    private static final int MAX_DIGITS = 18;
 
     /** The type in which a value arrived. A parameter is text that converts to the type that its reader expects. */
     enum ValueType {
@@ -29,14 +30,49 @@ public final class Fields {
     private final ValueType[] types = new ValueType[ALL_FIELDS.length];
     private final long[] numbers = new long[ALL_FIELDS.length];
     private final String[] texts = new String[ALL_FIELDS.length];
+    private final int shardCount;
     private long presentMask;
+    private boolean keyFromHeader;
+
+    public Fields(int shardCount) {
+        this.shardCount = shardCount;
+    }
 
     public void clear() {
         presentMask = 0;
+        keyFromHeader = false;
+    }
+
+    @Override
+    public int getShardCount() {
+        return shardCount;
+    }
+
+    @Override
+    public boolean isPresent(Field field) {
+        return (presentMask & field.getBit()) != 0;
+    }
+
+    /** Adds the key as the {@code Idempotency-Key} header spells it. */
+    public void putKeyHeader(String spelling) {
+        putText(Field.KEY, ValueType.PARAMETER, spelling);
+        keyFromHeader = true;
+    }
+
+    @Override
+    public String getKeySpelling() {
+        return keyFromHeader
+                ? getString(Field.KEY)
+                : IdempotencyKeys.spellKey(getText(Field.KEY, 1, IdempotencyKeys.MAX_LENGTH));
+    }
+
+    @Override
+    public ApiException createRefusal(Response.Problem problem) {
+        return ApiException.of(problem);
     }
 
     void putValue(Field field, ValueType type, long number) {
-        if ((presentMask & field.getBit()) != 0) {
+        if (isPresent(field)) {
             throw createViolation(field, "occurs more than once");
         }
         presentMask |= field.getBit();
@@ -69,10 +105,12 @@ public final class Fields {
         }
     }
 
+    @Override
     public boolean hasValue(Field field) {
-        return (presentMask & field.getBit()) != 0 && types[field.ordinal()] != ValueType.NULL;
+        return isPresent(field) && types[field.ordinal()] != ValueType.NULL;
     }
 
+    @Override
     public boolean hasObject(Field field) {
         if (hasValue(field) && getType(field) != ValueType.OBJECT) {
             throw createViolation(field, "must be an object");
@@ -80,11 +118,11 @@ public final class Fields {
         return hasValue(field);
     }
 
-    /** Returns a required integer; {@code minimum} is not negative. */
+    @Override
     public long getInteger(Field field, long minimum, long maximum) {
         long value = switch (getType(field)) {
             case INTEGER -> numbers[field.ordinal()];
-            case PARAMETER -> parseDigits(texts[field.ordinal()]);
+            case PARAMETER -> FieldParsers.parseDigits(texts[field.ordinal()]);
             default -> -1;
         };
         if (value < minimum || value > maximum) {
@@ -93,15 +131,7 @@ public final class Fields {
         return value;
     }
 
-    public long getIntegerOrDefault(Field field, long minimum, long maximum, long defaultValue) {
-        return hasValue(field) ? getInteger(field, minimum, maximum) : defaultValue;
-    }
-
-    /** Returns a required account id or amount. */
-    public long getPositiveInteger(Field field) {
-        return getInteger(field, 1, MAX_INTEGER);
-    }
-
+    @Override
     public boolean getBoolean(Field field) {
         return switch (getType(field)) {
             case BOOLEAN -> numbers[field.ordinal()] != 0;
@@ -110,11 +140,7 @@ public final class Fields {
         };
     }
 
-    public boolean getBooleanOrDefault(Field field, boolean defaultValue) {
-        return hasValue(field) ? getBoolean(field) : defaultValue;
-    }
-
-    /** Returns whether an optional field with two valid values is set to {@code alternative}. */
+    @Override
     public boolean isAlternativeSelected(Field field, String defaultValue, String alternative) {
         String value = hasValue(field) ? getString(field) : defaultValue;
         if (!value.equals(defaultValue) && !value.equals(alternative)) {
@@ -123,6 +149,7 @@ public final class Fields {
         return value.equals(alternative);
     }
 
+    @Override
     public String getString(Field field) {
         ValueType type = getType(field);
         if (type != ValueType.STRING && type != ValueType.PARAMETER) {
@@ -131,7 +158,7 @@ public final class Fields {
         return texts[field.ordinal()];
     }
 
-    /** Returns required free text, whose length is counted in code points. */
+    @Override
     public String getText(Field field, int minLength, int maxLength) {
         String text = getString(field);
         int length = 0;
@@ -147,19 +174,6 @@ public final class Fields {
             throw createViolation(field, "must have " + minLength + " to " + maxLength + " characters");
         }
         return text;
-    }
-
-    /** Returns the value of 1 to 18 ASCII digits, or -1 for any other text. */
-    public static long parseDigits(String text) {
-        if (text.isEmpty() || text.length() > MAX_DIGITS) {
-            return -1;
-        }
-        for (int index = 0; index < text.length(); index++) {
-            if (text.charAt(index) < '0' || text.charAt(index) > '9') {
-                return -1;
-            }
-        }
-        return Long.parseLong(text);
     }
 
     public static ApiException createViolation(Field field, String violation) {

@@ -167,7 +167,22 @@ public final class LedgerJson {
             json.writeEndObject();
         }
         json.writeEndArray();
-        json.writeStringField("next_cursor", page.nextCursor() == 0 ? null : Long.toString(page.nextCursor()));
+        finishPage(json, page.nextCursor());
+    }
+
+    public static void writeHolds(JsonOutput output, Response.HoldPage page, boolean includeSteps) throws IOException {
+        JsonGenerator json = output.getGenerator();
+        json.writeStartObject();
+        json.writeArrayFieldStart("holds");
+        for (Response.Transfer hold : page.holds()) {
+            writeTransfer(output, hold, includeSteps);
+        }
+        json.writeEndArray();
+        finishPage(json, page.nextCursor());
+    }
+
+    private static void finishPage(JsonGenerator json, long nextCursor) throws IOException {
+        json.writeStringField("next_cursor", nextCursor == 0 ? null : Long.toString(nextCursor));
         json.writeEndObject();
     }
 }

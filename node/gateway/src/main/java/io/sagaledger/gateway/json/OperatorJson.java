@@ -1,15 +1,15 @@
 package io.sagaledger.gateway.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.Retention;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.View;
 import io.sagaledger.replica.machine.Principal;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -17,7 +17,49 @@ import java.util.stream.Collectors;
 public final class OperatorJson {
     private OperatorJson() {}
 
-    public static void writeAudit(JsonGenerator json, Response.Audit audit) throws IOException {
+    public static void writeView(JsonGenerator json, View view) throws IOException {
+        switch (view) {
+            case Response.Audit audit -> writeAudit(json, audit);
+            case Response.AccruedFees fees -> writeAccruedFees(json, fees);
+            case View.Participant(Settings.Participant participant) -> writeParticipant(json, participant);
+            case View.Participants(Settings settings) -> writeParticipants(json, settings);
+            case View.Token(int id, String secret) -> writeToken(json, id, secret);
+            case View.Revocation revocation -> writeRevocation(json, revocation);
+            case View.Fee(String currency, Settings.FeeSchedule schedule) -> writeFee(json, currency, schedule);
+            case View.Fees fees -> writeFees(json, fees);
+            case View.RetentionPeriods(Retention retention) -> writeRetention(json, retention);
+            case Response _ ->
+                throw new IllegalStateException("no route answers with a response of type "
+                        + view.getClass().getSimpleName());
+        }
+    }
+
+    private static void writeAccruedFees(JsonGenerator json, Response.AccruedFees fees) throws IOException {
+        json.writeStartObject();
+        json.writeStringField("currency", fees.currency());
+        json.writeNumberField("amount", fees.amount());
+        json.writeEndObject();
+    }
+
+    private static void writeRetention(JsonGenerator json, Retention retention) throws IOException {
+        json.writeStartObject();
+        json.writeNumberField("key_hours", retention.keyHours());
+        json.writeNumberField("local_history_hours", retention.localHistoryHours());
+        json.writeFieldName("history_days");
+        int hours = retention.historyHours();
+        if (hours == Retention.FOREVER) {
+            json.writeNull();
+        } else if (hours % Retention.HOURS_PER_DAY == 0) {
+            json.writeNumber(hours / Retention.HOURS_PER_DAY);
+        } else {
+            // Only a node's retention_hours sets a period that is not a whole number of days.
+            json.writeNumber((double) hours / Retention.HOURS_PER_DAY);
+        }
+        json.writeNullField("archive_url");
+        json.writeEndObject();
+    }
+
+    private static void writeAudit(JsonGenerator json, Response.Audit audit) throws IOException {
         json.writeStartObject();
         json.writeObjectFieldStart("currencies");
         for (var currency : new TreeMap<>(audit.currencies()).entrySet()) {
@@ -32,7 +74,7 @@ public final class OperatorJson {
         json.writeEndObject();
     }
 
-    public static void writeParticipant(JsonGenerator json, Settings.Participant participant) throws IOException {
+    private static void writeParticipant(JsonGenerator json, Settings.Participant participant) throws IOException {
         json.writeStartObject();
         json.writeStringField("name", participant.name());
         json.writeStringField("approval_url", participant.approvalUrl());
@@ -40,11 +82,14 @@ public final class OperatorJson {
         json.writeEndObject();
     }
 
-    public static void writeParticipants(JsonGenerator json, Settings settings) throws IOException {
-        Map<Integer, List<Principal>> tokens = groupTokensByParticipant(settings);
+    private static void writeParticipants(JsonGenerator json, Settings settings) throws IOException {
+        Map<Integer, List<Integer>> tokens = settings.tokens().values().stream()
+                .sorted(Comparator.comparingInt(Principal::tokenId))
+                .collect(Collectors.groupingBy(
+                        Principal::participantId, Collectors.mapping(Principal::tokenId, Collectors.toList())));
         json.writeStartObject();
         json.writeArrayFieldStart("participants");
-        for (Settings.Participant participant : new TreeMap<>(settings.participants()).values()) {
+        for (Settings.Participant participant : settings.participants().values()) {
             json.writeStartObject();
             json.writeStringField("name", participant.name());
             json.writeStringField("approval_url", participant.approvalUrl());
@@ -55,7 +100,7 @@ public final class OperatorJson {
         json.writeEndObject();
     }
 
-    public static void writeToken(JsonGenerator json, int tokenId, String token) throws IOException {
+    private static void writeToken(JsonGenerator json, int tokenId, String token) throws IOException {
         json.writeStartObject();
         json.writeNumberField("id", tokenId);
         json.writeStringField("token", token);
@@ -63,34 +108,23 @@ public final class OperatorJson {
     }
 
     /** Revocation is idempotent, so a mistyped id can succeed. The remaining ids show what is still valid. */
-    public static void writeRevocation(JsonGenerator json, Request.RevokeToken request, Settings settings)
-            throws IOException {
-        Settings.Participant participant =
-                Objects.requireNonNull(settings.participants().get(request.participant()));
+    private static void writeRevocation(JsonGenerator json, View.Revocation revocation) throws IOException {
         json.writeStartObject();
-        json.writeNumberField("id", request.tokenId());
-        writeTokenIds(
-                json,
-                "remaining_token_ids",
-                groupTokensByParticipant(settings).getOrDefault(participant.id(), List.of()));
+        json.writeNumberField("id", revocation.tokenId());
+        writeTokenIds(json, "remaining_token_ids", revocation.remainingTokenIds());
         json.writeEndObject();
     }
 
-    private static Map<Integer, List<Principal>> groupTokensByParticipant(Settings settings) {
-        return settings.tokens().values().stream()
-                .sorted(Comparator.comparingInt(Principal::tokenId))
-                .collect(Collectors.groupingBy(Principal::participantId));
-    }
-
-    private static void writeTokenIds(JsonGenerator json, String fieldName, List<Principal> tokens) throws IOException {
+    private static void writeTokenIds(JsonGenerator json, String fieldName, List<Integer> tokenIds) throws IOException {
         json.writeArrayFieldStart(fieldName);
-        for (Principal token : tokens) {
-            json.writeNumber(token.tokenId());
+        for (int tokenId : tokenIds) {
+            json.writeNumber(tokenId);
         }
         json.writeEndArray();
     }
 
-    public static void writeFee(JsonGenerator json, String currency, Settings.FeeSchedule schedule) throws IOException {
+    private static void writeFee(JsonGenerator json, String currency, Settings.FeeSchedule schedule)
+            throws IOException {
         json.writeStartObject();
         json.writeStringField("currency", currency);
         json.writeNumberField("fixed", schedule.fixed());
@@ -98,10 +132,10 @@ public final class OperatorJson {
         json.writeEndObject();
     }
 
-    public static void writeFees(JsonGenerator json, Settings settings) throws IOException {
+    private static void writeFees(JsonGenerator json, View.Fees fees) throws IOException {
         json.writeStartObject();
         json.writeArrayFieldStart("fees");
-        for (var fee : new TreeMap<>(settings.fees()).entrySet()) {
+        for (var fee : fees.schedules().entrySet()) {
             writeFee(json, fee.getKey(), fee.getValue());
         }
         json.writeEndArray();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.sagaledger.model.api.Field;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -51,7 +52,7 @@ class JsonPropertiesTest {
     }
 
     private long parseAmount(byte[] line) {
-        Fields fields = new Fields();
+        Fields fields = new Fields(1);
         parser.parseObject(line, 0, line.length, fields);
         return fields.getIntegerOrDefault(Field.AMOUNT, 0, Fields.MAX_INTEGER, 0);
     }

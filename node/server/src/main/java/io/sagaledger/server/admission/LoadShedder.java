@@ -2,6 +2,7 @@ package io.sagaledger.server.admission;
 
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.Request;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.Topology;
 import java.time.Duration;
 import java.util.Arrays;
@@ -103,21 +104,19 @@ public final class LoadShedder {
         }
         double fraction =
                 current.getFraction(request.getShard(current.topology().sharding()));
-        if (request instanceof Request.CreateTransfer transfer) {
+        if (request instanceof CreateTransfer transfer) {
             int payeeShard = current.topology().sharding().getShard(transfer.payee());
             fraction = Math.max(fraction, current.getFraction(payeeShard));
         }
         return ThreadLocalRandom.current().nextDouble() < fraction;
     }
 
-    /** Decisions and the local reads that authorize them finish admitted sagas, and an operator must reach an overloaded cluster. */
+    /** Decisions finish admitted sagas, and an operator must reach an overloaded cluster. */
     private static boolean isNewWork(Request request) {
-        if (request instanceof Request.Read read) {
-            return read instanceof Request.ListEntries
-                    || (read.confirmed()
-                            && (read instanceof Request.ForAccount || read instanceof Request.ForTransfer));
-        }
-        return request instanceof Request.ForAccount || request instanceof Request.GetAccounts;
+        return switch (request.getWorkClass()) {
+            case NEW_WRITE, READ, CUT -> true;
+            case DECISION, CONTROL_WRITE, CONTROL_READ, CONTROL_CUT -> false;
+        };
     }
 
     /** The controllers of one overload. */

@@ -1,6 +1,6 @@
 package io.sagaledger.server.config;
 
-import io.sagaledger.gateway.Tokens;
+import io.sagaledger.model.Tokens;
 import io.sagaledger.replica.Topology;
 
 /**

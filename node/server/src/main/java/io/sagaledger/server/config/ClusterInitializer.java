@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.gateway.HistoryOrigin.RestorePoint;
-import io.sagaledger.gateway.Tokens;
+import io.sagaledger.model.Tokens;
 import io.sagaledger.storage.NodeStorage;
 import io.sagaledger.storage.file.LocalFileSystem;
 import io.sagaledger.storage.file.MappedWitness;

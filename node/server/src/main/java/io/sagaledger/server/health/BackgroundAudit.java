@@ -1,8 +1,8 @@
 package io.sagaledger.server.health;
 
 import io.sagaledger.consensus.NodeIds;
-import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.server.admission.RequestDispatcher;
@@ -28,7 +28,7 @@ public final class BackgroundAudit {
 
     public void startAudit() {
         if (health.getReplicaStatuses().stream().anyMatch(this::ownsControlShard)) {
-            requests.submitRequest(Principal.OPERATOR, new Request.GetAudit(false), this::checkResponse);
+            requests.submitRequest(Principal.OPERATOR, new GetAudit(false), this::checkResponse);
             requests.wakeWorkers();
         }
     }

@@ -2,9 +2,9 @@ package io.sagaledger.server.health;
 
 import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.gateway.ClusterView;
-import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.placement.ClusterMap;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.replica.host.ShardHost;
@@ -156,7 +156,7 @@ public final class HealthMonitor {
     private CompletableFuture<Boolean> refreshSettings() {
         // One confirmed read after each outage keeps a restarted node from rejecting recent tokens once it is ready.
         boolean confirmed = !settingsCurrent.getLatestResult();
-        return requests.executeRequest(new Request.GetSettings(confirmed)).thenApply(response -> {
+        return requests.executeRequest(new GetSettings(confirmed)).thenApply(response -> {
             if (response instanceof Response.CurrentSettings(Settings settings)) {
                 requests.updateSettings(settings);
             }

@@ -4,6 +4,9 @@ import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.operation.cluster.GetStatus;
+import io.sagaledger.model.operation.settings.GetSettings;
+import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.server.admission.RequestDispatcher;
 import java.time.Duration;
@@ -84,7 +87,7 @@ final class ShardAvailability {
     }
 
     private CompletableFuture<List<ShardStatus>> querySiteReplicas() {
-        return requests.executeRequest(new Request.GetStatus()).thenApply(response -> {
+        return requests.executeRequest(new GetStatus()).thenApply(response -> {
             List<ShardStatus> statuses = response instanceof Response.SiteStatus site ? site.shards() : List.of();
             statuses.stream().filter(ShardAvailability::isServing).forEach(status -> recordAnswer(status.shard()));
             return statuses;
@@ -93,8 +96,7 @@ final class ShardAvailability {
 
     /** Sends an empty confirmed read, which the nearest serving replica answers. */
     private CompletableFuture<Boolean> probeShard(int shard) {
-        Request probe =
-                shard == controlShard ? new Request.GetSettings(true) : Request.ListEvents.createEndQuery(shard);
+        Request probe = shard == controlShard ? new GetSettings(true) : ListEvents.createEndQuery(shard);
         return requests.executeRequest(probe).thenApply(response -> {
             boolean answered = isAnswered(response);
             if (answered) {

@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.operation.account.GetAccount;
+import io.sagaledger.model.operation.cluster.GetStatus;
+import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.replica.Topology;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -52,7 +57,7 @@ class LoadShedderTest {
             busyShedder.recordQueueDelay(0, SECOND, nowNanos);
             assertThat(busyShedder.updateRefusals(TOPOLOGY, nowNanos)).isNull();
         }
-        assertThat(measureRefusedFraction(busyShedder, new Request.GetAccount(BUSY_ACCOUNT, true)))
+        assertThat(measureRefusedFraction(busyShedder, new GetAccount(BUSY_ACCOUNT, true)))
                 .isZero();
 
         busyShedder.recordReport(GATEWAY_NODE, new byte[] {0, -11}, nowNanos);
@@ -62,7 +67,7 @@ class LoadShedderTest {
         busyShedder.updateRefusals(TOPOLOGY, nowNanos);
 
         assertThat(busyShedder.updateRefusals(TOPOLOGY, nowNanos)).containsExactly(-100, 0);
-        assertThat(measureRefusedFraction(busyShedder, new Request.GetAccount(BUSY_ACCOUNT, true)))
+        assertThat(measureRefusedFraction(busyShedder, new GetAccount(BUSY_ACCOUNT, true)))
                 .isGreaterThan(0.6);
     }
 
@@ -88,15 +93,15 @@ class LoadShedderTest {
 
         runWithDelay(SECOND);
 
-        assertThat(measureRefusedFraction(busyShedder, new Request.GetTransfer(holdId, true)))
+        assertThat(measureRefusedFraction(busyShedder, new GetTransfer(holdId, true)))
                 .isGreaterThan(0.95);
-        assertThat(measureRefusedFraction(busyShedder, new Request.GetTransfer(holdId, false)))
+        assertThat(measureRefusedFraction(busyShedder, new GetTransfer(holdId, false)))
                 .isZero();
-        assertThat(measureRefusedFraction(busyShedder, new Request.GetAccount(BUSY_ACCOUNT, false)))
+        assertThat(measureRefusedFraction(busyShedder, new GetAccount(BUSY_ACCOUNT, false)))
                 .isZero();
-        assertThat(measureRefusedFraction(busyShedder, new Request.AcceptHold(holdId, 0)))
+        assertThat(measureRefusedFraction(busyShedder, new AcceptHold(holdId, 0)))
                 .isZero();
-        assertThat(measureRefusedFraction(busyShedder, new Request.GetStatus())).isZero();
+        assertThat(measureRefusedFraction(busyShedder, new GetStatus())).isZero();
     }
 
     @Test
@@ -132,7 +137,7 @@ class LoadShedderTest {
 
     private double measureRefusedTransfers(long payer, long payee) {
         return measureRefusedFraction(
-                gatewayShedder, new Request.CreateTransfer(payer, "key", payee, 5, 10_000, null, false, true));
+                gatewayShedder, new CreateTransfer(payer, "key", payee, 5, 10_000, null, false, true));
     }
 
     private static double measureRefusedFraction(LoadShedder shedder, Request request) {

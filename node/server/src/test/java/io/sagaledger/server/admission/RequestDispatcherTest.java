@@ -6,6 +6,8 @@ import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.replica.machine.Principal;
@@ -20,7 +22,7 @@ class RequestDispatcherTest {
     /** Each refusal is random, with a probability of about 0.97 here, so one request would not be conclusive. */
     private static final int REQUEST_COUNT = 1_000;
 
-    private static final Request TRANSFER = new Request.CreateTransfer(1, "key", 2, 5, 10_000, null, false, true);
+    private static final Request TRANSFER = new CreateTransfer(1, "key", 2, 5, 10_000, null, false, true);
     private static final Topology TOPOLOGY = Topology.createUniform(10, 1, 2);
     private static final int SHARD = TRANSFER.getShard(TOPOLOGY.sharding());
     private static final int WORKER = TOPOLOGY.getWorker(SHARD);
@@ -37,7 +39,7 @@ class RequestDispatcherTest {
                 .hasSizeGreaterThan(REQUEST_COUNT * 9 / 10)
                 .extracting("code")
                 .containsOnly(ErrorCode.OVERLOADED);
-        assertThat(submitRequests(new Request.AcceptHold(new TransferId(SHARD, 1, 2), 0)))
+        assertThat(submitRequests(new AcceptHold(new TransferId(SHARD, 1, 2), 0)))
                 .isEmpty();
 
         recordSustainedDelay(WORKER, 0);

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.sagaledger.gateway.Tokens;
+import io.sagaledger.model.Tokens;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

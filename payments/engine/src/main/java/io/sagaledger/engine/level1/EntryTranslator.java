@@ -2,9 +2,8 @@ package io.sagaledger.engine.level1;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.MalformedDataException;
-import io.sagaledger.model.Request;
-import io.sagaledger.model.RequestCodec;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.operation.transfer.RecordCancelDelivered;
 import io.sagaledger.replica.machine.CommandSink;
 import io.sagaledger.replica.machine.Principal;
 
@@ -30,7 +29,7 @@ public final class EntryTranslator {
         switch (code) {
             case WRITE ->
                 commands.addWrite(
-                        entry.readByte(), entry.readLong(), Principal.readFrom(entry), RequestCodec.readRequest(entry));
+                        entry.readByte(), entry.readLong(), Principal.readFrom(entry), Level1Requests.readWrite(entry));
             case RETRY -> commands.addRetry(entry.readByte(), entry.readLong());
             case CHANNEL_MESSAGE -> commands.addMessage(entry.readVarInt(), entry.readVarLong(), entry.readSlice());
             case EXPIRY -> commands.addTimers(entry.readVarLong(), entry.readVarInt());
@@ -40,7 +39,7 @@ public final class EntryTranslator {
                         CommandSink.NO_ORIGIN,
                         0,
                         Principal.OPERATOR,
-                        new Request.RecordCancelDelivered(TransferId.readFrom(entry), epoch));
+                        new RecordCancelDelivered(TransferId.readFrom(entry), epoch));
             }
             case CUT -> commands.addCut(entry.readVarLong());
             default -> throw new MalformedDataException("code=%d is not a command of feature level 1".formatted(code));

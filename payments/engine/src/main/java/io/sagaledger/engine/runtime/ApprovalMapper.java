@@ -1,9 +1,10 @@
 package io.sagaledger.engine.runtime;
 
 import io.sagaledger.engine.ApprovalTask;
-import io.sagaledger.model.Request;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.operation.transfer.RecordCancelDelivered;
+import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.replica.EndpointBatch;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,7 @@ final class ApprovalMapper {
     static EndpointBatch.Outcome mapVerdict(EndpointBatch.Line line, Map<TransferId, ApprovalBatch.Verdict> verdicts) {
         ApprovalTask task = (ApprovalTask) line.call();
         if (task.cancel()) {
-            return new EndpointBatch.Outcome(true, new Request.RecordCancelDelivered(task.id(), line.epoch()));
+            return new EndpointBatch.Outcome(true, new RecordCancelDelivered(task.id(), line.epoch()));
         }
         ApprovalBatch.Verdict verdict = verdicts.get(task.id());
         return switch (verdict) {
@@ -35,8 +36,7 @@ final class ApprovalMapper {
             case PENDING -> new EndpointBatch.Outcome(true, null);
             case APPROVED, DECLINED ->
                 new EndpointBatch.Outcome(
-                        true,
-                        new Request.SubmitVerdict(task.id(), verdict == ApprovalBatch.Verdict.APPROVED, line.epoch()));
+                        true, new SubmitVerdict(task.id(), verdict == ApprovalBatch.Verdict.APPROVED, line.epoch()));
         };
     }
 }

@@ -1,10 +1,12 @@
 package io.sagaledger.engine.runtime;
 
 import io.sagaledger.codec.ByteReader;
-import io.sagaledger.engine.CreditedAmount;
-import io.sagaledger.engine.SagaMachineAdapter;
-import io.sagaledger.model.Request;
+import io.sagaledger.engine.message.Message;
+import io.sagaledger.engine.message.MessageCodec;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.Step;
+import io.sagaledger.model.operation.account.GetAccounts;
+import io.sagaledger.model.operation.fee.GetAccruedFees;
 import io.sagaledger.replica.machine.CutRequest;
 import io.sagaledger.replica.machine.MachineResponse;
 import java.util.Arrays;
@@ -14,25 +16,45 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 
-/** Combines the shards' parts of a query at a cut. An amount stops being an open hold when its credit commits. */
-final class CutCombiner {
+/**
+ * Combines the shards' parts of a query at a cut with the money that is in a channel. An amount stops being an open hold when its
+ * credit commits, and collected fees count as a balance all the way to their account.
+ */
+public final class CutCombiner {
     private final List<MachineResponse> parts;
-    private final List<CreditedAmount> unsettledCredits;
+    private final List<Message.StepReply> repliesInTransit;
 
     CutCombiner(List<MachineResponse> parts, List<ByteReader> messagesInTransit) {
         this.parts = parts;
-        unsettledCredits = messagesInTransit.stream()
-                .map(message -> Objects.requireNonNull(SagaMachineAdapter.decodeCreditedAmount(message)))
+        repliesInTransit = messagesInTransit.stream()
+                .map(message -> (Message.StepReply) MessageCodec.readMessage(message))
                 .toList();
     }
 
+    public static boolean affectsResult(CutRequest query, Message message) {
+        if (!(message instanceof Message.StepReply reply) || reply.refusal() != null) {
+            return false;
+        }
+        boolean credited = reply.step() == Step.Name.CREDIT;
+        boolean carriesFees = reply.step() == Step.Name.COLLECT_FEES && reply.amount() > 0;
+        return switch (query) {
+            case GetAccounts(long[] ids) -> credited && Arrays.stream(ids).anyMatch(id -> id == reply.payer());
+            case GetAccruedFees(String currency) -> carriesFees && currency.equals(reply.currency());
+            default -> credited || carriesFees;
+        };
+    }
+
     Response buildResponse(CutRequest query) {
-        return query instanceof Request.GetAccounts(long[] accountIds) ? buildAccounts(accountIds) : buildAudit();
+        return switch (query) {
+            case GetAccounts(long[] ids) -> buildAccounts(ids);
+            case GetAccruedFees(String currency) -> buildAccruedFees(currency);
+            default -> buildAudit();
+        };
     }
 
     private Response buildAccounts(long[] accountIds) {
         Map<Long, Long> creditedByPayer = new HashMap<>();
-        unsettledCredits.forEach(credit -> creditedByPayer.merge(credit.payer(), credit.amount(), Long::sum));
+        repliesInTransit.forEach(credit -> creditedByPayer.merge(credit.payer(), credit.amount(), Long::sum));
         Map<Long, Response.Account> accounts = new HashMap<>();
         for (MachineResponse part : parts) {
             for (Response.Account account : ((Response.Accounts) part).accounts()) {
@@ -56,26 +78,30 @@ final class CutCombiner {
                 .toList());
     }
 
+    private Response buildAccruedFees(String currency) {
+        long onShards = parts.stream()
+                .mapToLong(part -> ((Response.AccruedFees) part).amount())
+                .sum();
+        long inTransit =
+                repliesInTransit.stream().mapToLong(Message.StepReply::amount).sum();
+        return new Response.AccruedFees(currency, onShards + inTransit);
+    }
+
     private Response buildAudit() {
         Map<String, Response.Audit.Totals> currencies = new TreeMap<>();
         long inFlight = 0;
         for (MachineResponse part : parts) {
             Response.Audit audit = (Response.Audit) part;
             audit.currencies()
-                    .forEach((currency, totals) -> currencies.merge(currency, totals, CutCombiner::addTotals));
+                    .forEach((currency, totals) -> currencies.merge(currency, totals, Response.Audit.Totals::plus));
             inFlight += audit.inFlight();
         }
-        for (CreditedAmount credit : unsettledCredits) {
-            currencies.merge(
-                    credit.currency(), new Response.Audit.Totals(0, 0, -credit.amount()), CutCombiner::addTotals);
+        for (Message.StepReply reply : repliesInTransit) {
+            var correction = reply.step() == Step.Name.CREDIT
+                    ? new Response.Audit.Totals(0, 0, -reply.amount())
+                    : new Response.Audit.Totals(0, reply.amount(), 0);
+            currencies.merge(reply.currency(), correction, Response.Audit.Totals::plus);
         }
         return new Response.Audit(currencies, inFlight);
-    }
-
-    private static Response.Audit.Totals addTotals(Response.Audit.Totals left, Response.Audit.Totals right) {
-        return new Response.Audit.Totals(
-                left.issued() + right.issued(),
-                left.balances() + right.balances(),
-                left.openHolds() + right.openHolds());
     }
 }

@@ -1,14 +1,18 @@
 package io.sagaledger.engine.runtime;
 
 import io.sagaledger.codec.ByteReader;
-import io.sagaledger.engine.SagaMachineAdapter;
+import io.sagaledger.codec.ChunkReader;
+import io.sagaledger.engine.PaymentMachine;
+import io.sagaledger.engine.SagaConfig;
 import io.sagaledger.engine.level1.EntryTranslator;
+import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
-import io.sagaledger.model.RequestCodec;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.ResponseCodec;
+import io.sagaledger.model.Retention;
 import io.sagaledger.model.SagaStatistics;
+import io.sagaledger.model.api.Operations;
 import io.sagaledger.replica.machine.CommandSink;
 import io.sagaledger.replica.machine.CutRequest;
 import io.sagaledger.replica.machine.Effect;
@@ -24,24 +28,36 @@ import java.util.function.Supplier;
 
 /** Connects the payment state machine, and its requests and responses, to the replica runtime. */
 public final class PaymentProtocol implements MachineProtocol {
-    public static final PaymentProtocol INSTANCE = new PaymentProtocol();
+    public static final PaymentProtocol INSTANCE = new PaymentProtocol(Retention.DEFAULT);
 
-    private PaymentProtocol() {}
+    private final Retention defaultRetention;
+
+    /** Creates a protocol whose machines apply {@code defaultRetention} until the replicated one is set. */
+    public PaymentProtocol(Retention defaultRetention) {
+        this.defaultRetention = defaultRetention;
+    }
 
     @Override
     public ReplicatedStateMachine createMachine(MachineConfig config, HistoryWriter history, Consumer<Effect> effects) {
-        return new SagaMachineAdapter(config, history, effects, null);
+        return new PaymentMachine(createState(config, effects), history);
     }
 
     @Override
     public ReplicatedStateMachine restoreMachine(
             MachineConfig config, HistoryWriter history, Consumer<Effect> effects, Supplier<ByteReader> chunks) {
-        return new SagaMachineAdapter(config, history, effects, chunks);
+        MachineState state = createState(config, effects);
+        state.restore(new ChunkReader(chunks));
+        return new PaymentMachine(state, history);
+    }
+
+    private MachineState createState(MachineConfig config, Consumer<Effect> effects) {
+        return new MachineState(
+                new SagaConfig(config.shard(), config.sharding(), config.keyHashSeed(), defaultRetention), effects);
     }
 
     @Override
     public Request readRequest(ByteReader reader) {
-        return RequestCodec.readRequest(reader);
+        return Operations.readRequest(reader);
     }
 
     @Override

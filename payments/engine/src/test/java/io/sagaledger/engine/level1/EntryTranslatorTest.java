@@ -3,8 +3,9 @@ package io.sagaledger.engine.level1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.codec.ByteReader;
-import io.sagaledger.model.Request;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.operation.transfer.RecordCancelDelivered;
+import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.replica.machine.CommandSink;
 import io.sagaledger.replica.machine.Principal;
 import java.lang.reflect.Proxy;
@@ -27,7 +28,7 @@ class EntryTranslatorTest {
         assertThat(translateEntry(entry))
                 .containsExactly(
                         List.of("addMessage", 3, 300L, "aabbcc"),
-                        List.of("addWrite", 2, 9L, new Principal(1, 2), new Request.RejectHold(id)),
+                        List.of("addWrite", 2, 9L, new Principal(1, 2), new RejectHold(id)),
                         List.of("addRetry", 4, 10L),
                         List.of("addTimers", 6L, 1024),
                         List.of(
@@ -35,7 +36,7 @@ class EntryTranslatorTest {
                                 CommandSink.NO_ORIGIN,
                                 0L,
                                 Principal.OPERATOR,
-                                new Request.RecordCancelDelivered(id, 6)),
+                                new RecordCancelDelivered(id, 6)),
                         List.of("addCut", 64L));
     }
 

@@ -6,6 +6,8 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.LogPosition;
+import io.sagaledger.engine.message.Message;
+import io.sagaledger.engine.message.MessageCodec;
 import io.sagaledger.engine.runtime.PaymentProtocol;
 import io.sagaledger.replica.FeatureLevelConfig;
 import io.sagaledger.replica.channel.ChannelState;
@@ -62,10 +64,13 @@ class Level1ReplayTest {
         ReplayedShard reference = new ReplayedShard(transcript.config());
         reference.checkEntries(transcript.entries());
 
+        reference.state.getMachine().activateFeatureLevel(2);
         assertThat(transcript.snapshots()).hasSizeGreaterThan(5);
         for (RecordedSnapshot snapshot : transcript.snapshots()) {
             ReplayedShard restored = new ReplayedShard(transcript.config(), snapshot);
             restored.checkEntries(transcript.entries());
+            // Replicas compare hashes from level 2 on. This one includes the migration of the open holds.
+            restored.state.getMachine().activateFeatureLevel(2);
             assertThat(restored.state.computeHash())
                     .as(
                             "final state hash from the snapshot at index=%d",
@@ -90,13 +95,25 @@ class Level1ReplayTest {
                 case "entry" ->
                     entries.add(new RecordedEntry(parseEntry(fields), new ArrayList<>(), new ArrayList<>()));
                 case "record" -> entries.getLast().records().add(line);
-                case "message" -> entries.getLast().messages().add(line);
+                case "message" -> entries.getLast().messages().add(reencodeMessage(line));
                 case "snapshot" ->
                     snapshots.add(parseSnapshot(fields, entries.getLast().entry()));
                 default -> throw new IOException("unknown line type=" + fields.getFirst());
             }
         }
         return new Transcript(config, entries, snapshots);
+    }
+
+    /** A change of the settings has a new encoding. The destination reads both. */
+    private static String reencodeMessage(String line) {
+        int payloadStart = line.lastIndexOf(' ') + 1;
+        Message message = MessageCodec.readMessage(new ByteReader(HEX.parseHex(line.substring(payloadStart))));
+        if (!(message instanceof Message.SettingsChange)) {
+            return line;
+        }
+        ByteWriter payload = new ByteWriter();
+        MessageCodec.writeMessage(message, payload);
+        return line.substring(0, payloadStart) + HEX.formatHex(payload.toByteArray());
     }
 
     private static LogEntry parseEntry(List<String> fields) {

@@ -22,6 +22,11 @@ public final class Row {
         page[offset + column] = value;
     }
 
+    /** Sets the leading columns to {@code values}. */
+    public void copyFrom(long[] values) {
+        System.arraycopy(values, 0, page, offset, values.length);
+    }
+
     public void add(int column, long delta) {
         page[offset + column] += delta;
     }

@@ -3,6 +3,7 @@ package io.sagaledger.ledger.table;
 import com.carrotsearch.hppc.IntArrayList;
 import io.sagaledger.codec.ChunkReader;
 import java.util.Arrays;
+import java.util.function.BiConsumer;
 
 /**
  * A list of fixed-width rows. Its pages are large, so that the directory and the array headers stay in the CPU cache. The
@@ -84,11 +85,11 @@ public final class RowList {
 
     /** Loads a snapshot into this empty list. */
     public void restore(ChunkReader chunks) {
-        TableSnapshot.readRows(chunks, columnCount, values -> {
-            Row row = get(appendRow());
-            for (int column = 0; column < columnCount; column++) {
-                row.set(column, values[column]);
-            }
-        });
+        restore(chunks, columnCount, Row::copyFrom);
+    }
+
+    /** Loads a snapshot whose rows have another layout. {@code converter} fills a row of zeros from the stored columns. */
+    void restore(ChunkReader chunks, int storedColumnCount, BiConsumer<Row, long[]> converter) {
+        TableSnapshot.readRows(chunks, storedColumnCount, values -> converter.accept(get(appendRow()), values));
     }
 }

@@ -2,6 +2,7 @@ package io.sagaledger.ledger.table;
 
 import com.carrotsearch.hppc.IntArrayList;
 import io.sagaledger.codec.ChunkReader;
+import java.util.function.BiConsumer;
 
 /**
  * Rows with stable positive indexes, called slots. Freed slots are reused last in, first out, and a snapshot preserves
@@ -20,6 +21,11 @@ public final class SlotTable {
     public SlotTable(int columnCount) {
         this.columnCount = columnCount;
         rows = new RowList(columnCount);
+    }
+
+    /** Returns a number above every slot that was ever allocated. */
+    public int getSlotLimit() {
+        return rows.size();
     }
 
     public Row get(int slot) {
@@ -68,5 +74,10 @@ public final class SlotTable {
 
     public void restore(ChunkReader chunks) {
         rows.restore(chunks);
+    }
+
+    /** See {@link RowList#restore(ChunkReader, int, BiConsumer)}. */
+    public void restore(ChunkReader chunks, int storedColumnCount, BiConsumer<Row, long[]> converter) {
+        rows.restore(chunks, storedColumnCount, converter);
     }
 }

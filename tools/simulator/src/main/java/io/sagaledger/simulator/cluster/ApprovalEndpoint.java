@@ -3,8 +3,8 @@ package io.sagaledger.simulator.cluster;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 
 import io.sagaledger.engine.runtime.ApprovalBatch;
-import io.sagaledger.model.Request;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.simulator.runtime.TaskGroup;
 import io.sagaledger.simulator.runtime.Trace;
 import io.sagaledger.simulator.runtime.TraceEvent;
@@ -30,7 +30,7 @@ public final class ApprovalEndpoint {
     private final SplittableRandom random;
     private final Trace trace;
     private final List<ApprovalBatch.Line> calls = new ArrayList<>();
-    private final Set<Request.SubmitVerdict> answers = new HashSet<>();
+    private final Set<SubmitVerdict> answers = new HashSet<>();
     private final Set<TransferId> cancelledTransfers = new HashSet<>();
     private Function<ApprovalBatch.Line, ApprovalBatch.Verdict> policy = _ -> ApprovalBatch.Verdict.APPROVED;
     private double failureProbability;
@@ -55,7 +55,7 @@ public final class ApprovalEndpoint {
     }
 
     /** Returns whether the response to a post contained {@code verdict}. */
-    public boolean hasAnswered(Request.SubmitVerdict verdict) {
+    public boolean hasAnswered(SubmitVerdict verdict) {
         return answers.contains(verdict);
     }
 
@@ -91,7 +91,7 @@ public final class ApprovalEndpoint {
                 trace.recordEvent(TraceEvent.APPROVAL_REQUESTED, line, verdict);
                 verdicts.put(line.task().id(), verdict);
                 if (verdict != ApprovalBatch.Verdict.PENDING) {
-                    answers.add(new Request.SubmitVerdict(
+                    answers.add(new SubmitVerdict(
                             line.task().id(), verdict == ApprovalBatch.Verdict.APPROVED, line.epoch()));
                 }
             }

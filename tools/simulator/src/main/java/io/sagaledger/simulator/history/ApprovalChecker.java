@@ -2,10 +2,10 @@ package io.sagaledger.simulator.history;
 
 import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.model.Reason;
-import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.simulator.cluster.ApprovalEndpoint;
 import io.sagaledger.simulator.cluster.SimulatedCluster;
 import io.sagaledger.simulator.runtime.Invariant;
@@ -35,7 +35,7 @@ final class ApprovalChecker {
     }
 
     private void checkVerdict(Response.Transfer transfer, Step step) {
-        var verdict = new Request.SubmitVerdict(transfer.id(), transfer.reason() != Reason.DECLINED, step.epoch());
+        var verdict = new SubmitVerdict(transfer.id(), transfer.reason() != Reason.DECLINED, step.epoch());
         Invariant.EPOCH_FENCING.checkCondition(
                 endpoint.hasAnswered(verdict) || writes.containsDecision(verdict),
                 "%s needs %s, which nobody gave",

@@ -4,6 +4,8 @@ import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.operation.account.ListEntries;
+import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.simulator.cluster.SimulatedCluster;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.runtime.Invariant;
@@ -68,14 +70,14 @@ final class FinalLedgerReader {
 
     private List<Response.Transfer> readEvents(SimulatedNode node) {
         List<Response.Transfer> transfers = new ArrayList<>();
-        List<Request.ListEvents> reads = shards.stream()
-                .map(shard -> new Request.ListEvents(shard, 0, PAGE_SIZE, true))
+        List<ListEvents> reads = shards.stream()
+                .map(shard -> new ListEvents(shard, 0, PAGE_SIZE, true))
                 .toList();
         readPages(node, reads, Response.EventPage.class, (read, page) -> {
             transfers.addAll(page.transfers());
             return page.nextOffset() == read.offset()
                     ? Optional.empty()
-                    : Optional.of(new Request.ListEvents(read.shard(), page.nextOffset(), PAGE_SIZE, true));
+                    : Optional.of(new ListEvents(read.shard(), page.nextOffset(), PAGE_SIZE, true));
         });
         transfers.sort(Comparator.comparingInt(transfer -> transfer.id().shard()));
         return transfers;
@@ -83,8 +85,8 @@ final class FinalLedgerReader {
 
     private Map<Long, List<AccountEntry>> readEntries(SimulatedNode node) {
         Map<Long, List<AccountEntry>> entriesByAccount = new TreeMap<>();
-        List<Request.ListEntries> reads = accounts.stream()
-                .map(account -> new Request.ListEntries(account, PAGE_SIZE, 0, true))
+        List<ListEntries> reads = accounts.stream()
+                .map(account -> new ListEntries(account, PAGE_SIZE, 0, true))
                 .toList();
         readPages(node, reads, Response.EntryPage.class, (read, page) -> {
             entriesByAccount
@@ -92,7 +94,7 @@ final class FinalLedgerReader {
                     .addAll(0, page.entries().reversed());
             return page.nextCursor() == 0
                     ? Optional.empty()
-                    : Optional.of(new Request.ListEntries(read.account(), PAGE_SIZE, page.nextCursor(), true));
+                    : Optional.of(new ListEntries(read.account(), PAGE_SIZE, page.nextCursor(), true));
         });
         return entriesByAccount;
     }

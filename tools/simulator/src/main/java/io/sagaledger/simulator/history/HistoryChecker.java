@@ -3,9 +3,11 @@ package io.sagaledger.simulator.history;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 
-import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.account.CreateAccount;
+import io.sagaledger.model.operation.account.GetAccount;
+import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.simulator.cluster.SimulatedCluster;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.runtime.Invariant;
@@ -51,9 +53,7 @@ public final class HistoryChecker {
         FinalLedger ledger = new FinalLedgerReader(cluster, client, accounts).readLedger();
         List<Response.Account> finalAccounts = client.executeAll(
                 node,
-                accounts.stream()
-                        .map(account -> new Request.GetAccount(account, true))
-                        .toList(),
+                accounts.stream().map(account -> new GetAccount(account, true)).toList(),
                 Response.Account.class);
         new LedgerChecker(ledger).checkLedger(finalAccounts, readAudit(node));
 
@@ -74,13 +74,13 @@ public final class HistoryChecker {
     }
 
     private Response.Audit readAudit(SimulatedNode node) {
-        return client.executeRequest(node, new Request.GetAudit(true), Response.Audit.class);
+        return client.executeRequest(node, new GetAudit(true), Response.Audit.class);
     }
 
     private static List<Long> listAccounts(List<Operation> operations) {
         Set<Long> accounts = new TreeSet<>();
         for (Operation operation : operations) {
-            if (operation.getRequest() instanceof Request.CreateAccount creation && operation.isSuccessful()) {
+            if (operation.getRequest() instanceof CreateAccount creation && operation.isSuccessful()) {
                 accounts.add(creation.account());
             }
         }

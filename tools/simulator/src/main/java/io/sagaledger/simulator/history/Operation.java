@@ -3,6 +3,7 @@ package io.sagaledger.simulator.history;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.replica.machine.CutRequest;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.simulator.cluster.NodeProcess;
 import io.sagaledger.simulator.cluster.SimulatedNode;
@@ -29,6 +30,15 @@ public final class Operation {
 
     public Principal getPrincipal() {
         return principal;
+    }
+
+    public boolean isWrite() {
+        return request.getWorkClass().isWrite();
+    }
+
+    /** Returns whether this is a read of one shard that must reflect every acknowledged write. */
+    public boolean isConfirmedRead() {
+        return !isWrite() && !(request instanceof CutRequest) && request.confirmed();
     }
 
     public Request getRequest() {

@@ -1,11 +1,12 @@
 package io.sagaledger.simulator.history;
 
 import io.sagaledger.model.Reason;
-import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.simulator.runtime.Invariant;
 
 /** Checks that each transfer and its outcome follow from requests that were not refused, and from its deadline. */
@@ -32,19 +33,19 @@ final class OutcomeChecker {
 
     private boolean hasRequiredDecision(Response.Transfer transfer) {
         if (transfer.kind() == TransferKind.HOLD && transfer.state() == TransferState.COMPLETED) {
-            return writes.containsDecision(new Request.AcceptHold(transfer.id(), transfer.capturedAmount()))
+            return writes.containsDecision(new AcceptHold(transfer.id(), transfer.capturedAmount()))
                     || (transfer.capturedAmount() == transfer.amount()
-                            && writes.containsDecision(new Request.AcceptHold(transfer.id(), 0)));
+                            && writes.containsDecision(new AcceptHold(transfer.id(), 0)));
         }
-        return transfer.reason() != Reason.REJECTED || writes.containsDecision(new Request.RejectHold(transfer.id()));
+        return transfer.reason() != Reason.REJECTED || writes.containsDecision(new RejectHold(transfer.id()));
     }
 
     private static void checkDeadline(Response.Transfer transfer, Step step) {
         boolean overdue = step.timeMillis() >= transfer.deadlineMillis();
         boolean valid = switch (step.name()) {
-            case APPROVE, ACCEPT -> !overdue;
+            case APPROVE, RESOLVE_PAYEE, ACCEPT -> !overdue;
             case RELEASE -> overdue || transfer.reason() != Reason.EXPIRED;
-            case HOLD, CHECK, CREDIT, SETTLE -> true;
+            case HOLD, CHECK, COLLECT_FEES, CREDIT, SETTLE -> true;
         };
         Invariant.P4_HOLD_DEADLINE.checkCondition(
                 valid, "%s is on the wrong side of the deadline of %s", step, transfer);

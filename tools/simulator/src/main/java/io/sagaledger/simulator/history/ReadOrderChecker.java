@@ -5,6 +5,8 @@ import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.operation.account.ListEntries;
+import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.simulator.runtime.Invariant;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -37,7 +39,7 @@ final class ReadOrderChecker {
                 recordObservations(running.remove());
             }
             running.add(operation);
-            if (operation.getRequest() instanceof Request.Read read && read.confirmed()) {
+            if (operation.isConfirmedRead()) {
                 listReadVersions(operation).forEach(version -> checkVersion(operation, version));
             } else if (operation.getResponse() instanceof Response.Accounts(List<Response.Account> accounts)) {
                 accounts.forEach(account -> checkVersion(operation, getVersion(account)));
@@ -62,7 +64,7 @@ final class ReadOrderChecker {
     /** Returns the exact versions that the response shows. */
     private List<Version> listReadVersions(Operation operation) {
         if (operation.hasError(ErrorCode.TRANSFER_NOT_FOUND)) {
-            ScopedKey key = operation.getRequest() instanceof Request.FindTransfer read
+            ScopedKey key = operation.getRequest() instanceof FindTransfer read
                     ? new ScopedKey(read.account(), read.key())
                     : ScopedKey.of(ledger.getTransfer(((Request.ForTransfer) operation.getRequest()).id()));
             return List.of(new Version(key, -1));
@@ -74,8 +76,9 @@ final class ReadOrderChecker {
             case Response.Transfer transfer ->
                 List.of(new Version(ScopedKey.of(transfer), transfer.state().ordinal()));
             case Response.CurrentSettings(Settings settings) -> List.of(new Version(SETTINGS, settings.version()));
+            case Response.SettingsExcerpt(Settings excerpt) -> List.of(new Version(SETTINGS, excerpt.version()));
             case Response.EntryPage page
-            when operation.getRequest() instanceof Request.ListEntries read && read.cursor() == 0 ->
+            when operation.getRequest() instanceof ListEntries read && read.cursor() == 0 ->
                 List.of(new Version(
                         read.account(),
                         page.entries().isEmpty() ? 0 : page.entries().getFirst().sequence()));

@@ -5,6 +5,12 @@ import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.account.ListEntries;
+import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.FindTransfer;
+import io.sagaledger.model.operation.transfer.RejectHold;
+import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.simulator.runtime.Invariant;
 import java.util.Collections;
 import java.util.HashMap;
@@ -34,7 +40,11 @@ final class ResponseChecker {
             case Response.Accounts accounts -> checkCut(operation, new AccountCut(ledger, accounts));
             case Response.EntryPage page -> checkEntries(operation, page.entries());
             case Response.Audit audit -> audit.currencies().values().forEach(totals -> checkTotals(operation, totals));
-            case Response.CurrentSettings _, Response.SiteStatus _ -> {}
+            case Response.HoldPage page -> page.holds().forEach(hold -> checkTransfer(operation, hold));
+            case Response.CurrentSettings _,
+                    Response.SettingsExcerpt _,
+                    Response.AccruedFees _,
+                    Response.SiteStatus _ -> {}
         }
     }
 
@@ -42,13 +52,13 @@ final class ResponseChecker {
         Request request = operation.getRequest();
         return switch (code) {
             case OVERLOADED, NO_QUORUM -> true;
-            case OUTCOME_UNKNOWN -> request instanceof Request.Write;
+            case OUTCOME_UNKNOWN -> operation.isWrite();
             case UNAUTHORIZED, FORBIDDEN -> !operation.getPrincipal().isOperator();
-            case STALE_EPOCH -> request instanceof Request.SubmitVerdict;
-            case INVALID_STATE -> request instanceof Request.AcceptHold || request instanceof Request.RejectHold;
+            case STALE_EPOCH -> request instanceof SubmitVerdict;
+            case INVALID_STATE -> request instanceof AcceptHold || request instanceof RejectHold;
             // ReadOrderChecker decides whether a confirmed read should have found the transfer.
-            case TRANSFER_NOT_FOUND -> request instanceof Request.Read;
-            case ACCOUNT_NOT_FOUND -> request instanceof Request.Read read && !read.confirmed();
+            case TRANSFER_NOT_FOUND -> !operation.isWrite();
+            case ACCOUNT_NOT_FOUND -> !request.confirmed();
             case IDEMPOTENCY_KEY_REUSED -> request instanceof Request.KeyedWrite write && isKeyOfOtherRequest(write);
             default -> false;
         };
@@ -70,16 +80,16 @@ final class ResponseChecker {
     private static void checkAnswersRequest(Operation operation, Response.Transfer transfer) {
         boolean matches = switch (operation.getRequest()) {
             case Request.KeyedWrite write -> WriteIndex.isResultOf(write, transfer);
-            case Request.FindTransfer read -> ScopedKey.of(transfer).equals(new ScopedKey(read.account(), read.key()));
+            case FindTransfer read -> ScopedKey.of(transfer).equals(new ScopedKey(read.account(), read.key()));
             case Request.ForTransfer request -> request.id().equals(transfer.id());
             default -> false;
         };
         Invariant.P8_IDEMPOTENCY.checkCondition(matches, "%s answers another request", operation);
         boolean mayBeInFlight = switch (operation.getRequest()) {
-            case Request.CreateTransfer request ->
+            case CreateTransfer request ->
                 !request.waitForOutcome() || (request.hold() && transfer.state() != TransferState.APPROVING);
-            case Request.SubmitVerdict _, Request.Read _ -> true;
-            default -> false;
+            case SubmitVerdict _ -> true;
+            default -> !operation.isWrite();
         };
         Invariant.VALID_RESPONSE.checkCondition(
                 mayBeInFlight || transfer.state().isTerminal(), "%s did not wait for the outcome", operation);
@@ -122,7 +132,7 @@ final class ResponseChecker {
     }
 
     private void checkEntries(Operation operation, List<AccountEntry> entries) {
-        long account = ((Request.ListEntries) operation.getRequest()).account();
+        long account = ((ListEntries) operation.getRequest()).account();
         for (int index = 0; index < entries.size(); index++) {
             AccountEntry expected = ledger.getEntry(account, entries.getFirst().sequence() - index);
             Invariant.P9_ENTRY_ORDER.checkCondition(

@@ -7,7 +7,11 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.Step;
+import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.account.UpdateAccount;
+import io.sagaledger.model.operation.settings.PutFee;
+import io.sagaledger.model.operation.settings.RevokeToken;
 import io.sagaledger.simulator.runtime.Invariant;
 import java.util.List;
 import java.util.function.Predicate;
@@ -27,7 +31,7 @@ final class SettingsChecker {
         changes = operations.stream()
                 .filter(Operation::mayHaveEffect)
                 .filter(operation -> operation.getRequest() instanceof Request.SettingsWrite
-                        || operation.getRequest() instanceof Request.UpdateAccount)
+                        || operation.getRequest() instanceof UpdateAccount)
                 .toList();
     }
 
@@ -37,21 +41,28 @@ final class SettingsChecker {
                 .forEach(this::checkToken);
         for (Response.Transfer transfer : ledger.getTransfers()) {
             boolean debited = transfer.steps().getFirst().name() == Step.Name.HOLD;
-            if (debited || transfer.reason() == Reason.PAYER_FROZEN) {
+            // The operator may refund from a frozen account.
+            boolean byOperator = writes.listCreations(transfer).stream()
+                    .anyMatch(creation -> creation.getPrincipal().isOperator());
+            if (debited
+                    ? !(byOperator && transfer.kind() == TransferKind.REFUND)
+                    : transfer.reason() == Reason.PAYER_FROZEN) {
                 checkPayerStatus(transfer, debited ? AccountStatus.OPEN : AccountStatus.FROZEN);
             }
-            if (debited && transfer.state() == TransferState.COMPLETED) {
+            if (transfer.kind() == TransferKind.REFUND) {
+                Invariant.SETTINGS_ENFORCED.checkCondition(transfer.fee() == 0, "the refund %s has a fee", transfer);
+            } else if (debited && transfer.state() == TransferState.COMPLETED) {
                 checkFee(transfer);
             }
         }
     }
 
     private void checkToken(Operation operation) {
-        if (operation.getRequest() instanceof Request.Read read && !read.confirmed()) {
+        if (!operation.getRequest().confirmed()) {
             return;
         }
         List<Operation> revocations = listChanges(
-                request -> request instanceof Request.RevokeToken revocation
+                request -> request instanceof RevokeToken revocation
                         && revocation.tokenId() == operation.getPrincipal().tokenId(),
                 operation.getEndTime());
         boolean revoked =
@@ -65,29 +76,27 @@ final class SettingsChecker {
     }
 
     private void checkPayerStatus(Response.Transfer transfer, AccountStatus status) {
-        var initial = new Request.UpdateAccount(transfer.payer(), AccountStatus.OPEN, null);
+        var initial = new UpdateAccount(transfer.payer(), AccountStatus.OPEN, null);
         List<Request> candidates = listPossiblyCurrent(
                 transfer,
                 initial,
-                request -> request instanceof Request.UpdateAccount update
+                request -> request instanceof UpdateAccount update
                         && update.account() == transfer.payer()
                         && update.status() != null);
-        boolean possible =
-                candidates.stream().anyMatch(request -> ((Request.UpdateAccount) request).status() == status);
+        boolean possible = candidates.stream().anyMatch(request -> ((UpdateAccount) request).status() == status);
         Invariant.SETTINGS_ENFORCED.checkCondition(
                 possible, "%s needs status=%s, but ran under one of %s", transfer, status, candidates);
     }
 
     private void checkFee(Response.Transfer transfer) {
-        var initial = new Request.PutFee(transfer.currency(), new Settings.FeeSchedule(0, 0));
+        var initial = new PutFee(transfer.currency(), new Settings.FeeSchedule(0, 0));
         List<Request> candidates = listPossiblyCurrent(
                 transfer,
                 initial,
-                request ->
-                        request instanceof Request.PutFee fee && fee.currency().equals(transfer.currency()));
+                request -> request instanceof PutFee fee && fee.currency().equals(transfer.currency()));
         boolean possible = candidates.stream()
-                .anyMatch(request -> calculateFee(((Request.PutFee) request).schedule(), transfer.capturedAmount())
-                        == transfer.fee());
+                .anyMatch(request ->
+                        calculateFee(((PutFee) request).schedule(), transfer.capturedAmount()) == transfer.fee());
         Invariant.SETTINGS_ENFORCED.checkCondition(
                 possible, "the fee of %s follows from none of %s", transfer, candidates);
     }

@@ -3,6 +3,10 @@ package io.sagaledger.simulator.history;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferKind;
+import io.sagaledger.model.operation.account.Deposit;
+import io.sagaledger.model.operation.account.Withdraw;
+import io.sagaledger.model.operation.transfer.CreateRefund;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,16 +45,17 @@ final class WriteIndex {
     static boolean isResultOf(Request.KeyedWrite write, Response.Transfer transfer) {
         return ScopedKey.of(write).equals(ScopedKey.of(transfer))
                 && switch (write) {
-                    case Request.Deposit deposit ->
+                    case Deposit deposit ->
                         transfer.kind() == TransferKind.DEPOSIT && transfer.amount() == deposit.amount();
-                    case Request.Withdraw withdrawal ->
+                    case Withdraw withdrawal ->
                         transfer.kind() == TransferKind.WITHDRAWAL && transfer.amount() == withdrawal.amount();
-                    case Request.CreateRefund refund ->
+                    case CreateRefund refund ->
                         refund.original().equals(transfer.refundOf()) && transfer.amount() == refund.amount();
-                    case Request.CreateTransfer request ->
+                    case CreateTransfer request ->
                         transfer.kind() == (request.hold() ? TransferKind.HOLD : TransferKind.TRANSFER)
                                 && transfer.payee() == request.payee()
                                 && transfer.amount() == request.amount();
+                    default -> transfer.kind() == TransferKind.FEE_SWEEP;
                 };
     }
 }

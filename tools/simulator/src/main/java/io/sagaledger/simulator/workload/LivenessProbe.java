@@ -4,6 +4,8 @@ import io.sagaledger.model.Limits;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.account.CreateAccount;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.machine.Sharding;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.history.RecordingClient;
@@ -42,7 +44,7 @@ public final class LivenessProbe {
         client.executeAll(
                 node,
                 accounts.stream()
-                        .map(account -> new Request.CreateAccount(account, "GBP", null, OPENING_BALANCE, Limits.NONE))
+                        .map(account -> new CreateAccount(account, "GBP", null, OPENING_BALANCE, Limits.NONE))
                         .toList(),
                 Response.Account.class);
     }
@@ -52,7 +54,7 @@ public final class LivenessProbe {
         String key = "probe-" + ++roundCount;
         List<Request> requests = new ArrayList<>();
         for (int index = 0; index < accounts.size(); index++) {
-            requests.add(new Request.CreateTransfer(
+            requests.add(new CreateTransfer(
                     accounts.get(index),
                     key,
                     accounts.get((index + 1) % accounts.size()),

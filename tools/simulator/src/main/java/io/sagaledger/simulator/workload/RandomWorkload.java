@@ -12,6 +12,13 @@ import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.account.Deposit;
+import io.sagaledger.model.operation.account.UpdateAccount;
+import io.sagaledger.model.operation.account.Withdraw;
+import io.sagaledger.model.operation.settings.CreateToken;
+import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.RejectHold;
+import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.simulator.cluster.SimulatedCluster;
 import io.sagaledger.simulator.cluster.SimulatedNode;
@@ -94,7 +101,7 @@ public final class RandomWorkload {
 
     private void submitRequest(SimulatedNode node, Request request) {
         Principal principal = switch (request) {
-            case Request.Deposit _, Request.Withdraw _, Request.UpdateAccount _ -> Principal.OPERATOR;
+            case Deposit _, Withdraw _, UpdateAccount _ -> Principal.OPERATOR;
             case Request.ForAccount forAccount -> fixture.choosePrincipal(forAccount.account());
             default -> Principal.OPERATOR;
         };
@@ -104,19 +111,16 @@ public final class RandomWorkload {
     private void onResponse(Operation operation) {
         Request request = operation.getRequest();
         if (!operation.hasResult()) {
-            if (request instanceof Request.Write
-                    && !(request instanceof Request.SettingsWrite)
-                    && random.nextBoolean()) {
+            if (operation.isWrite() && !(request instanceof Request.SettingsWrite) && random.nextBoolean()) {
                 scheduleRequest(random.nextLong(MAX_RETRY_DELAY_NANOS), request);
             }
-        } else if (request instanceof Request.Write && operation.getResponse() instanceof Response.Transfer transfer) {
+        } else if (operation.isWrite() && operation.getResponse() instanceof Response.Transfer transfer) {
             onTransferWritten(transfer);
-        } else if (request instanceof Request.CreateToken token
-                && operation.getResponse() instanceof Response.CurrentSettings(Settings settings)) {
+        } else if (request instanceof CreateToken token
+                && operation.getResponse() instanceof Response.SettingsExcerpt(Settings settings)) {
             fixture.addToken(token, settings);
-        } else if (request instanceof Request.UpdateAccount update && update.status() == AccountStatus.FROZEN) {
-            scheduleRequest(
-                    random.nextLong(2 * SECOND), new Request.UpdateAccount(update.account(), AccountStatus.OPEN, null));
+        } else if (request instanceof UpdateAccount update && update.status() == AccountStatus.FROZEN) {
+            scheduleRequest(random.nextLong(2 * SECOND), new UpdateAccount(update.account(), AccountStatus.OPEN, null));
         }
     }
 
@@ -147,10 +151,10 @@ public final class RandomWorkload {
         if (random.nextInt(4) != 0) {
             scheduleRequest(
                     delayNanos + random.nextLong(DECISION_SPREAD_NANOS),
-                    new Request.AcceptHold(hold.id(), random.nextBoolean() ? 0 : 1 + random.nextLong(hold.amount())));
+                    new AcceptHold(hold.id(), random.nextBoolean() ? 0 : 1 + random.nextLong(hold.amount())));
         }
         if (random.nextBoolean()) {
-            scheduleRequest(delayNanos + random.nextLong(DECISION_SPREAD_NANOS), new Request.RejectHold(hold.id()));
+            scheduleRequest(delayNanos + random.nextLong(DECISION_SPREAD_NANOS), new RejectHold(hold.id()));
         }
     }
 
@@ -161,8 +165,7 @@ public final class RandomWorkload {
         if (random.nextBoolean()) {
             return approved ? ApprovalBatch.Verdict.APPROVED : ApprovalBatch.Verdict.DECLINED;
         }
-        scheduleRequest(
-                random.nextLong(MAX_VERDICT_DELAY_NANOS), new Request.SubmitVerdict(id, approved, line.epoch()));
+        scheduleRequest(random.nextLong(MAX_VERDICT_DELAY_NANOS), new SubmitVerdict(id, approved, line.epoch()));
         return ApprovalBatch.Verdict.PENDING;
     }
 

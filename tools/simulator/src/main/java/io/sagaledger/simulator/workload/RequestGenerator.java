@@ -6,6 +6,23 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.account.Deposit;
+import io.sagaledger.model.operation.account.GetAccount;
+import io.sagaledger.model.operation.account.GetAccounts;
+import io.sagaledger.model.operation.account.ListEntries;
+import io.sagaledger.model.operation.account.UpdateAccount;
+import io.sagaledger.model.operation.account.Withdraw;
+import io.sagaledger.model.operation.cluster.GetAudit;
+import io.sagaledger.model.operation.cluster.GetStatus;
+import io.sagaledger.model.operation.settings.CreateToken;
+import io.sagaledger.model.operation.settings.GetSettings;
+import io.sagaledger.model.operation.settings.PutFee;
+import io.sagaledger.model.operation.settings.RevokeToken;
+import io.sagaledger.model.operation.transfer.CreateRefund;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.FindTransfer;
+import io.sagaledger.model.operation.transfer.GetTransfer;
+import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.simulator.runtime.Randoms;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,54 +48,48 @@ final class RequestGenerator {
         this.fixture = fixture;
         this.shardCount = shardCount;
         addFactory(24, () -> createTransfer(false));
-        addFactory(3, () -> new Request.Deposit(fixture.chooseAccount(), createKey(), generateAmount()));
+        addFactory(3, () -> new Deposit(fixture.chooseAccount(), createKey(), generateAmount()));
         addOptionalWrites();
         addOptionalReads();
     }
 
     private void addOptionalWrites() {
         addOptionalFactory(16, () -> createTransfer(true));
-        addOptionalFactory(2, () -> new Request.Withdraw(fixture.chooseAccount(), createKey(), generateAmount()));
+        addOptionalFactory(2, () -> new Withdraw(fixture.chooseAccount(), createKey(), generateAmount()));
         addOptionalFactory(6, () -> deriveFromEarlierWrite(write -> write));
         addOptionalFactory(
-                2,
-                () -> deriveFromEarlierWrite(
-                        write -> new Request.Deposit(write.account(), write.key(), generateAmount())));
+                2, () -> deriveFromEarlierWrite(write -> new Deposit(write.account(), write.key(), generateAmount())));
         addOptionalFactory(
                 2,
-                () -> new Request.UpdateAccount(
+                () -> new UpdateAccount(
                         fixture.chooseAccount(),
                         random.nextInt(3) == 0 ? AccountStatus.FROZEN : AccountStatus.OPEN,
                         null));
         addOptionalFactory(
                 1,
-                () -> new Request.PutFee(
+                () -> new PutFee(
                         WorkloadFixture.CURRENCY, new Settings.FeeSchedule(random.nextInt(3), random.nextInt(1000))));
-        addOptionalFactory(1, () -> new Request.CreateToken(WorkloadFixture.PLAIN_PARTICIPANT, createKey()));
+        addOptionalFactory(1, () -> new CreateToken(WorkloadFixture.PLAIN_PARTICIPANT, createKey()));
         addOptionalFactory(
                 1,
-                () -> new Request.RevokeToken(
+                () -> new RevokeToken(
                         WorkloadFixture.PLAIN_PARTICIPANT,
                         fixture.chooseToken(WorkloadFixture.PLAIN_PARTICIPANT).tokenId()));
     }
 
     private void addOptionalReads() {
-        addOptionalFactory(8, () -> new Request.GetAccount(fixture.chooseAccount(), chooseConfirmedRead()));
+        addOptionalFactory(8, () -> new GetAccount(fixture.chooseAccount(), chooseConfirmedRead()));
         addOptionalFactory(
-                3,
-                () -> new Request.ListEntries(
-                        fixture.chooseAccount(), random.nextInt(1, 30), 0, chooseConfirmedRead()));
+                3, () -> new ListEntries(fixture.chooseAccount(), random.nextInt(1, 30), 0, chooseConfirmedRead()));
         addOptionalFactory(
                 4,
                 () -> deriveFromEarlierWrite(
-                        write -> new Request.FindTransfer(write.account(), write.key(), chooseConfirmedRead())));
+                        write -> new FindTransfer(write.account(), write.key(), chooseConfirmedRead())));
         addOptionalFactory(
-                1,
-                () -> new Request.ListEvents(
-                        random.nextInt(shardCount), 0, random.nextInt(1, 30), chooseConfirmedRead()));
-        addOptionalFactory(3, () -> new Request.GetAccounts(fixture.chooseAccounts()));
-        addOptionalFactory(2, () -> new Request.GetAudit(random.nextBoolean()));
-        addOptionalFactory(1, () -> random.nextBoolean() ? new Request.GetSettings(true) : new Request.GetStatus());
+                1, () -> new ListEvents(random.nextInt(shardCount), 0, random.nextInt(1, 30), chooseConfirmedRead()));
+        addOptionalFactory(3, () -> new GetAccounts(fixture.chooseAccounts()));
+        addOptionalFactory(2, () -> new GetAudit(random.nextBoolean()));
+        addOptionalFactory(1, () -> random.nextBoolean() ? new GetSettings(true) : new GetStatus());
     }
 
     Request createRequest() {
@@ -89,8 +100,8 @@ final class RequestGenerator {
         return request;
     }
 
-    Request.CreateRefund createRefund(Response.Transfer original) {
-        return new Request.CreateRefund(
+    CreateRefund createRefund(Response.Transfer original) {
+        return new CreateRefund(
                 original.payee(),
                 createKey(),
                 original.payer(),
@@ -104,14 +115,14 @@ final class RequestGenerator {
     Request createDependentRead(Response.Transfer transfer) {
         boolean credited = transfer.state() == TransferState.COMPLETED && transfer.kind() != TransferKind.WITHDRAWAL;
         return credited && random.nextBoolean()
-                ? new Request.GetAccount(transfer.payee(), true)
-                : new Request.GetTransfer(transfer.id(), true);
+                ? new GetAccount(transfer.payee(), true)
+                : new GetTransfer(transfer.id(), true);
     }
 
     private Request createTransfer(boolean hold) {
         long payer = fixture.chooseAccount();
         long timeoutMillis = Randoms.generateLogUniform(random, MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
-        return new Request.CreateTransfer(
+        return new CreateTransfer(
                 payer,
                 createKey(),
                 fixture.choosePayee(payer),

@@ -3,9 +3,12 @@ package io.sagaledger.simulator.workload;
 import static java.util.Objects.requireNonNull;
 
 import io.sagaledger.model.Limits;
-import io.sagaledger.model.Request;
+import io.sagaledger.model.Patch;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.operation.account.CreateAccount;
+import io.sagaledger.model.operation.settings.CreateToken;
+import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.simulator.cluster.ApprovalEndpoint;
 import io.sagaledger.simulator.cluster.SimulatedNode;
@@ -31,7 +34,7 @@ final class WorkloadFixture {
     private static final Limits LIMITS = new Limits(50, 400);
 
     private final SplittableRandom random;
-    private final List<Request.CreateAccount> creations = new ArrayList<>();
+    private final List<CreateAccount> creations = new ArrayList<>();
     private final List<Long> accounts;
     private final Map<String, List<Principal>> tokensByParticipant = new HashMap<>();
 
@@ -40,32 +43,32 @@ final class WorkloadFixture {
         accounts = LongStream.rangeClosed(1, random.nextInt(3, 17)).boxed().toList();
         for (long account : accounts) {
             String participant = random.nextInt(3) == 0 ? APPROVING_PARTICIPANT : PLAIN_PARTICIPANT;
-            creations.add(new Request.CreateAccount(
+            creations.add(new CreateAccount(
                     account,
                     CURRENCY,
                     participant,
                     random.nextLong(MAX_AMOUNT, MAX_OPENING_BALANCE),
                     random.nextInt(8) == 0 ? LIMITS : Limits.NONE));
         }
-        creations.add(new Request.CreateAccount(FOREIGN_CURRENCY_ACCOUNT, "USD", null, 0, Limits.NONE));
+        creations.add(new CreateAccount(FOREIGN_CURRENCY_ACCOUNT, "USD", null, 0, Limits.NONE));
     }
 
     void createInCluster(RecordingClient client, SimulatedNode node) {
-        List<Request.PutParticipant> participants = List.of(
-                new Request.PutParticipant(PLAIN_PARTICIPANT, null, "secret"),
-                new Request.PutParticipant(APPROVING_PARTICIPANT, ApprovalEndpoint.URL, "secret"));
-        client.executeAll(node, participants, Response.CurrentSettings.class);
-        List<Request.CreateToken> tokens = participants.stream()
-                .map(participant -> new Request.CreateToken(participant.name(), participant.name()))
+        List<PutParticipant> participants = List.of(
+                new PutParticipant(PLAIN_PARTICIPANT, Patch.ofAbsent(), "secret"),
+                new PutParticipant(APPROVING_PARTICIPANT, Patch.of(ApprovalEndpoint.URL), "secret"));
+        client.executeAll(node, participants, Response.SettingsExcerpt.class);
+        List<CreateToken> tokens = participants.stream()
+                .map(participant -> new CreateToken(participant.name(), participant.name()))
                 .toList();
-        List<Response.CurrentSettings> results = client.executeAll(node, tokens, Response.CurrentSettings.class);
+        List<Response.SettingsExcerpt> results = client.executeAll(node, tokens, Response.SettingsExcerpt.class);
         for (int index = 0; index < tokens.size(); index++) {
-            addToken(tokens.get(index), results.get(index).settings());
+            addToken(tokens.get(index), results.get(index).excerpt());
         }
         client.executeAll(node, creations, Response.Account.class);
     }
 
-    void addToken(Request.CreateToken request, Settings settings) {
+    void addToken(CreateToken request, Settings settings) {
         tokensByParticipant
                 .computeIfAbsent(request.participant(), _ -> new ArrayList<>())
                 .add(requireNonNull(settings.tokens().get(request.tokenHash())));
@@ -87,7 +90,7 @@ final class WorkloadFixture {
     long[] chooseAccounts() {
         int count = random.nextBoolean() ? creations.size() : random.nextInt(1, creations.size());
         return Randoms.chooseElements(random, creations, count).stream()
-                .mapToLong(Request.CreateAccount::account)
+                .mapToLong(CreateAccount::account)
                 .toArray();
     }
 

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.Limits;
-import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.operation.account.CreateAccount;
+import io.sagaledger.model.operation.account.GetAccounts;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.simulator.cluster.ClusterConfig;
 import io.sagaledger.simulator.cluster.SimulatedCluster;
@@ -34,12 +36,10 @@ class ResponseCheckerTest {
         node = cluster.getNodes().getFirst();
         for (long account : List.of(PAYER, PAYEE)) {
             client.executeRequest(
-                    node, new Request.CreateAccount(account, "EUR", null, 100, Limits.NONE), Response.Account.class);
+                    node, new CreateAccount(account, "EUR", null, 100, Limits.NONE), Response.Account.class);
         }
         client.executeRequest(
-                node,
-                new Request.CreateTransfer(PAYER, "key", PAYEE, 30, 10_000, null, false, true),
-                Response.Transfer.class);
+                node, new CreateTransfer(PAYER, "key", PAYEE, 30, 10_000, null, false, true), Response.Transfer.class);
         checker = new ResponseChecker(new FinalLedgerReader(cluster, client, List.of(PAYER, PAYEE)).readLedger());
     }
 
@@ -56,7 +56,7 @@ class ResponseCheckerTest {
     }
 
     private static void checkCut(long held) {
-        var read = new Operation(Principal.OPERATOR, new Request.GetAccounts(new long[] {PAYER}), node, 1);
+        var read = new Operation(Principal.OPERATOR, new GetAccounts(new long[] {PAYER}), node, 1);
         var account = new Response.Account(PAYER, "EUR", 0, AccountStatus.OPEN, 70, held, HOLD_SEQUENCE, Limits.NONE);
         read.recordResponse(new Response.Accounts(List.of(account)), 2);
         checker.checkResponse(read);

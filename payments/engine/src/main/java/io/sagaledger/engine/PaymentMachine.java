@@ -1,0 +1,215 @@
+package io.sagaledger.engine;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.Snapshot;
+import io.sagaledger.engine.handler.Caller;
+import io.sagaledger.engine.handler.KeyLookup;
+import io.sagaledger.engine.handler.OperationHandlers;
+import io.sagaledger.engine.history.HistoryAppender;
+import io.sagaledger.engine.issuance.IssuanceClaim;
+import io.sagaledger.engine.level1.Level1Migration;
+import io.sagaledger.engine.message.Message;
+import io.sagaledger.engine.message.MessageCodec;
+import io.sagaledger.engine.runtime.CutCombiner;
+import io.sagaledger.engine.saga.SagaEngine;
+import io.sagaledger.engine.saga.StepDefinition;
+import io.sagaledger.engine.saga.StepKind;
+import io.sagaledger.engine.state.MachineContext;
+import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.SagaStatistics;
+import io.sagaledger.model.Settings;
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.CutRequest;
+import io.sagaledger.replica.machine.EndpointCall;
+import io.sagaledger.replica.machine.HistoryWriter;
+import io.sagaledger.replica.machine.KeyUsage;
+import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.ReplicatedStateMachine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** The state machine of a payment shard. It passes each input to the component that applies it. */
+public final class PaymentMachine implements ReplicatedStateMachine {
+    // Measured heap sizes, from docs/state-machine.md.
+    private static final int BYTES_PER_ACCOUNT = 72;
+    private static final int BYTES_PER_SAGA = 270;
+
+    private final MachineState state;
+    private final MachineContext context;
+    private final HistoryAppender history;
+    private final SagaEngine engine;
+    private final KeyLookup keys;
+    private final OperationHandlers handlers;
+    private final Prefetcher prefetcher;
+
+    public PaymentMachine(MachineState state, HistoryWriter historyWriter) {
+        this.state = state;
+        context = state.context;
+        history = new HistoryAppender(context, historyWriter);
+        engine = new SagaEngine(state, history);
+        keys = new KeyLookup(state, history);
+        handlers = new OperationHandlers(state, history, engine, keys);
+        prefetcher = new Prefetcher(state);
+    }
+
+    @Override
+    public void beginEntry(long timeMillis, int ownerSite, long epoch) {
+        if (context.beginEntry(timeMillis, ownerSite, epoch)) {
+            state.sagas.onNewEpoch();
+        }
+    }
+
+    @Override
+    public int getFeatureLevel() {
+        return context.getFeatureLevel();
+    }
+
+    @Override
+    public int getFinalizedFeatureLevel() {
+        return getSettings().featureLevel();
+    }
+
+    @Override
+    public void activateFeatureLevel(int level) {
+        boolean leavesLevel1 = context.isLevel1();
+        context.setFeatureLevel(level);
+        if (leavesLevel1) {
+            Level1Migration.migrateState(state, engine, history.getNextOffset());
+        }
+    }
+
+    @Override
+    public void prefetchCommands(List<? extends MachineRequest> requests, List<ByteReader> messages) {
+        prefetcher.prefetchCommands(requests, messages);
+    }
+
+    @Override
+    public @Nullable ApplyResult applyWrite(Principal principal, MachineRequest write, boolean respond) {
+        ApplyResult result = handlers.executeRequest(new Caller(principal, respond), (Request) write);
+        return respond ? result : null;
+    }
+
+    @Override
+    public void applyMessage(int sourceShard, ByteReader message) {
+        switch (MessageCodec.readMessage(message)) {
+            case Message.StepRequest request -> engine.applyRequest(sourceShard, request);
+            case Message.StepReply reply -> engine.applyReply(reply);
+            case Message.SettingsChange(Request.SettingsWrite write) -> state.settings.applyChange(write);
+            case Message.SettingsConfirmation(long version) -> state.settings.applyConfirmation(sourceShard, version);
+            case Message.AllowanceRequest(IssuanceClaim claim, boolean withSurplus) ->
+                state.getIssuancePool(claim.currency()).applyRequest(sourceShard, claim, withSurplus);
+            case Message.AllowanceGrant(IssuanceClaim claim, long amount) -> state.allowance.applyGrant(claim, amount);
+            case Message.AllowanceRecall(String currency) -> state.allowance.applyRecall(currency);
+            case Message.AllowanceReturn returned ->
+                state.getIssuancePool(returned.currency()).applyReturn(returned);
+        }
+    }
+
+    @Override
+    public void applyTimers(long epoch, int maxCount) {
+        if (!context.fenceDecision(epoch)) {
+            engine.expireOverdueSagas(maxCount);
+        }
+    }
+
+    @Override
+    public long getNextTimerMillis() {
+        return state.sagas.getNextDeadlineMillis();
+    }
+
+    @Override
+    public ApplyResult executeRead(Principal principal, MachineRequest read) {
+        return handlers.executeRequest(new Caller(principal, true), (Request) read);
+    }
+
+    @Override
+    public ApplyResult captureCut(Principal principal, CutRequest query) {
+        return executeRead(principal, query);
+    }
+
+    @Override
+    public boolean affectsCut(CutRequest query, ByteReader message) {
+        return CutCombiner.affectsResult(query, MessageCodec.readMessage(message));
+    }
+
+    @Override
+    public long hashKey(MachineRequest write) {
+        return keys.hashKey((Request.KeyedWrite) write);
+    }
+
+    @Override
+    public KeyUsage checkKey(long keyHash, MachineRequest write, LongPredicate mightContain) {
+        return keys.checkKey(keyHash, (Request.KeyedWrite) write, mightContain);
+    }
+
+    @Override
+    public ApplyResult resolveRetry(Principal principal, MachineRequest write) {
+        return handlers.resolveRetry(principal, (Request.KeyedWrite) write);
+    }
+
+    @Override
+    public int getDestinationShard(MachineRequest write) {
+        return write instanceof Request.Payment payment ? context.getSharding().getShard(payment.payee()) : -1;
+    }
+
+    @Override
+    public List<EndpointCall> listEndpointCalls() {
+        List<EndpointCall> calls = new ArrayList<>(engine.listEndpointCalls());
+        calls.addAll(state.cancelNotices.listTasks());
+        return calls;
+    }
+
+    @Override
+    public boolean isPending(EndpointCall call) {
+        ApprovalTask task = (ApprovalTask) call;
+        if (task.cancel()) {
+            return state.cancelNotices.contains(task.id());
+        }
+        StepDefinition step = state.sagas.findCurrentStep(task.id());
+        return step != null && step.kind() == StepKind.CALL_ENDPOINT;
+    }
+
+    @Override
+    public long getInFlightCount() {
+        return state.sagas.getInFlightCount();
+    }
+
+    @Override
+    public long estimateTableBytes() {
+        return (long) state.ledger.getAccountCount() * BYTES_PER_ACCOUNT + getInFlightCount() * BYTES_PER_SAGA;
+    }
+
+    @Override
+    public Settings getSettings() {
+        return state.settings.getSettings();
+    }
+
+    @Override
+    public SagaStatistics getStatistics() {
+        return state.sagas.getStatistics();
+    }
+
+    @Override
+    public long getKeyCutoffMillis() {
+        return state.getKeyCutoffMillis();
+    }
+
+    @Override
+    public long getHistoryCutoffMillis() {
+        return state.getRetention().getHistoryCutoffMillis(context.getTimeMillis());
+    }
+
+    @Override
+    public long getStateHash() {
+        return context.getStateHash().getValue();
+    }
+
+    @Override
+    public Snapshot takeSnapshot() {
+        return state.takeSnapshot();
+    }
+}

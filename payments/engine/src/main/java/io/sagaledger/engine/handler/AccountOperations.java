@@ -1,0 +1,192 @@
+package io.sagaledger.engine.handler;
+
+import io.sagaledger.engine.history.EntryQuery;
+import io.sagaledger.engine.history.HistoryAppender;
+import io.sagaledger.engine.issuance.IssuanceClaim;
+import io.sagaledger.engine.saga.SagaEngine;
+import io.sagaledger.engine.state.MachineContext;
+import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.ledger.Account;
+import io.sagaledger.ledger.Ledger;
+import io.sagaledger.ledger.Money;
+import io.sagaledger.model.AccountEntry;
+import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Limits;
+import io.sagaledger.model.Problems;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferState;
+import io.sagaledger.model.api.Field;
+import io.sagaledger.model.operation.account.CreateAccount;
+import io.sagaledger.model.operation.account.GetAccount;
+import io.sagaledger.model.operation.account.ListEntries;
+import io.sagaledger.model.operation.account.UpdateAccount;
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.Principal;
+import org.jspecify.annotations.Nullable;
+
+/** Creates, updates and reads accounts. */
+final class AccountOperations {
+    private final MachineState state;
+    private final MachineContext context;
+    private final Ledger ledger;
+    private final HistoryAppender history;
+    private final SagaEngine engine;
+
+    AccountOperations(MachineState state, HistoryAppender history, SagaEngine engine) {
+        this.state = state;
+        this.context = state.context;
+        this.ledger = state.ledger;
+        this.history = history;
+        this.engine = engine;
+    }
+
+    ApplyResult getAccount(Caller caller, GetAccount request) {
+        return new ApplyResult.Ready(ledger.getAccount(request.account()).toResponse());
+    }
+
+    ApplyResult listEntries(Caller caller, ListEntries request) {
+        var query = new EntryQuery(
+                context.getShard(),
+                request,
+                ledger.getAccount(request.account()).getLastEntryOffset());
+        return new ApplyResult.Deferred(reader -> new ApplyResult.Ready(query.readPage(reader)));
+    }
+
+    ApplyResult createAccount(Caller caller, CreateAccount request) {
+        Principal principal = caller.principal();
+        Response.Problem problem = authorizeCreation(principal, request);
+        if (problem != null) {
+            return new ApplyResult.Ready(problem);
+        }
+        int ownerId = request.participant() == null
+                ? principal.participantId()
+                : state.settings
+                        .getSettings()
+                        .getParticipant(request.participant())
+                        .id();
+        Account existing = ledger.findAccount(request.account());
+        if (existing != null) {
+            return new ApplyResult.Ready(handleRepeatedCreation(existing, ownerId, request));
+        }
+        return switch (state.allowance.consumeAllowance(
+                new IssuanceClaim(request.currency(), request.openingBalance(), request.account()))) {
+            case GRANTED -> new ApplyResult.Ready(openAccount(principal, ownerId, request));
+            case PENDING -> new ApplyResult.Resubmit(true);
+            case DENIED ->
+                new ApplyResult.Ready(Response.Problem.ofInvalidField(
+                        Field.OPENING_BALANCE.getName(),
+                        "opening_balance=%d would raise the total issued in currency=%s above %d"
+                                .formatted(request.openingBalance(), request.currency(), Money.MAX_AMOUNT)));
+        };
+    }
+
+    private Response.@Nullable Problem authorizeCreation(Principal principal, CreateAccount request) {
+        if (request.openingBalance() > 0 && !principal.isOperator()) {
+            return Problems.createOperatorRequired("opening_balance=" + request.openingBalance());
+        }
+        return request.participant() == null
+                ? null
+                : Authorizer.checkParticipant(state.settings.getSettings(), principal, request.participant());
+    }
+
+    private Response openAccount(Principal principal, int ownerId, CreateAccount request) {
+        Account account = ledger.createAccount(
+                request.account(),
+                request.currency(),
+                ownerId,
+                request.limits(),
+                setsOperatorLimits(principal),
+                request.openingBalance());
+        context.getStateHash().add(request.account(), ((long) request.currency().hashCode() << Integer.SIZE) + ownerId);
+        hashLimits(account, request.limits());
+        if (request.openingBalance() > 0) {
+            account.depositFunds(request.openingBalance());
+            history.appendEntry(account, AccountEntry.Type.OPENING, request.openingBalance(), null);
+        }
+        return account.toResponse();
+    }
+
+    private Response handleRepeatedCreation(Account existing, int ownerId, CreateAccount request) {
+        if (existing.getParticipantId() == ownerId
+                && existing.getCurrency().equals(request.currency())
+                && ledger.wasCreatedWith(existing, request.openingBalance(), request.limits())) {
+            return existing.toResponse();
+        }
+        return new Response.Problem(
+                ErrorCode.ACCOUNT_EXISTS,
+                "account id=" + request.account()
+                        + " was created with a different currency, participant, opening_balance or limits");
+    }
+
+    ApplyResult updateAccount(Caller caller, UpdateAccount request) {
+        Principal principal = caller.principal();
+        Account account = ledger.getAccount(request.account());
+        Response.Problem problem = authorizeUpdate(principal, account, request);
+        if (problem != null) {
+            return new ApplyResult.Ready(problem);
+        }
+        Limits limits = request.limits();
+        if (limits != null) {
+            account.setLimits(limits, setsOperatorLimits(principal));
+            hashLimits(account, limits);
+        }
+        AccountStatus status = request.status();
+        if (status != null && (principal.isOperator() || !account.isLockedByOperator())) {
+            boolean locked = principal.isOperator() && status != AccountStatus.OPEN;
+            account.setStatus(status, locked);
+            context.getStateHash().add(request.account(), 2L * status.getCode() + (locked ? 1 : 0));
+            if (locked && account.getHeld() > 0 && !context.isLevel1()) {
+                endApprovingSagas(
+                        request.account(), status == AccountStatus.FROZEN ? Reason.PAYER_FROZEN : Reason.PAYER_CLOSED);
+            }
+        }
+        return new ApplyResult.Ready(account.toResponse());
+    }
+
+    private Response.@Nullable Problem authorizeUpdate(Principal principal, Account account, UpdateAccount request) {
+        if (request.status() != null
+                && request.status() != account.getStatus()
+                && account.isLockedByOperator()
+                && !principal.isOperator()) {
+            return Problems.createOperatorRequired(
+                    "changing the status that the operator set on account id=" + request.account());
+        }
+        Limits ceiling = account.getOperatorLimits();
+        if (request.limits() != null
+                && !setsOperatorLimits(principal)
+                && !request.limits().isWithin(ceiling)) {
+            return Problems.createOperatorRequired(
+                    "loosening or omitting the limits per_transfer=%s and daily=%s that the operator set on account id=%d"
+                            .formatted(
+                                    formatLimit(ceiling.perTransfer()),
+                                    formatLimit(ceiling.daily()),
+                                    request.account()));
+        }
+        return null;
+    }
+
+    private static String formatLimit(long limit) {
+        return limit == Limits.UNLIMITED ? "none" : Long.toString(limit);
+    }
+
+    /** A checkpoint of level 1 does not tell who set a limit, so all of that level count as the operator's. */
+    private boolean setsOperatorLimits(Principal principal) {
+        return principal.isOperator() || context.isLevel1();
+    }
+
+    private void hashLimits(Account account, Limits limits) {
+        context.getStateHash().add(limits.perTransfer(), limits.daily());
+        context.getStateHash()
+                .add(
+                        account.getOperatorLimits().perTransfer(),
+                        account.getOperatorLimits().daily());
+    }
+
+    private void endApprovingSagas(long account, Reason reason) {
+        state.sagas.forEachActiveSaga(
+                (step, payer) -> payer == account && step.waitingState() == TransferState.APPROVING,
+                saga -> engine.compensateSaga(saga, reason));
+    }
+}

@@ -1,0 +1,14 @@
+package io.sagaledger.engine.handler;
+
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.Principal;
+
+/**
+ * Who submitted a request.
+ *
+ * @param awaitsResult false on the replicas that only apply a write, where a frequent operation saves building its result
+ */
+public record Caller(Principal principal, boolean awaitsResult) {
+    /** What a handler may return to a caller that awaits no result. */
+    static final ApplyResult NO_RESULT = new ApplyResult.Resubmit(false);
+}

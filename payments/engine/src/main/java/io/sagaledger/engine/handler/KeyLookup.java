@@ -1,0 +1,119 @@
+package io.sagaledger.engine.handler;
+
+import io.sagaledger.engine.history.HistoryAppender;
+import io.sagaledger.engine.history.TransferRecord;
+import io.sagaledger.engine.history.TransferRecords;
+import io.sagaledger.engine.saga.Saga;
+import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.model.IdempotencyKeys;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.api.Field;
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.HistoryReader;
+import io.sagaledger.replica.machine.KeyUsage;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the transfer that an idempotency key names: in flight, or in the history until the key expires. */
+public final class KeyLookup {
+    private final MachineState state;
+    private final HistoryAppender history;
+
+    /** One stored form of a key. Safe on any thread. */
+    private record Probe(int shard, long account, String key, long keyHash, long cutoffMillis)
+            implements Predicate<TransferRecord> {
+        @Override
+        public boolean test(TransferRecord transfer) {
+            return transfer.getLastStepMillis() >= cutoffMillis && transfer.hasKey(account, key);
+        }
+
+        @Nullable
+        TransferRecord findInHistory(HistoryReader reader) {
+            return TransferRecords.findFirstMatch(reader.findByKeyHash(keyHash, cutoffMillis), shard, this);
+        }
+    }
+
+    public KeyLookup(MachineState state, HistoryAppender history) {
+        this.state = state;
+        this.history = history;
+    }
+
+    /** Returns the key that a new transfer stores. */
+    String getStoredKey(Request.ForKey request) {
+        return state.context.isLevel1() ? request.key() : IdempotencyKeys.parseSpelling(request.key());
+    }
+
+    /** Returns the same hash for every spelling of a key. */
+    public long hashKey(Request.ForKey request) {
+        return state.context.hashKey(request.account(), IdempotencyKeys.parseSpelling(request.key()));
+    }
+
+    /** Refuses an unused key that two routes could see as two keys. */
+    Response.@Nullable Problem validateNewKey(Request.KeyedWrite write) {
+        if (state.context.isLevel1() || IdempotencyKeys.isPortable(getStoredKey(write))) {
+            return null;
+        }
+        return Response.Problem.ofInvalidField(
+                Field.KEY.getName(),
+                "key must be a value that the Idempotency-Key header carries unchanged: not empty, without control"
+                        + " characters, without spaces at its ends, and not itself in double quotes");
+    }
+
+    public KeyUsage checkKey(long keyHash, Request.KeyedWrite write, LongPredicate mightContain) {
+        List<Probe> probes = createProbes(write, keyHash);
+        boolean mayBeInHistory = false;
+        for (Probe probe : probes) {
+            if (findInFlight(probe) != null) {
+                return KeyUsage.Known.USED;
+            }
+            mayBeInHistory |= mightContain.test(probe.keyHash());
+        }
+        return mayBeInHistory
+                ? new KeyUsage.Unknown(reader -> probes.stream().anyMatch(probe -> probe.findInHistory(reader) != null))
+                : KeyUsage.Known.UNUSED;
+    }
+
+    /** Passes the key's transfer, or null, to {@code responder}, which runs off the apply thread unless the transfer is in memory. */
+    ApplyResult findTransfer(Request.ForKey request, Function<@Nullable TransferRecord, ApplyResult> responder) {
+        List<Probe> probes = createProbes(request, hashKey(request));
+        for (Probe probe : probes) {
+            Saga saga = findInFlight(probe);
+            if (saga != null) {
+                return responder.apply(saga);
+            }
+        }
+        TransferRecord recent = history.findRecentTransfer(probes.getFirst().keyHash(), probes.getFirst());
+        if (recent != null) {
+            return responder.apply(recent);
+        }
+        return new ApplyResult.Deferred(reader -> responder.apply(probes.stream()
+                .map(probe -> probe.findInHistory(reader))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null)));
+    }
+
+    private @Nullable Saga findInFlight(Probe probe) {
+        return state.sagas.findByKey(probe.keyHash(), probe.account(), probe.key());
+    }
+
+    /** Level 1 can have stored a transfer under each spelling, so the request's own spelling comes first. */
+    private List<Probe> createProbes(Request.ForKey request, long keyHash) {
+        int shard = state.context.getShard();
+        long account = request.account();
+        long cutoffMillis = state.getKeyCutoffMillis();
+        if (!state.level1Keys.mayExist(cutoffMillis)) {
+            return List.of(
+                    new Probe(shard, account, IdempotencyKeys.parseSpelling(request.key()), keyHash, cutoffMillis));
+        }
+        return Stream.of(request.key(), IdempotencyKeys.getOtherSpelling(request.key()))
+                .map(key -> new Probe(shard, account, key, state.context.hashKey(account, key), cutoffMillis))
+                .toList();
+    }
+}

@@ -1,0 +1,141 @@
+package io.sagaledger.engine.handler;
+
+import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.engine.history.HistoryAppender;
+import io.sagaledger.engine.saga.SagaEngine;
+import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.api.OperationSpec;
+import io.sagaledger.model.api.Operations;
+import io.sagaledger.model.operation.account.CreateAccount;
+import io.sagaledger.model.operation.account.Deposit;
+import io.sagaledger.model.operation.account.GetAccount;
+import io.sagaledger.model.operation.account.GetAccounts;
+import io.sagaledger.model.operation.account.ListEntries;
+import io.sagaledger.model.operation.account.UpdateAccount;
+import io.sagaledger.model.operation.account.Withdraw;
+import io.sagaledger.model.operation.cluster.GetAudit;
+import io.sagaledger.model.operation.fee.GetAccruedFees;
+import io.sagaledger.model.operation.fee.SweepFees;
+import io.sagaledger.model.operation.settings.GetRetention;
+import io.sagaledger.model.operation.settings.GetSettings;
+import io.sagaledger.model.operation.settings.ListFees;
+import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.CreateRefund;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.FindRefundPayer;
+import io.sagaledger.model.operation.transfer.FindTransfer;
+import io.sagaledger.model.operation.transfer.GetTransfer;
+import io.sagaledger.model.operation.transfer.ListEvents;
+import io.sagaledger.model.operation.transfer.ListHolds;
+import io.sagaledger.model.operation.transfer.RecordCancelDelivered;
+import io.sagaledger.model.operation.transfer.RejectHold;
+import io.sagaledger.model.operation.transfer.SubmitVerdict;
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.Principal;
+import org.jspecify.annotations.Nullable;
+
+/** The table of the handlers that execute operations on a shard. It authorizes each request first. */
+public final class OperationHandlers {
+    private static final int CODE_COUNT = 256;
+
+    /** Executes an authorized request. The handler of a query at a cut returns this shard's part. */
+    @FunctionalInterface
+    private interface Handler<R extends Request> {
+        ApplyResult handleRequest(Caller caller, R request);
+    }
+
+    private final Authorizer authorizer;
+    private final KeyLookup keys;
+    private final @Nullable Handler<?>[] handlersByCode = new Handler<?>[CODE_COUNT];
+
+    public OperationHandlers(MachineState state, HistoryAppender history, SagaEngine engine, KeyLookup keys) {
+        authorizer = new Authorizer(state);
+        this.keys = keys;
+        var starter = new SagaStarter(state, engine, keys);
+        var decisions = new SagaDecisions(state, engine);
+        var accounts = new AccountOperations(state, history, engine);
+        var issuance = new IssuanceOperations(state, history, keys);
+        var transfers = new TransferQueries(state, history, keys);
+        var cuts = new CutQueries(state, authorizer);
+        var settings = new SettingsOperations(state);
+
+        addHandler(CreateTransfer.SPEC, starter::startTransfer);
+        addHandler(CreateRefund.SPEC, starter::startRefund);
+        addHandler(SweepFees.SPEC, starter::startSweep);
+        addHandler(AcceptHold.SPEC, decisions::acceptHold);
+        addHandler(RejectHold.SPEC, decisions::rejectHold);
+        addHandler(SubmitVerdict.SPEC, decisions::applyVerdict);
+        addHandler(RecordCancelDelivered.SPEC, decisions::removeCancelNotice);
+        addHandler(CreateAccount.SPEC, accounts::createAccount);
+        addHandler(UpdateAccount.SPEC, accounts::updateAccount);
+        addHandler(GetAccount.SPEC, accounts::getAccount);
+        addHandler(ListEntries.SPEC, accounts::listEntries);
+        addHandler(Deposit.SPEC, issuance::applyDeposit);
+        addHandler(Withdraw.SPEC, issuance::applyWithdrawal);
+        addHandler(GetTransfer.SPEC, transfers::getTransfer);
+        addHandler(FindTransfer.SPEC, transfers::findTransfer);
+        addHandler(FindRefundPayer.SPEC, transfers::findRefundPayer);
+        addHandler(ListEvents.SPEC, transfers::listEvents);
+        addHandler(ListHolds.SPEC, transfers::listHolds);
+        addHandler(GetAccounts.SPEC, cuts::captureAccounts);
+        addHandler(GetAudit.SPEC, cuts::captureAudit);
+        addHandler(GetAccruedFees.SPEC, cuts::captureAccruedFees);
+        addHandler(GetSettings.SPEC, settings::getSettings);
+        addHandler(ListFees.SPEC, settings::listFees);
+        addHandler(GetRetention.SPEC, settings::getRetention);
+        for (OperationSpec<?> spec : Operations.ALL) {
+            if (Request.SettingsWrite.class.isAssignableFrom(spec.type())) {
+                addHandler(spec, (_, write) -> settings.applyWrite((Request.SettingsWrite) write));
+            }
+        }
+    }
+
+    private <R extends Request> void addHandler(OperationSpec<R> spec, Handler<R> handler) {
+        handlersByCode[spec.code()] = handler;
+    }
+
+    public boolean hasHandler(OperationSpec<?> spec) {
+        return handlersByCode[spec.code()] != null;
+    }
+
+    // addHandler pairs each code with a handler of that spec's type.
+    @SuppressWarnings("unchecked")
+    public ApplyResult executeRequest(Caller caller, Request request) {
+        Handler<Request> handler =
+                (Handler<Request>) handlersByCode[request.getSpec().code()];
+        if (handler == null) {
+            throw new MalformedDataException("operation=%s does not execute on a shard".formatted(request.getSpec()));
+        }
+        Response.Problem problem = authorizer.checkAccess(caller.principal(), request);
+        if (problem == null && request instanceof Request.KeyedWrite write) {
+            problem = keys.validateNewKey(write);
+        }
+        return problem == null ? handler.handleRequest(caller, request) : new ApplyResult.Ready(problem);
+    }
+
+    /** Answers a write whose key was in use with the original transfer, if it is a retry of that. */
+    public ApplyResult resolveRetry(Principal principal, Request.KeyedWrite write) {
+        Response.Problem problem = authorizer.checkAccess(principal, write);
+        if (problem != null) {
+            return new ApplyResult.Ready(problem);
+        }
+        return keys.findTransfer(write, stored -> {
+            if (stored == null) {
+                return new ApplyResult.Resubmit(false);
+            }
+            Response.Transfer original = stored.toResponse();
+            return write.isRetryOf(original)
+                    ? TransferResults.awaitState(original, write::isAnsweredIn)
+                    : new ApplyResult.Ready(new Response.Problem(
+                            ErrorCode.IDEMPOTENCY_KEY_REUSED,
+                            "key=%s of account id=%d was used with a different operation or body, by transfer id=%s"
+                                    .formatted(
+                                            original.key(),
+                                            write.account(),
+                                            original.id().toApiString())));
+        });
+    }
+}

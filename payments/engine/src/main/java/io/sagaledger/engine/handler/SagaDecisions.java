@@ -1,0 +1,176 @@
+package io.sagaledger.engine.handler;
+
+import io.sagaledger.engine.history.TransferRecord;
+import io.sagaledger.engine.history.TransferRecords;
+import io.sagaledger.engine.saga.Saga;
+import io.sagaledger.engine.saga.SagaEngine;
+import io.sagaledger.engine.saga.StepKind;
+import io.sagaledger.engine.saga.StepResult;
+import io.sagaledger.engine.state.MachineContext;
+import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Problems;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferKind;
+import io.sagaledger.model.TransferState;
+import io.sagaledger.model.api.Field;
+import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.RecordCancelDelivered;
+import io.sagaledger.model.operation.transfer.RejectHold;
+import io.sagaledger.model.operation.transfer.SubmitVerdict;
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.Principal;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Applies what ends the wait of a saga for a participant: a verdict, an accept or a reject. The first one, or the deadline, wins. */
+final class SagaDecisions {
+    private final MachineState state;
+    private final MachineContext context;
+    private final SagaEngine engine;
+
+    /** Uses only immutable values, because it runs off the apply thread for a finished saga. */
+    @FunctionalInterface
+    private interface Validator {
+        Response.@Nullable Problem findProblem(TransferRecord transfer);
+    }
+
+    SagaDecisions(MachineState state, SagaEngine engine) {
+        this.state = state;
+        this.context = state.context;
+        this.engine = engine;
+    }
+
+    ApplyResult acceptHold(Caller caller, AcceptHold request) {
+        return decideHold(caller, request.id(), hold -> validateAccept(hold, request), saga -> {
+            saga.capturedAmount = getAcceptedAmount(saga, request);
+            engine.continueSaga(saga, StepResult.Progress.DONE);
+        });
+    }
+
+    ApplyResult rejectHold(Caller caller, RejectHold request) {
+        return decideHold(caller, request.id(), _ -> null, saga -> engine.compensateSaga(saga, Reason.REJECTED));
+    }
+
+    private ApplyResult decideHold(Caller caller, TransferId id, Validator decisionValidator, Consumer<Saga> decision) {
+        // At level 1 the gateway authorized the payee's participant before it submitted the request.
+        Principal principal = context.isLevel1() ? Principal.OPERATOR : caller.principal();
+        Validator validator = transfer -> {
+            Response.Problem problem = validateHoldDecision(principal, transfer);
+            return problem == null ? decisionValidator.findProblem(transfer) : problem;
+        };
+        Saga saga = state.sagas.findById(id);
+        if (saga == null) {
+            return answerFromHistory(id, validator);
+        }
+        if (saga.isResolvingPayee()) {
+            return new ApplyResult.Resubmit(true);
+        }
+        Response.Problem problem = validator.findProblem(saga);
+        if (problem != null) {
+            return new ApplyResult.Ready(problem);
+        }
+        if (saga.isWaitingFor(StepKind.AWAIT_DECISION) && !engine.expireIfOverdue(saga)) {
+            decision.accept(saga);
+        }
+        return TransferResults.awaitState(caller, saga, TransferState::isTerminal);
+    }
+
+    ApplyResult applyVerdict(Caller caller, SubmitVerdict request) {
+        Principal principal = caller.principal();
+        Response.Problem staleEpoch = context.isStale(request.epoch())
+                ? new Response.Problem(
+                        ErrorCode.STALE_EPOCH,
+                        "epoch=" + request.epoch() + " is not the current epoch "
+                                + context.getStamp().epoch())
+                : null;
+        Validator validator = transfer -> {
+            if (principal.canAccess(transfer.payerParticipantId)) {
+                return staleEpoch;
+            }
+            return transfer.isVisibleTo(principal)
+                    ? createProblem(ErrorCode.FORBIDDEN, transfer, "has a payer of another participant")
+                    : Problems.TRANSFER_NOT_FOUND;
+        };
+        Saga saga = state.sagas.findById(request.id());
+        // The count is replicated, so it omits a participant's verdict on a finished saga, which only the history can
+        // authorize.
+        boolean authorized = saga == null ? principal.isOperator() : principal.canAccess(saga.payerParticipantId);
+        boolean effective = authorized && !context.fenceDecision(request.epoch());
+        if (saga == null) {
+            return answerFromHistory(request.id(), validator);
+        }
+        if (!effective) {
+            return new ApplyResult.Ready(Objects.requireNonNull(validator.findProblem(saga)));
+        }
+        if (saga.isWaitingFor(StepKind.CALL_ENDPOINT) && !engine.expireIfOverdue(saga)) {
+            engine.continueSaga(saga, StepResult.ofCheck(request.approved() ? null : Reason.DECLINED));
+        }
+        // An approved hold is still reported as approving until its payee is resolved.
+        return TransferResults.awaitState(caller, saga, transferState -> transferState != TransferState.APPROVING);
+    }
+
+    ApplyResult removeCancelNotice(Caller caller, RecordCancelDelivered request) {
+        if (!context.fenceDecision(request.epoch())) {
+            state.cancelNotices.remove(request.id());
+        }
+        return Caller.NO_RESULT;
+    }
+
+    private static ApplyResult answerFromHistory(TransferId id, Validator validator) {
+        return new ApplyResult.Deferred(history -> {
+            TransferRecord transfer = TransferRecords.findById(history, id);
+            if (transfer == null) {
+                return new ApplyResult.Ready(Problems.TRANSFER_NOT_FOUND);
+            }
+            Response.Problem problem = validator.findProblem(transfer);
+            return new ApplyResult.Ready(problem == null ? transfer.toResponse() : problem);
+        });
+    }
+
+    private static Response.@Nullable Problem validateHoldDecision(Principal principal, TransferRecord transfer) {
+        if (!transfer.isVisibleTo(principal)) {
+            return Problems.TRANSFER_NOT_FOUND;
+        }
+        boolean payeeKnown = transfer.payeeParticipantId != Response.Transfer.UNKNOWN_PARTICIPANT;
+        if (payeeKnown && !principal.canAccess(transfer.payeeParticipantId)) {
+            return Problems.NOT_PAYEE;
+        }
+        if (transfer.kind != TransferKind.HOLD) {
+            return createProblem(ErrorCode.INVALID_STATE, transfer, "is not a hold");
+        }
+        if (transfer.state == TransferState.APPROVING) {
+            return createProblem(ErrorCode.INVALID_STATE, transfer, "has state=approving, expected held");
+        }
+        return payeeKnown || principal.isOperator()
+                ? null
+                : createProblem(ErrorCode.INVALID_STATE, transfer, "ended before its payee was confirmed");
+    }
+
+    private static Response.@Nullable Problem validateAccept(TransferRecord hold, AcceptHold request) {
+        if (request.amount() > hold.amount) {
+            return Response.Problem.ofInvalidField(
+                    Field.AMOUNT.getName(),
+                    "amount=%d exceeds the held amount %d".formatted(request.amount(), hold.amount));
+        }
+        long amount = getAcceptedAmount(hold, request);
+        if (hold.capturedAmount != 0 && hold.capturedAmount != amount) {
+            return createProblem(
+                    ErrorCode.INVALID_STATE,
+                    hold,
+                    "was accepted with captured_amount=%d, not amount=%d".formatted(hold.capturedAmount, amount));
+        }
+        return null;
+    }
+
+    private static long getAcceptedAmount(TransferRecord hold, AcceptHold request) {
+        return request.amount() == 0 ? hold.amount : request.amount();
+    }
+
+    private static Response.Problem createProblem(ErrorCode code, TransferRecord transfer, String condition) {
+        return new Response.Problem(code, "transfer id=" + transfer.id.toApiString() + " " + condition);
+    }
+}

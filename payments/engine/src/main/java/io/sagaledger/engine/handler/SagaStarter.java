@@ -1,0 +1,127 @@
+package io.sagaledger.engine.handler;
+
+import io.sagaledger.engine.history.SagaDetails;
+import io.sagaledger.engine.level1.Level1Definitions;
+import io.sagaledger.engine.saga.Saga;
+import io.sagaledger.engine.saga.SagaDefinition;
+import io.sagaledger.engine.saga.SagaEngine;
+import io.sagaledger.engine.state.CancelNotices;
+import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.engine.state.RefundCounters;
+import io.sagaledger.engine.step.SagaDefinitions;
+import io.sagaledger.ledger.Account;
+import io.sagaledger.ledger.Money;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.api.Field;
+import io.sagaledger.model.operation.fee.SweepFees;
+import io.sagaledger.model.operation.transfer.CreateRefund;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.replica.machine.ApplyResult;
+import org.jspecify.annotations.Nullable;
+
+/** Creates the saga of a transfer, hold, refund or fee sweep, and runs it as far as its first commit gets. */
+final class SagaStarter {
+    private static final Response.Problem CANCEL_BACKLOG = new Response.Problem(
+            ErrorCode.OVERLOADED,
+            "The participant's approval endpoint has %d or more undelivered cancel notices. The request had no effect."
+                    .formatted(CancelNotices.MAX_COUNT_PER_PARTICIPANT));
+
+    private final MachineState state;
+    private final SagaEngine engine;
+    private final KeyLookup keys;
+
+    SagaStarter(MachineState state, SagaEngine engine, KeyLookup keys) {
+        this.state = state;
+        this.engine = engine;
+        this.keys = keys;
+    }
+
+    ApplyResult startTransfer(Caller caller, CreateTransfer request) {
+        Account payer = state.ledger.getAccount(request.account());
+        if (isBacklogged(payer)) {
+            return new ApplyResult.Ready(CANCEL_BACKLOG);
+        }
+        SagaDefinition definition = selectDefinition(request.hold() ? SagaDefinitions.HOLD : SagaDefinitions.TRANSFER);
+        Saga saga = createSaga(request, definition, payer.getCurrency(), request.amount(), request.reference(), null);
+        setPaymentTerms(saga, payer, request.payee(), request.timeoutMillis());
+        return runSaga(caller, request, saga);
+    }
+
+    ApplyResult startRefund(Caller caller, CreateRefund request) {
+        Account payer = state.ledger.getAccount(request.account());
+        if (isBacklogged(payer)) {
+            return new ApplyResult.Ready(CANCEL_BACKLOG);
+        }
+        if (!state.refunds.isWindowOpen(request)) {
+            return new ApplyResult.Ready(new Response.Problem(
+                    ErrorCode.INVALID_STATE,
+                    "transfer id=%s completed more than %d days ago and can no longer be refunded"
+                            .formatted(request.original().toApiString(), RefundCounters.REFUND_WINDOW_DAYS)));
+        }
+        SagaDefinition definition = selectDefinition(SagaDefinitions.REFUND);
+        Saga saga = createSaga(request, definition, payer.getCurrency(), request.amount(), null, request.original());
+        setPaymentTerms(saga, payer, request.payee(), CreateTransfer.DEFAULT_TIMEOUT_MILLIS);
+        return runSaga(caller, request, saga);
+    }
+
+    ApplyResult startSweep(Caller caller, SweepFees request) {
+        Account payee = state.ledger.getAccount(request.account());
+        if (!payee.getCurrency().equals(request.currency())) {
+            return new ApplyResult.Ready(Response.Problem.ofInvalidField(
+                    Field.ACCOUNT.getName(),
+                    "account=%d has currency=%s, expected %s"
+                            .formatted(payee.getId(), payee.getCurrency(), request.currency())));
+        }
+        Saga saga = createSaga(request, SagaDefinitions.FEE_SWEEP, request.currency(), 0, null, null);
+        saga.payee = payee.getId();
+        saga.payeeParticipantId = payee.getParticipantId();
+        saga.deadlineMillis = state.context.getTimeMillis();
+        return runSaga(caller, request, saga);
+    }
+
+    /** Returns whether the participant of {@code payer} must receive its cancel notices before it starts more sagas. */
+    private boolean isBacklogged(Account payer) {
+        return !state.cancelNotices.isEmpty() && state.cancelNotices.isBacklogged(payer.getParticipantId());
+    }
+
+    private SagaDefinition selectDefinition(SagaDefinition current) {
+        return state.context.isLevel1() ? Level1Definitions.getDefinition(current.getKind()) : current;
+    }
+
+    private Saga createSaga(
+            Request.KeyedWrite request,
+            SagaDefinition definition,
+            String currency,
+            long amount,
+            @Nullable String reference,
+            @Nullable TransferId refundOf) {
+        String key = keys.getStoredKey(request);
+        return new Saga(
+                state.sagas.allocateId(request.account(), key),
+                definition,
+                currency,
+                amount,
+                new SagaDetails(key, reference, refundOf).encode());
+    }
+
+    private void setPaymentTerms(Saga saga, Account payer, long payee, long timeoutMillis) {
+        saga.payer = payer.getId();
+        saga.payerParticipantId = payer.getParticipantId();
+        saga.payee = payee;
+        saga.deadlineMillis = state.context.getTimeMillis() + timeoutMillis;
+        if (saga.definition.isMetered()) {
+            saga.feeSchedule = state.settings.getFeeSchedule(saga.currency);
+            saga.fee = Money.calculateFee(saga.feeSchedule, saga.amount);
+        }
+    }
+
+    private ApplyResult runSaga(Caller caller, Request.KeyedWrite request, Saga saga) {
+        saga.request = request;
+        saga.startedByOperator = caller.principal().isOperator();
+        engine.runSaga(saga);
+        return TransferResults.awaitState(caller, saga, request::isAnsweredIn);
+    }
+}

@@ -1,0 +1,43 @@
+package io.sagaledger.engine.handler;
+
+import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.engine.state.SettingsChannel;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.operation.settings.GetRetention;
+import io.sagaledger.model.operation.settings.GetSettings;
+import io.sagaledger.model.operation.settings.ListFees;
+import io.sagaledger.replica.machine.ApplyResult;
+
+/** Reads and changes the settings on the control shard. */
+final class SettingsOperations {
+    private final MachineState state;
+
+    SettingsOperations(MachineState state) {
+        this.state = state;
+    }
+
+    /** Answers once every shard enforces the change. */
+    ApplyResult applyWrite(Request.SettingsWrite write) {
+        Response response = state.settings.applyWrite(write);
+        return response instanceof Response.SettingsExcerpt(Settings excerpt)
+                ? new ApplyResult.Pending(SettingsChannel.getWaitKey(excerpt.version()), _ -> response)
+                : new ApplyResult.Ready(response);
+    }
+
+    ApplyResult getSettings(Caller caller, GetSettings request) {
+        return new ApplyResult.Ready(new Response.CurrentSettings(state.settings.getSettings()));
+    }
+
+    ApplyResult listFees(Caller caller, ListFees request) {
+        Settings settings = state.settings.getSettings();
+        return new ApplyResult.Ready(
+                new Response.SettingsExcerpt(settings.createEmptyExcerpt().withFees(settings.fees())));
+    }
+
+    ApplyResult getRetention(Caller caller, GetRetention request) {
+        Settings excerpt = state.settings.getSettings().createEmptyExcerpt();
+        return new ApplyResult.Ready(new Response.SettingsExcerpt(excerpt.withRetention(state.getRetention())));
+    }
+}

@@ -1,0 +1,124 @@
+package io.sagaledger.engine.handler;
+
+import io.sagaledger.engine.history.HistoryAppender;
+import io.sagaledger.engine.history.TransferRecord;
+import io.sagaledger.engine.history.TransferRecords;
+import io.sagaledger.engine.saga.Saga;
+import io.sagaledger.engine.saga.SagaTable;
+import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.ledger.table.SlotTable;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.IdempotencyKeys;
+import io.sagaledger.model.Problems;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.TransferKind;
+import io.sagaledger.model.operation.transfer.FindRefundPayer;
+import io.sagaledger.model.operation.transfer.FindTransfer;
+import io.sagaledger.model.operation.transfer.GetTransfer;
+import io.sagaledger.model.operation.transfer.ListEvents;
+import io.sagaledger.model.operation.transfer.ListHolds;
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.Principal;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the transfers that a caller may see. It changes no replicated state. */
+final class TransferQueries {
+    private final MachineState state;
+    private final HistoryAppender history;
+    private final KeyLookup keys;
+
+    TransferQueries(MachineState state, HistoryAppender history, KeyLookup keys) {
+        this.state = state;
+        this.history = history;
+        this.keys = keys;
+    }
+
+    ApplyResult getTransfer(Caller caller, GetTransfer request) {
+        Principal principal = caller.principal();
+        Saga saga = state.sagas.findById(request.id());
+        if (saga == null) {
+            return new ApplyResult.Deferred(
+                    reader -> showIfVisible(TransferRecords.findById(reader, request.id()), principal));
+        }
+        if (saga.isResolvingPayee() && !saga.isVisibleTo(principal)) {
+            // The caller may have seen the credit already. The reply of the payee's shard tells whether it is the
+            // payee's participant.
+            return new ApplyResult.Pending(
+                    saga.id.sequence(),
+                    changed -> ((Response.Transfer) changed).isVisibleTo(principal)
+                            ? changed
+                            : Problems.TRANSFER_NOT_FOUND);
+        }
+        return showIfVisible(saga, principal);
+    }
+
+    private static ApplyResult showIfVisible(@Nullable TransferRecord transfer, Principal principal) {
+        return new ApplyResult.Ready(
+                transfer != null && transfer.isVisibleTo(principal)
+                        ? transfer.toResponse()
+                        : Problems.TRANSFER_NOT_FOUND);
+    }
+
+    ApplyResult findTransfer(Caller caller, FindTransfer request) {
+        return keys.findTransfer(
+                request,
+                transfer -> new ApplyResult.Ready(
+                        transfer != null
+                                ? transfer.toResponse()
+                                : new Response.Problem(
+                                        ErrorCode.TRANSFER_NOT_FOUND,
+                                        "account id=%d has no transfer with key=%s"
+                                                .formatted(
+                                                        request.account(),
+                                                        IdempotencyKeys.parseSpelling(request.key())))));
+    }
+
+    ApplyResult findRefundPayer(Caller caller, FindRefundPayer request) {
+        long payer = state.refunds.findPayer(request.original());
+        return new ApplyResult.Ready(
+                payer == 0
+                        ? Problems.TRANSFER_NOT_FOUND
+                        : state.ledger.getAccount(payer).toResponse());
+    }
+
+    ApplyResult listEvents(Caller caller, ListEvents request) {
+        long endOffset = history.getNextOffset();
+        if (request.offset() == ListEvents.END_OF_HISTORY || request.offset() >= endOffset) {
+            // A cursor from a replica that is further ahead must not move backwards.
+            return new ApplyResult.Ready(new Response.EventPage(List.of(), Math.max(request.offset(), endOffset)));
+        }
+        if (request.offset() < 0) {
+            return new ApplyResult.Ready(Problems.createInvalidCursor(request.offset()));
+        }
+        return new ApplyResult.Deferred(reader -> new ApplyResult.Ready(TransferRecords.listEvents(reader, request)));
+    }
+
+    ApplyResult listHolds(Caller caller, ListHolds request) {
+        Settings settings = state.settings.getSettings();
+        String name = request.participant();
+        Response.Problem problem =
+                name == null ? null : Authorizer.checkParticipant(settings, caller.principal(), name);
+        if (problem != null) {
+            return new ApplyResult.Ready(problem);
+        }
+        // The operator's principal has access to every participant's holds.
+        Principal party = name == null
+                ? caller.principal()
+                : new Principal(settings.getParticipant(name).id(), 0);
+        long account = request.account();
+        SagaTable.PartyFilter filter = (payer, payerParticipantId, payee, payeeParticipantId) ->
+                (account == 0 || account == payer || account == payee)
+                        && (party.canAccess(payerParticipantId) || party.canAccess(payeeParticipantId));
+        List<Response.Transfer> holds = new ArrayList<>();
+        int slot = state.sagas.findNextSlot(request.firstSlot(), TransferKind.HOLD, filter);
+        while (slot != SlotTable.NO_SLOT && holds.size() < request.limit()) {
+            holds.add(state.sagas.loadSaga(slot).toResponse());
+            slot = state.sagas.findNextSlot(slot + 1, TransferKind.HOLD, filter);
+        }
+        return new ApplyResult.Ready(new Response.HoldPage(
+                holds, slot == SlotTable.NO_SLOT ? 0 : ListHolds.encodeCursor(request.shard(), slot)));
+    }
+}

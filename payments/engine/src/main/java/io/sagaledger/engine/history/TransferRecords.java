@@ -1,0 +1,127 @@
+package io.sagaledger.engine.history;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.engine.state.Stamp;
+import io.sagaledger.model.Problems;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Step;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferKind;
+import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.transfer.ListEvents;
+import io.sagaledger.replica.machine.HistoryReader;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes terminal transfers as indexed history records, and looks them up. Safe on any thread. */
+public final class TransferRecords {
+    /** Set in the type code of a transfer record, whose other bits are the kind, and clear in that of an entry. */
+    private static final int TRANSFER_FLAG = 0x80;
+
+    private static final Step.Name[] STEP_NAMES = Step.Name.values();
+
+    private TransferRecords() {}
+
+    /** Writes {@code transfer} without its shard and key hash, which the history already knows. */
+    static void writeTransfer(TransferRecord transfer, ByteWriter writer) {
+        writer.writeByte(TRANSFER_FLAG | transfer.kind.getCode());
+        writer.writeVarLong(transfer.id.sequence());
+        writer.writeString(transfer.currency);
+        writer.writeVarLong(transfer.amount);
+        writer.writeBytes(transfer.details);
+        writer.writeVarLong(transfer.payer);
+        writer.writeVarLong(transfer.payee);
+        writer.writeSignedVarLong(transfer.payerParticipantId);
+        writer.writeSignedVarLong(transfer.payeeParticipantId);
+        writer.writeNullableCode(transfer.reason);
+        writer.writeVarLong(transfer.amount - transfer.capturedAmount);
+        writer.writeVarLong(transfer.fee);
+        writeSteps(transfer, writer);
+        writer.writeVarLong(transfer.deadlineMillis - transfer.getFirstStep().timeMillis());
+    }
+
+    static TransferRecord readTransfer(int shard, HistoryReader.IndexedRecord record) {
+        ByteReader reader = record.content();
+        TransferKind kind = TransferKind.CODES.get(reader.readByte() ^ TRANSFER_FLAG);
+        TransferId id = new TransferId(shard, reader.readVarLong(), record.keyHash());
+        var transfer = new TransferRecord(id, kind, reader.readString(), reader.readVarLong(), reader.readBytes());
+        transfer.payer = reader.readVarLong();
+        transfer.payee = reader.readVarLong();
+        transfer.payerParticipantId = (int) reader.readSignedVarLong();
+        transfer.payeeParticipantId = (int) reader.readSignedVarLong();
+        transfer.reason = reader.readNullableCode(Reason.CODES);
+        transfer.state = transfer.reason == null ? TransferState.COMPLETED : TransferState.COMPENSATED;
+        transfer.capturedAmount = transfer.amount - reader.readVarLong();
+        transfer.fee = reader.readVarLong();
+        readSteps(transfer, reader);
+        transfer.deadlineMillis = transfer.getFirstStep().timeMillis() + reader.readVarLong();
+        return transfer;
+    }
+
+    /** Returns the first transfer that satisfies {@code filter}, which resolves hash collisions. */
+    public static @Nullable TransferRecord findFirstMatch(
+            List<HistoryReader.IndexedRecord> records, int shard, Predicate<TransferRecord> filter) {
+        for (HistoryReader.IndexedRecord record : records) {
+            TransferRecord transfer = readTransfer(shard, record);
+            if (filter.test(transfer)) {
+                return transfer;
+            }
+        }
+        return null;
+    }
+
+    public static @Nullable TransferRecord findById(HistoryReader history, TransferId id) {
+        return history.findNewest(
+                id.keyHash(),
+                record -> findFirstMatch(List.of(record), id.shard(), transfer -> transfer.id.equals(id)));
+    }
+
+    public static Response listEvents(HistoryReader history, ListEvents request) {
+        try {
+            HistoryReader.Scan scan = history.scanIndexed(request.offset(), request.limit());
+            if (scan == null) {
+                return Problems.createCursorExpired(request.offset());
+            }
+            return new Response.EventPage(
+                    scan.records().stream()
+                            .map(record -> readTransfer(request.shard(), record).toResponse())
+                            .toList(),
+                    scan.nextOffset());
+        } catch (MalformedDataException exception) {
+            return Problems.createInvalidCursor(request.offset());
+        }
+    }
+
+    /** Writes a mask of the steps' codes, and then their stamps in the order of the codes. */
+    private static void writeSteps(TransferRecord transfer, ByteWriter writer) {
+        long codeMask = 0;
+        for (Step.Name name : STEP_NAMES) {
+            codeMask |= transfer.findStep(name) == null ? 0 : 1L << name.getCode();
+        }
+        writer.writeVarLong(codeMask);
+        long previousTimeMillis = 0;
+        for (long mask = codeMask; mask != 0; mask &= mask - 1) {
+            Stamp stamp = Objects.requireNonNull(transfer.findStep(getLowestStep(mask)));
+            stamp.writeTo(writer, previousTimeMillis);
+            previousTimeMillis = stamp.timeMillis();
+        }
+    }
+
+    private static void readSteps(TransferRecord transfer, ByteReader reader) {
+        long previousTimeMillis = 0;
+        for (long mask = reader.readVarLong(); mask != 0; mask &= mask - 1) {
+            Stamp stamp = Stamp.readFrom(reader, previousTimeMillis);
+            transfer.setStep(getLowestStep(mask), stamp);
+            previousTimeMillis = stamp.timeMillis();
+        }
+    }
+
+    private static Step.Name getLowestStep(long codeMask) {
+        return Step.Name.CODES.get(Long.numberOfTrailingZeros(codeMask));
+    }
+}

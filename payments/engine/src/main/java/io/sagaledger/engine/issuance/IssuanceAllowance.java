@@ -1,0 +1,141 @@
+package io.sagaledger.engine.issuance;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.engine.message.Message;
+import io.sagaledger.engine.state.MachineContext;
+import io.sagaledger.ledger.Money;
+import io.sagaledger.replica.machine.Sharding;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * How much of each currency an account shard may issue without asking the control shard's {@link IssuancePool}.
+ *
+ * <p>Invariant: the total issued, all allowances, all reservations, the pool and the amounts in transit sum to
+ * {@link Money#MAX_AMOUNT}.
+ */
+public final class IssuanceAllowance {
+    public enum Outcome {
+        GRANTED,
+        DENIED,
+        PENDING
+    }
+
+    /** How long a decision waits for its write to be resubmitted. */
+    private static final long DECISION_LIFETIME_MILLIS = 2_000;
+
+    private static final int MAX_CLAIM_COUNT = 256;
+
+    private final MachineContext context;
+    private final Map<String, Long> allowances = new HashMap<>();
+    private final List<IssuanceClaim> pendingClaims = new ArrayList<>();
+    private final Map<IssuanceClaim, Decision> decisions = new LinkedHashMap<>();
+
+    public IssuanceAllowance(MachineContext context) {
+        this.context = context;
+    }
+
+    /** Half of the cap is distributed in advance, so ordinary amounts need no message. */
+    public static long getInitialAllowance(Sharding sharding) {
+        return Money.MAX_AMOUNT / 2 / sharding.shardCount();
+    }
+
+    /** Consumes allowance for {@code claim}, or starts to borrow it. */
+    public Outcome consumeAllowance(IssuanceClaim claim) {
+        expireDecisions();
+        Decision decision = decisions.remove(claim);
+        if (decision != null) {
+            addAllowance(claim.currency(), decision.reservedAmount());
+        }
+        if (claim.amount() <= getAllowance(claim.currency())) {
+            addAllowance(claim.currency(), -claim.amount());
+            return Outcome.GRANTED;
+        }
+        if (decision != null) {
+            return Outcome.DENIED;
+        }
+        if (pendingClaims.size() + decisions.size() < MAX_CLAIM_COUNT && !pendingClaims.contains(claim)) {
+            // A surplus for each claim of a burst would drain the pool, and the next shard's claim would start a
+            // recall.
+            boolean withSurplus = pendingClaims.stream()
+                    .noneMatch(pending -> pending.currency().equals(claim.currency()));
+            pendingClaims.add(claim);
+            sendToPool(new Message.AllowanceRequest(claim, withSurplus));
+        }
+        return Outcome.PENDING;
+    }
+
+    public void addAllowance(String currency, long delta) {
+        long allowance = getAllowance(currency) + delta;
+        allowances.put(currency, allowance);
+        context.getStateHash().add(currency.hashCode(), allowance);
+    }
+
+    /** Reserves the claim's amount, because a recall for a competing claim could otherwise take it before the resubmission. */
+    public void applyGrant(IssuanceClaim claim, long amount) {
+        long reservedAmount = Math.min(amount, claim.amount());
+        pendingClaims.remove(claim);
+        decisions.put(claim, new Decision(claim, reservedAmount, context.getTimeMillis() + DECISION_LIFETIME_MILLIS));
+        addAllowance(claim.currency(), amount - reservedAmount);
+    }
+
+    public void applyRecall(String currency) {
+        expireDecisions();
+        long amount = getAllowance(currency);
+        long reservedAmount = decisions.values().stream()
+                .filter(decision -> decision.claim().currency().equals(currency))
+                .mapToLong(Decision::reservedAmount)
+                .sum();
+        addAllowance(currency, -amount);
+        sendToPool(new Message.AllowanceReturn(currency, amount, reservedAmount));
+    }
+
+    public void writeTo(ByteWriter writer) {
+        writer.writeMap(allowances, (allowance, target) -> target.writeVarLong(allowance));
+        writer.writeList(pendingClaims, IssuanceClaim::writeTo);
+        writer.writeList(decisions.values(), Decision::writeTo);
+    }
+
+    public void restore(ByteReader reader) {
+        allowances.putAll(reader.readMap(ByteReader::readVarLong));
+        pendingClaims.addAll(reader.readList(IssuanceClaim::readFrom));
+        reader.readList(Decision::readFrom).forEach(decision -> decisions.put(decision.claim(), decision));
+    }
+
+    private void expireDecisions() {
+        for (Iterator<Decision> iterator = decisions.values().iterator(); iterator.hasNext(); ) {
+            Decision decision = iterator.next();
+            if (decision.expiryMillis() > context.getTimeMillis()) {
+                return;
+            }
+            iterator.remove();
+            addAllowance(decision.claim().currency(), decision.reservedAmount());
+        }
+    }
+
+    private long getAllowance(String currency) {
+        return allowances.getOrDefault(currency, getInitialAllowance(context.getSharding()));
+    }
+
+    private void sendToPool(Message message) {
+        context.sendMessage(context.getSharding().getControlShard(), message);
+    }
+
+    /** The pool's answer to a claim; {@code reservedAmount} is 0 for a denial. */
+    private record Decision(IssuanceClaim claim, long reservedAmount, long expiryMillis) {
+        void writeTo(ByteWriter writer) {
+            claim.writeTo(writer);
+            writer.writeVarLong(reservedAmount);
+            writer.writeVarLong(expiryMillis);
+        }
+
+        static Decision readFrom(ByteReader reader) {
+            return new Decision(IssuanceClaim.readFrom(reader), reader.readVarLong(), reader.readVarLong());
+        }
+    }
+}

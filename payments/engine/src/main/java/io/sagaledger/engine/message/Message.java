@@ -1,0 +1,55 @@
+package io.sagaledger.engine.message;
+
+import io.sagaledger.engine.issuance.IssuanceClaim;
+import io.sagaledger.engine.state.Stamp;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Step;
+import io.sagaledger.model.TransferId;
+import org.jspecify.annotations.Nullable;
+
+/** What one shard sends to another through their exactly-once FIFO channel. */
+public sealed interface Message {
+    /** Asks a shard to execute a remote step of the saga in {@code slot} of the sending shard. */
+    record StepRequest(Step.Name step, long payee, int slot, TransferId id, long payer, String currency, long amount)
+            implements Message {
+        public StepReply createReply(long movedAmount, @Nullable Reason refusal, int payeeParticipantId, Stamp stamp) {
+            return new StepReply(
+                    step, payer, slot, id.sequence(), currency, movedAmount, refusal, payeeParticipantId, stamp);
+        }
+    }
+
+    /**
+     * Answers a {@link StepRequest}. It has the payer and the amount, so that a consistent cut can account for replies in transit.
+     *
+     * @param refusal null if the step was executed
+     */
+    record StepReply(
+            Step.Name step,
+            long payer,
+            int slot,
+            long sequence,
+            String currency,
+            long amount,
+            @Nullable Reason refusal,
+            int payeeParticipantId,
+            Stamp stamp)
+            implements Message {}
+
+    /** Replicates a change that the control shard has applied. */
+    record SettingsChange(Request.SettingsWrite write) implements Message {}
+
+    record SettingsConfirmation(long version) implements Message {}
+
+    /** Asks the control shard for the allowance that {@code claim} needs. */
+    record AllowanceRequest(IssuanceClaim claim, boolean withSurplus) implements Message {}
+
+    /** Transfers {@code amount} of allowance, at least that of {@code claim}; 0 denies the claim. */
+    record AllowanceGrant(IssuanceClaim claim, long amount) implements Message {}
+
+    /** Asks an account shard for all of its unreserved allowance. */
+    record AllowanceRecall(String currency) implements Message {}
+
+    /** Answers an {@link AllowanceRecall}; the shard keeps {@code reservedAmount} for granted claims. */
+    record AllowanceReturn(String currency, long amount, long reservedAmount) implements Message {}
+}

@@ -1,0 +1,8 @@
+package io.sagaledger.engine.saga;
+
+import io.sagaledger.engine.ApprovalTask;
+
+/** The action of a step for which the shard's owner, and each later one, calls a participant's endpoint. */
+public interface EndpointAction extends StepAction {
+    ApprovalTask createCall(Saga saga);
+}

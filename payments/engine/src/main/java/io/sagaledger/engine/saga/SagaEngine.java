@@ -1,0 +1,231 @@
+package io.sagaledger.engine.saga;
+
+import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.engine.ApprovalTask;
+import io.sagaledger.engine.history.HistoryAppender;
+import io.sagaledger.engine.message.Message;
+import io.sagaledger.engine.state.MachineContext;
+import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.engine.step.SagaDefinitions;
+import io.sagaledger.ledger.table.SlotTable;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.Step;
+import io.sagaledger.model.TransferState;
+import io.sagaledger.replica.machine.Effect;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Runs sagas through the steps of their definitions, and compensates them in reverse. It knows no particular step. */
+public final class SagaEngine {
+    private final MachineContext context;
+    private final SagaTable sagas;
+    private final StepContext stepContext;
+    private final Map<Step.Name, RemoteAction> remoteActions = new EnumMap<>(Step.Name.class);
+
+    public SagaEngine(MachineState state, HistoryAppender history) {
+        context = state.context;
+        sagas = state.sagas;
+        stepContext = new StepContext(state, history);
+        for (SagaDefinition definition : SagaDefinitions.ALL) {
+            for (StepDefinition step : definition.listSteps()) {
+                if (step.action() instanceof RemoteAction action) {
+                    remoteActions.putIfAbsent(step.name(), action);
+                }
+            }
+        }
+    }
+
+    /** Executes steps from the current one until the saga waits or ends. */
+    public void runSaga(Saga saga) {
+        continueSaga(saga, beginStep(saga));
+    }
+
+    /** Ends the current step with {@code firstResult}, and executes further steps until the saga waits or ends. */
+    public void continueSaga(Saga saga, StepResult firstResult) {
+        for (StepResult result = firstResult; result != StepResult.Progress.WAITING; result = beginStep(saga)) {
+            if (result instanceof StepResult.Refused(Reason reason, boolean recorded)) {
+                if (recorded) {
+                    recordStep(saga);
+                }
+                compensateSaga(saga, reason);
+                return;
+            }
+            if (result == StepResult.Progress.DONE) {
+                recordStep(saga);
+            }
+            if (++saga.stepIndex == saga.definition.getStepCount()) {
+                finishSaga(saga, TransferState.COMPLETED);
+                return;
+            }
+        }
+    }
+
+    /** Undoes the steps of a saga whose pivot has not been and will never be executed. */
+    public void compensateSaga(Saga saga, Reason reason) {
+        // A local step that refuses has had no effect, whereas a waiting step may have had one.
+        int lastIndex = saga.getCurrentStep().kind() == StepKind.LOCAL ? saga.stepIndex - 1 : saga.stepIndex;
+        for (int index = lastIndex; index >= 0; index--) {
+            saga.definition.getStep(index).compensation().compensateStep(saga, stepContext);
+        }
+        saga.reason = reason;
+        saga.capturedAmount = 0;
+        saga.fee = 0;
+        finishSaga(saga, TransferState.COMPENSATED);
+    }
+
+    /** Compensates {@code saga} if it has reached its deadline, which its timer can trail, and returns whether it did. */
+    public boolean expireIfOverdue(Saga saga) {
+        boolean overdue =
+                saga.definition.isBeforePivot(saga.stepIndex) && context.getTimeMillis() >= saga.deadlineMillis;
+        if (overdue) {
+            compensateSaga(saga, Reason.EXPIRED);
+        }
+        return overdue;
+    }
+
+    public void expireOverdueSagas(int maxCount) {
+        for (int count = 0; count < maxCount; count++) {
+            Saga saga = sagas.findOverdue();
+            if (saga == null) {
+                return;
+            }
+            compensateSaga(saga, Reason.EXPIRED);
+        }
+    }
+
+    /** Executes a remote step for a saga of {@code sourceShard}. */
+    public void applyRequest(int sourceShard, Message.StepRequest request) {
+        RemoteAction action = remoteActions.get(request.step());
+        if (action == null) {
+            throw new MalformedDataException("step=%s is not remote".formatted(request.step()));
+        }
+        context.sendMessage(sourceShard, action.executeRequest(request, stepContext));
+    }
+
+    public void applyReply(Message.StepReply reply) {
+        Saga saga = sagas.findBySlot(reply.slot());
+        if (saga == null || saga.id.sequence() != reply.sequence()) {
+            checkSagaCanEndWithout(reply);
+        } else if (saga.getCurrentStep().name() != reply.step()) {
+            throw new IllegalStateException("%s does not match the step=%s of the saga with id=%s"
+                    .formatted(reply, saga.getCurrentStep().name(), saga.id.toApiString()));
+        } else if (!expireIfOverdue(saga)) {
+            StepResult result = countReply(saga, reply);
+            if (result == StepResult.Progress.WAITING) {
+                storeWaitingSaga(saga);
+            }
+            continueSaga(saga, result);
+        }
+    }
+
+    /** A saga can expire while it waits for a step before its pivot. A pivot's reply without a saga would lose money. */
+    private static void checkSagaCanEndWithout(Message.StepReply reply) {
+        for (SagaDefinition definition : SagaDefinitions.ALL) {
+            for (int index = 0; definition.isBeforePivot(index); index++) {
+                if (definition.getStep(index).name() == reply.step()) {
+                    return;
+                }
+            }
+        }
+        throw new IllegalStateException("%s matches no saga in flight".formatted(reply));
+    }
+
+    /** Returns the calls of the sagas that wait for a verdict, in deadline order. */
+    public List<ApprovalTask> listEndpointCalls() {
+        List<ApprovalTask> calls = new ArrayList<>();
+        sagas.forEachActiveSaga(
+                (step, _) -> step.kind() == StepKind.CALL_ENDPOINT,
+                saga -> calls.add(((EndpointAction) saga.getCurrentStep().action()).createCall(saga)));
+        // Activation order is nearly deadline order, so this takes about linear time.
+        calls.sort(Comparator.comparingLong(ApprovalTask::deadlineMillis));
+        return calls;
+    }
+
+    private StepResult beginStep(Saga saga) {
+        StepAction action = saga.getCurrentStep().action();
+        StepResult result = action.executeStep(saga, stepContext);
+        if (result != StepResult.Progress.WAITING) {
+            return result;
+        }
+        if (action instanceof RemoteAction remoteAction) {
+            return callShards(saga, remoteAction);
+        }
+        storeWaitingSaga(saga);
+        if (action instanceof EndpointAction endpointAction) {
+            context.emitEffect(new Effect.CallEndpoint(endpointAction.createCall(saga)));
+        }
+        return result;
+    }
+
+    /** Executes the step on the saga's own shard at once, and sends it to the others. */
+    private StepResult callShards(Saga saga, RemoteAction action) {
+        int[] shards = action.selectShards(saga, context.getSharding());
+        saga.pendingReplyCount = shards.length;
+        for (int shard : shards) {
+            if (shard == context.getShard()) {
+                StepResult result = countReply(saga, action.executeRequest(createRequest(saga), stepContext));
+                if (result != StepResult.Progress.WAITING) {
+                    return result;
+                }
+            }
+        }
+        storeWaitingSaga(saga);
+        for (int shard : shards) {
+            if (shard != context.getShard()) {
+                context.sendMessage(shard, createRequest(saga));
+            }
+        }
+        return StepResult.Progress.WAITING;
+    }
+
+    private StepResult countReply(Saga saga, Message.StepReply reply) {
+        StepResult result = ((RemoteAction) saga.getCurrentStep().action()).applyReply(saga, reply, stepContext);
+        return --saga.pendingReplyCount > 0 ? StepResult.Progress.WAITING : result;
+    }
+
+    private static Message.StepRequest createRequest(Saga saga) {
+        return new Message.StepRequest(
+                saga.getCurrentStep().name(),
+                saga.payee,
+                saga.slot,
+                saga.id,
+                saga.payer,
+                saga.currency,
+                saga.capturedAmount);
+    }
+
+    /** Keeps the stamp of a step that has recorded that of another shard. */
+    private void recordStep(Saga saga) {
+        Step.Name name = saga.getCurrentStep().name();
+        if (saga.findStep(name) == null) {
+            saga.setStep(name, context.getStamp());
+        }
+    }
+
+    private void storeWaitingSaga(Saga saga) {
+        storeSaga(saga, Objects.requireNonNull(saga.getCurrentStep().waitingState()));
+    }
+
+    private void finishSaga(Saga saga, TransferState terminalState) {
+        long recordOffset = stepContext.history().appendTransfer(saga);
+        if (saga.settledPayer != null) {
+            stepContext.history().appendSettleEntry(saga.settledPayer, saga.capturedAmount + saga.fee, recordOffset);
+        }
+        stepContext.state().level1Keys.onSagaEnded(saga.id.sequence(), context.getTimeMillis());
+        storeSaga(saga, terminalState);
+    }
+
+    private void storeSaga(Saga saga, TransferState state) {
+        // No client can wait for a saga that has not been stored before.
+        boolean wasInFlight = saga.slot != SlotTable.NO_SLOT;
+        saga.state = state;
+        sagas.storeSaga(saga);
+        if (wasInFlight) {
+            context.emitEffect(new Effect.NotifyWaiter(saga.id.sequence(), saga::toResponse));
+        }
+    }
+}

@@ -1,0 +1,22 @@
+package io.sagaledger.engine.saga;
+
+import io.sagaledger.model.Reason;
+import org.jspecify.annotations.Nullable;
+
+/** How the execution of a step ends. */
+public sealed interface StepResult {
+    enum Progress implements StepResult {
+        DONE,
+        /** The step does not apply to this saga, and is not recorded. */
+        SKIPPED,
+        WAITING
+    }
+
+    /** The saga is compensated. {@code recorded} tells whether it lists the step as executed. */
+    record Refused(Reason reason, boolean recorded) implements StepResult {}
+
+    /** Returns the result of a check, which is recorded whether it passes or not. */
+    static StepResult ofCheck(@Nullable Reason refusal) {
+        return refusal == null ? Progress.DONE : new Refused(refusal, true);
+    }
+}

@@ -1,0 +1,135 @@
+package io.sagaledger.engine.state;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.engine.SagaConfig;
+import io.sagaledger.engine.message.Message;
+import io.sagaledger.engine.message.MessageCodec;
+import io.sagaledger.replica.machine.Effect;
+import io.sagaledger.replica.machine.Sharding;
+import java.util.function.Consumer;
+
+/** What all parts of one state machine share: configuration, outputs, the current log entry and the state hash. */
+public final class MachineContext {
+    private final SagaConfig config;
+    private final Consumer<Effect> effects;
+    private final KeyHasher keyHasher;
+    private final StateHash stateHash = new StateHash();
+    private final ByteWriter messageBuffer = new ByteWriter();
+    private Stamp stamp = new Stamp(0, 0, 0);
+    private long fencedDecisionCount;
+    private int featureLevel = 1;
+
+    public MachineContext(SagaConfig config, Consumer<Effect> effects, KeyHasher keyHasher) {
+        this.config = config;
+        this.effects = effects;
+        this.keyHasher = keyHasher;
+    }
+
+    public int getShard() {
+        return config.shard();
+    }
+
+    public Sharding getSharding() {
+        return config.sharding();
+    }
+
+    public void emitEffect(Effect effect) {
+        effects.accept(effect);
+    }
+
+    public int getFeatureLevel() {
+        return featureLevel;
+    }
+
+    /** Returns whether the log that is being applied was written by the released code of level 1, whose rules it must follow. */
+    public boolean isLevel1() {
+        return featureLevel == 1;
+    }
+
+    public void setFeatureLevel(int level) {
+        featureLevel = level;
+        stateHash.add(level, 0);
+    }
+
+    /** Restarts the values that level 1 computed differently, so that they agree on replicas that replayed different parts of its log. */
+    public void resetHashAndCounters() {
+        stateHash.setValue(0);
+        fencedDecisionCount = 0;
+    }
+
+    public StateHash getStateHash() {
+        return stateHash;
+    }
+
+    public long hashKey(long account, String key) {
+        return keyHasher.hashKey(account, key);
+    }
+
+    /** Returns the owner and log time of the entry that is being applied. */
+    public Stamp getStamp() {
+        return stamp;
+    }
+
+    public long getTimeMillis() {
+        return stamp.timeMillis();
+    }
+
+    /** Starts a log entry, and returns whether it begins a new epoch. Neither time nor epoch ever decreases. */
+    public boolean beginEntry(long timeMillis, int ownerSite, long epoch) {
+        boolean newEpoch = epoch > stamp.epoch();
+        stamp = new Stamp(
+                newEpoch ? ownerSite : stamp.site(),
+                Math.max(epoch, stamp.epoch()),
+                Math.max(timeMillis, stamp.timeMillis()));
+        stateHash.add(stamp.packOwner(), stamp.timeMillis());
+        return newEpoch;
+    }
+
+    /** Returns whether a decision that began under {@code epoch} must be rejected. */
+    public boolean isStale(long epoch) {
+        return epoch != stamp.epoch();
+    }
+
+    /** Like {@link #isStale}, and counts a rejected decision. */
+    public boolean fenceDecision(long epoch) {
+        if (isStale(epoch)) {
+            stateHash.add(epoch, ++fencedDecisionCount);
+        }
+        return isStale(epoch);
+    }
+
+    public long getFencedDecisionCount() {
+        return fencedDecisionCount;
+    }
+
+    public void sendMessage(int destinationShard, Message message) {
+        messageBuffer.clear();
+        MessageCodec.writeMessage(message, messageBuffer);
+        stateHash.add(destinationShard, messageBuffer);
+        effects.accept(new Effect.SendMessage(destinationShard, messageBuffer));
+    }
+
+    /** Sends {@code message} from the control shard to every account shard. */
+    public void broadcastMessage(Message message) {
+        for (int shard = 0; shard < getSharding().shardCount(); shard++) {
+            sendMessage(shard, message);
+        }
+    }
+
+    public void writeTo(ByteWriter writer) {
+        stamp.writeTo(writer, 0);
+        writer.writeVarLong(fencedDecisionCount);
+        writer.writeLong(stateHash.getValue());
+    }
+
+    public void restore(ByteReader reader) {
+        stamp = Stamp.readFrom(reader, 0);
+        fencedDecisionCount = reader.readVarLong();
+        stateHash.setValue(reader.readLong());
+    }
+
+    public void restoreFeatureLevel(int level) {
+        featureLevel = level;
+    }
+}

@@ -1,0 +1,157 @@
+package io.sagaledger.engine.state;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.ChunkReader;
+import io.sagaledger.codec.ChunkWriter;
+import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.codec.Snapshot;
+import io.sagaledger.codec.SnapshotPart;
+import io.sagaledger.engine.SagaConfig;
+import io.sagaledger.engine.issuance.IssuanceAllowance;
+import io.sagaledger.engine.issuance.IssuancePool;
+import io.sagaledger.engine.level1.Level1Keys;
+import io.sagaledger.engine.level1.Level1SnapshotFormat;
+import io.sagaledger.engine.saga.SagaRow;
+import io.sagaledger.engine.saga.SagaTable;
+import io.sagaledger.ledger.Ledger;
+import io.sagaledger.ledger.table.SlotTable;
+import io.sagaledger.model.Retention;
+import io.sagaledger.model.Settings;
+import io.sagaledger.replica.machine.Effect;
+import io.sagaledger.settings.ReplicatedSettings;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** All replicated state of one shard, and the order of its parts in a snapshot. */
+public final class MachineState {
+    private static final int FORMAT_VERSION = 2;
+
+    public final MachineContext context;
+    public final Ledger ledger = new Ledger();
+    public final SagaTable sagas;
+    public final ReplicatedSettings settings;
+    public final RefundCounters refunds;
+    public final CancelNotices cancelNotices;
+    public final IssuanceAllowance allowance;
+    public final CollectedFees collectedFees;
+    public final Level1Keys level1Keys = new Level1Keys();
+    private final Retention defaultRetention;
+    private final Map<String, IssuancePool> poolsByCurrency = new HashMap<>();
+
+    public MachineState(SagaConfig config, Consumer<Effect> effects) {
+        this(config, effects, KeyHasher.createSeeded(config.keyHashSeed()));
+    }
+
+    public MachineState(SagaConfig config, Consumer<Effect> effects, KeyHasher keyHasher) {
+        context = new MachineContext(config, effects, keyHasher);
+        defaultRetention = config.defaultRetention();
+        sagas = new SagaTable(context, ledger);
+        settings = new ReplicatedSettings(config.sharding().shardCount(), new SettingsChannel(context));
+        refunds = new RefundCounters(context);
+        cancelNotices = new CancelNotices(context);
+        allowance = new IssuanceAllowance(context);
+        collectedFees = new CollectedFees(context);
+    }
+
+    public IssuancePool getIssuancePool(String currency) {
+        return poolsByCurrency.computeIfAbsent(currency, _ -> new IssuancePool(context));
+    }
+
+    /** Returns the retention that applies. It can differ between replicas, so no replicated state may depend on it. */
+    public Retention getRetention() {
+        return Objects.requireNonNullElse(settings.getSettings().retention(), defaultRetention);
+    }
+
+    public long getKeyCutoffMillis() {
+        return getRetention().getKeyCutoffMillis(context.getTimeMillis());
+    }
+
+    public Snapshot takeSnapshot() {
+        ByteWriter header = new ByteWriter();
+        writeHeader(header);
+        SnapshotPart body = SnapshotPart.concatenateParts(
+                settings.takeSnapshot(),
+                ledger.takeSnapshot(),
+                sagas.takeSnapshot(),
+                refunds.takeSnapshot(),
+                cancelNotices.takeSnapshot());
+        return chunkSink -> {
+            ChunkWriter chunks = new ChunkWriter(chunkSink);
+            chunks.writeLargeItem(header);
+            body.writeTo(chunks);
+            chunks.flushChunk();
+        };
+    }
+
+    private void writeHeader(ByteWriter writer) {
+        writer.writeVarLong(FORMAT_VERSION);
+        context.writeTo(writer);
+        allowance.writeTo(writer);
+        writer.writeMap(poolsByCurrency, IssuancePool::writeTo);
+        writer.writeVarLong(context.getFeatureLevel());
+        collectedFees.writeTo(writer);
+        level1Keys.writeTo(writer);
+    }
+
+    /** Loads a snapshot into this empty state, or throws {@link MalformedDataException}. */
+    public void restore(ChunkReader chunks) {
+        try {
+            restoreParts(chunks);
+        } catch (IndexOutOfBoundsException | IllegalArgumentException cause) {
+            var error = new MalformedDataException("snapshot has an invalid index or key: " + cause.getMessage());
+            error.initCause(cause);
+            throw error;
+        }
+    }
+
+    private void restoreParts(ChunkReader chunks) {
+        ByteReader header = chunks.readLargeItem();
+        SnapshotFormat format = selectFormat(header.readVarInt());
+        context.restore(header);
+        allowance.restore(header);
+        poolsByCurrency.putAll(header.readMap(source -> IssuancePool.readFrom(context, source)));
+        format.readHeaderTail(header, this);
+        settings.restore(chunks, format::readSettings);
+        ledger.restore(chunks, format.getOperatorLimitsReader());
+        sagas.restore(chunks, format);
+        refunds.restore(chunks);
+        cancelNotices.restore(chunks);
+    }
+
+    private static SnapshotFormat selectFormat(int formatVersion) {
+        return switch (formatVersion) {
+            case 1 -> new Level1SnapshotFormat();
+            case FORMAT_VERSION -> new CurrentFormat();
+            default ->
+                throw new MalformedDataException(
+                        "snapshot has formatVersion=%d, expected 1 to %d".formatted(formatVersion, FORMAT_VERSION));
+        };
+    }
+
+    private static final class CurrentFormat implements SnapshotFormat {
+        @Override
+        public void readHeaderTail(ByteReader reader, MachineState state) {
+            state.context.restoreFeatureLevel(reader.readVarInt());
+            state.collectedFees.restore(reader);
+            state.level1Keys.restore(reader);
+        }
+
+        @Override
+        public Settings readSettings(ByteReader reader) {
+            return Settings.readFrom(reader);
+        }
+
+        @Override
+        public Ledger.OperatorLimitsReader getOperatorLimitsReader() {
+            return Ledger.OperatorLimitsReader.CURRENT;
+        }
+
+        @Override
+        public void restoreSagaRows(ChunkReader chunks, SlotTable rows) {
+            SagaRow.restoreRows(chunks, rows);
+        }
+    }
+}

@@ -1,0 +1,38 @@
+package io.sagaledger.engine.state;
+
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.engine.message.Message;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
+import io.sagaledger.replica.machine.Effect;
+import io.sagaledger.settings.SettingsOutputs;
+
+/** Turns the outputs of the replicated settings into messages and notifications. */
+public record SettingsChannel(MachineContext context) implements SettingsOutputs {
+    /** Returns the key on which a write waits until every shard enforces its {@code version}. Sagas use the positive keys. */
+    public static long getWaitKey(long version) {
+        return -version;
+    }
+
+    @Override
+    public void broadcastChange(Request.SettingsWrite write) {
+        context.broadcastMessage(new Message.SettingsChange(write));
+    }
+
+    @Override
+    public void sendConfirmation(long version) {
+        context.sendMessage(context.getSharding().getControlShard(), new Message.SettingsConfirmation(version));
+    }
+
+    @Override
+    public void onVersionEnforced(long version) {
+        context.emitEffect(new Effect.NotifyWaiter(
+                getWaitKey(version), () -> new Response.SettingsExcerpt(Settings.EMPTY.withVersion(version))));
+    }
+
+    @Override
+    public void hashChange(long position, ByteWriter bytes) {
+        context.getStateHash().add(position, bytes);
+    }
+}

@@ -1,0 +1,19 @@
+package io.sagaledger.engine.state;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ChunkReader;
+import io.sagaledger.ledger.Ledger;
+import io.sagaledger.ledger.table.SlotTable;
+import io.sagaledger.model.Settings;
+
+/** How the parts of a snapshot that differ between format versions are read. */
+public interface SnapshotFormat {
+    /** Reads what follows the issuance pools in the header. */
+    void readHeaderTail(ByteReader reader, MachineState state);
+
+    Settings readSettings(ByteReader reader);
+
+    Ledger.OperatorLimitsReader getOperatorLimitsReader();
+
+    void restoreSagaRows(ChunkReader chunks, SlotTable rows);
+}

@@ -1,0 +1,45 @@
+package io.sagaledger.engine.step;
+
+import io.sagaledger.engine.ApprovalTask;
+import io.sagaledger.engine.saga.EndpointAction;
+import io.sagaledger.engine.saga.Saga;
+import io.sagaledger.engine.saga.StepContext;
+import io.sagaledger.engine.saga.StepDefinition;
+import io.sagaledger.engine.saga.StepKind;
+import io.sagaledger.engine.saga.StepResult;
+import io.sagaledger.model.Step;
+import io.sagaledger.model.TransferState;
+
+/** Asks the endpoint of the payer's participant, if it has one. Its compensation tells that endpoint to cancel. */
+public final class ApproveStep implements EndpointAction {
+    public static final StepDefinition STEP = new StepDefinition(
+            Step.Name.APPROVE,
+            StepKind.CALL_ENDPOINT,
+            TransferState.APPROVING,
+            new ApproveStep(),
+            ApproveStep::sendCancelNotice);
+
+    private ApproveStep() {}
+
+    @Override
+    public StepResult executeStep(Saga saga, StepContext context) {
+        saga.approvalRequested = context.state().settings.hasApprovalEndpoint(saga.payerParticipantId);
+        return saga.approvalRequested ? StepResult.Progress.WAITING : StepResult.Progress.SKIPPED;
+    }
+
+    @Override
+    public ApprovalTask createCall(Saga saga) {
+        return createTask(saga, false);
+    }
+
+    private static void sendCancelNotice(Saga saga, StepContext context) {
+        if (saga.approvalRequested && context.state().settings.hasApprovalEndpoint(saga.payerParticipantId)) {
+            context.state().cancelNotices.sendNotice(createTask(saga, true));
+        }
+    }
+
+    private static ApprovalTask createTask(Saga saga, boolean cancel) {
+        return new ApprovalTask(
+                cancel, saga.payerParticipantId, saga.id, saga.payer, saga.payee, saga.amount, saga.deadlineMillis);
+    }
+}

@@ -1,0 +1,32 @@
+package io.sagaledger.engine.step;
+
+import io.sagaledger.engine.saga.Compensation;
+import io.sagaledger.engine.saga.Saga;
+import io.sagaledger.engine.saga.StepContext;
+import io.sagaledger.engine.saga.StepDefinition;
+import io.sagaledger.engine.saga.StepResult;
+import io.sagaledger.ledger.Account;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.Step;
+import org.jspecify.annotations.Nullable;
+
+/** Checks the payer's status, funds and limits, in this order. */
+public final class CheckPayerStep {
+    public static final StepDefinition STEP = StepDefinition.ofLocal(
+            Step.Name.CHECK,
+            (saga, context) -> StepResult.ofCheck(findRefusal(saga, context, false)),
+            Compensation.NONE);
+
+    private CheckPayerStep() {}
+
+    static @Nullable Reason findRefusal(Saga saga, StepContext context, boolean ignoreFreeze) {
+        Account payer = context.getAccount(saga.payer);
+        Reason refusal = payer.checkDebit(saga.getHeldAmount(), ignoreFreeze);
+        if (refusal == null
+                && saga.definition.isMetered()
+                && payer.exceedsLimits(saga.amount, context.getStamp().timeMillis())) {
+            return Reason.LIMIT_EXCEEDED;
+        }
+        return refusal;
+    }
+}

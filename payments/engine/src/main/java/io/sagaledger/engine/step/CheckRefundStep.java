@@ -1,0 +1,42 @@
+package io.sagaledger.engine.step;
+
+import io.sagaledger.engine.history.SagaDetails;
+import io.sagaledger.engine.saga.Compensation;
+import io.sagaledger.engine.saga.Saga;
+import io.sagaledger.engine.saga.StepAction;
+import io.sagaledger.engine.saga.StepContext;
+import io.sagaledger.engine.saga.StepDefinition;
+import io.sagaledger.engine.saga.StepResult;
+import io.sagaledger.engine.state.RefundCounters;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.Step;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.operation.transfer.CreateRefund;
+import java.util.Objects;
+
+/** Checks the total of the original's refunds and then the payer, and reserves the amount within that total. */
+public record CheckRefundStep(boolean operatorIgnoresFreeze) implements StepAction, Compensation {
+    public static final StepDefinition STEP = new CheckRefundStep(true).toDefinition();
+
+    public StepDefinition toDefinition() {
+        return StepDefinition.ofLocal(Step.Name.CHECK, this, this);
+    }
+
+    @Override
+    public StepResult executeStep(Saga saga, StepContext context) {
+        CreateRefund request = (CreateRefund) Objects.requireNonNull(saga.request);
+        RefundCounters refunds = context.state().refunds;
+        Reason refusal = refunds.exceedsCapturedAmount(request)
+                ? Reason.REFUND_EXCEEDS_CAPTURED
+                : CheckPayerStep.findRefusal(saga, context, operatorIgnoresFreeze && saga.startedByOperator);
+        refunds.recordRefund(request, refusal == null ? request.amount() : 0);
+        return StepResult.ofCheck(refusal);
+    }
+
+    @Override
+    public void compensateStep(Saga saga, StepContext context) {
+        TransferId original =
+                Objects.requireNonNull(SagaDetails.decode(saga.details).refundOf());
+        context.state().refunds.restoreAmount(original, saga.amount);
+    }
+}

@@ -1,0 +1,28 @@
+package io.sagaledger.engine.step;
+
+import io.sagaledger.engine.saga.Compensation;
+import io.sagaledger.engine.saga.Saga;
+import io.sagaledger.engine.saga.StepContext;
+import io.sagaledger.engine.saga.StepDefinition;
+import io.sagaledger.engine.saga.StepResult;
+import io.sagaledger.ledger.Account;
+import io.sagaledger.model.AccountEntry;
+import io.sagaledger.model.Step;
+
+/** Credits the collected fees. It follows the pivot, so it also credits an account that has been closed since the check. */
+public final class CreditFeesStep {
+    public static final StepDefinition STEP =
+            StepDefinition.ofLocal(Step.Name.CREDIT, CreditFeesStep::creditFees, Compensation.NONE);
+
+    private CreditFeesStep() {}
+
+    private static StepResult creditFees(Saga saga, StepContext context) {
+        if (saga.amount > 0) {
+            Account payee = context.getAccount(saga.payee);
+            context.state().collectedFees.addAmount(saga.currency, -saga.amount);
+            payee.creditFunds(saga.amount);
+            context.history().appendEntry(payee, AccountEntry.Type.CREDIT, saga.amount, saga.id);
+        }
+        return StepResult.Progress.DONE;
+    }
+}

@@ -1,0 +1,53 @@
+package io.sagaledger.engine.step;
+
+import io.sagaledger.engine.message.Message;
+import io.sagaledger.engine.saga.Compensation;
+import io.sagaledger.engine.saga.RemoteAction;
+import io.sagaledger.engine.saga.Saga;
+import io.sagaledger.engine.saga.StepContext;
+import io.sagaledger.engine.saga.StepDefinition;
+import io.sagaledger.engine.saga.StepKind;
+import io.sagaledger.engine.saga.StepResult;
+import io.sagaledger.ledger.Account;
+import io.sagaledger.model.AccountEntry;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.Step;
+import io.sagaledger.model.TransferState;
+
+/** Credits the payee on its shard, whose site, epoch and time the step records. */
+public final class CreditStep implements RemoteAction {
+    public static final StepDefinition STEP = new StepDefinition(
+            Step.Name.CREDIT, StepKind.REMOTE, TransferState.CREDITING, new CreditStep(), Compensation.NONE);
+
+    private CreditStep() {}
+
+    @Override
+    public StepResult executeStep(Saga saga, StepContext context) {
+        if (saga.capturedAmount == 0) {
+            saga.capturedAmount = saga.amount;
+        }
+        return StepResult.Progress.WAITING;
+    }
+
+    @Override
+    public Message.StepReply executeRequest(Message.StepRequest request, StepContext context) {
+        Account payee = context.state().ledger.findAccount(request.payee());
+        Message.StepReply reply = ResolvePayeeStep.checkPayee(request, payee, context);
+        if (payee != null && reply.refusal() == null) {
+            payee.creditFunds(request.amount());
+            context.history().appendEntry(payee, AccountEntry.Type.CREDIT, request.amount(), request.id());
+        }
+        return reply;
+    }
+
+    @Override
+    public StepResult applyReply(Saga saga, Message.StepReply reply, StepContext context) {
+        saga.payeeParticipantId = reply.payeeParticipantId();
+        Reason refusal = reply.refusal();
+        if (refusal != null) {
+            return new StepResult.Refused(refusal, false);
+        }
+        saga.setStep(Step.Name.CREDIT, reply.stamp());
+        return StepResult.Progress.DONE;
+    }
+}

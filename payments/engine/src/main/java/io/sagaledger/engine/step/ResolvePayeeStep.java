@@ -1,0 +1,58 @@
+package io.sagaledger.engine.step;
+
+import io.sagaledger.engine.message.Message;
+import io.sagaledger.engine.saga.Compensation;
+import io.sagaledger.engine.saga.RemoteAction;
+import io.sagaledger.engine.saga.Saga;
+import io.sagaledger.engine.saga.StepContext;
+import io.sagaledger.engine.saga.StepDefinition;
+import io.sagaledger.engine.saga.StepKind;
+import io.sagaledger.engine.saga.StepResult;
+import io.sagaledger.ledger.Account;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Step;
+import io.sagaledger.model.TransferState;
+import org.jspecify.annotations.Nullable;
+
+/** Confirms that the payee could be credited, and binds the saga to the participant that holds it. */
+public class ResolvePayeeStep implements RemoteAction {
+    public static final StepDefinition STEP = new StepDefinition(
+            Step.Name.RESOLVE_PAYEE,
+            StepKind.REMOTE,
+            TransferState.APPROVING,
+            new ResolvePayeeStep(),
+            Compensation.NONE);
+
+    protected ResolvePayeeStep() {}
+
+    @Override
+    public final Message.StepReply executeRequest(Message.StepRequest request, StepContext context) {
+        return checkPayee(request, context.state().ledger.findAccount(request.payee()), context);
+    }
+
+    /** Returns the reply to a request to credit {@code payee}, which is null if it does not exist. */
+    static Message.StepReply checkPayee(Message.StepRequest request, @Nullable Account payee, StepContext context) {
+        return payee == null
+                ? request.createReply(
+                        request.amount(),
+                        Reason.PAYEE_NOT_FOUND,
+                        Response.Transfer.UNKNOWN_PARTICIPANT,
+                        context.getStamp())
+                : request.createReply(
+                        request.amount(),
+                        payee.checkCredit(request.currency()),
+                        payee.getParticipantId(),
+                        context.getStamp());
+    }
+
+    @Override
+    public StepResult applyReply(Saga saga, Message.StepReply reply, StepContext context) {
+        Reason refusal = reply.refusal();
+        if (refusal != null) {
+            return new StepResult.Refused(refusal, false);
+        }
+        saga.payeeParticipantId = reply.payeeParticipantId();
+        return StepResult.Progress.DONE;
+    }
+}

@@ -1,0 +1,68 @@
+package io.sagaledger.engine.step;
+
+import io.sagaledger.codec.CodeTable;
+import io.sagaledger.engine.level1.Level1Definitions;
+import io.sagaledger.engine.saga.SagaDefinition;
+import io.sagaledger.model.Step;
+import io.sagaledger.model.TransferKind;
+import java.util.List;
+
+/** The table of all saga definitions. */
+public final class SagaDefinitions {
+    public static final SagaDefinition TRANSFER = new SagaDefinition(
+            1,
+            TransferKind.TRANSFER,
+            true,
+            Step.Name.CREDIT,
+            CheckPayerStep.STEP,
+            HoldFundsStep.STEP,
+            ApproveStep.STEP,
+            CreditStep.STEP,
+            SettleStep.STEP);
+
+    public static final SagaDefinition HOLD = new SagaDefinition(
+            2,
+            TransferKind.HOLD,
+            true,
+            Step.Name.CREDIT,
+            CheckPayerStep.STEP,
+            HoldFundsStep.STEP,
+            ApproveStep.STEP,
+            ResolvePayeeStep.STEP,
+            AcceptStep.STEP,
+            CreditStep.STEP,
+            SettleStep.STEP);
+
+    public static final SagaDefinition REFUND = new SagaDefinition(
+            3,
+            TransferKind.REFUND,
+            false,
+            Step.Name.CREDIT,
+            CheckRefundStep.STEP,
+            HoldFundsStep.STEP,
+            ApproveStep.STEP,
+            CreditStep.STEP,
+            SettleStep.STEP);
+
+    public static final SagaDefinition FEE_SWEEP = new SagaDefinition(
+            4,
+            TransferKind.FEE_SWEEP,
+            false,
+            Step.Name.COLLECT_FEES,
+            CheckPayeeStep.STEP,
+            CollectFeesStep.STEP,
+            CreditFeesStep.STEP);
+
+    public static final List<SagaDefinition> ALL = List.of(
+            TRANSFER,
+            HOLD,
+            REFUND,
+            FEE_SWEEP,
+            Level1Definitions.HOLD,
+            Level1Definitions.MIGRATED_HOLD,
+            Level1Definitions.REFUND);
+
+    public static final CodeTable<SagaDefinition> CODES = new CodeTable<>("saga definition", ALL);
+
+    private SagaDefinitions() {}
+}

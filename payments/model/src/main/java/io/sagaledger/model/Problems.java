@@ -1,0 +1,35 @@
+package io.sagaledger.model;
+
+/** Creates the refusals that several operations share. */
+public final class Problems {
+    /** Equal for a transfer that does not exist and for one that the caller may not see. */
+    public static final Response.Problem TRANSFER_NOT_FOUND =
+            new Response.Problem(ErrorCode.TRANSFER_NOT_FOUND, "no transfer with this id is visible to the caller");
+
+    public static final Response.Problem NOT_PAYEE = new Response.Problem(
+            ErrorCode.FORBIDDEN, "only the payee's participant may accept, reject or refund a transfer");
+
+    private Problems() {}
+
+    public static boolean isTransferNotFound(Response response) {
+        return response instanceof Response.Problem problem && problem.code() == ErrorCode.TRANSFER_NOT_FOUND;
+    }
+
+    public static Response.Problem createParticipantNotFound(String name) {
+        return new Response.Problem(ErrorCode.PARTICIPANT_NOT_FOUND, "participant=" + name + " does not exist");
+    }
+
+    public static Response.Problem createOperatorRequired(String operation) {
+        return new Response.Problem(ErrorCode.FORBIDDEN, operation + " requires the operator token");
+    }
+
+    public static Response.Problem createInvalidCursor(long offset) {
+        return Response.Problem.ofInvalidField(
+                "cursor", "cursor with offset=" + offset + " was not issued for this list");
+    }
+
+    public static Response.Problem createCursorExpired(long offset) {
+        return new Response.Problem(
+                ErrorCode.CURSOR_EXPIRED, "cursor with offset=" + offset + " precedes the retained history");
+    }
+}

@@ -1,0 +1,31 @@
+package io.sagaledger.model;
+
+import java.util.List;
+import java.util.Map;
+
+/** What a route answers with: a shard's {@link Response}, or a part of one that only a gateway holds. */
+public sealed interface View
+        permits Response,
+                View.Participant,
+                View.Participants,
+                View.Token,
+                View.Revocation,
+                View.Fee,
+                View.Fees,
+                View.RetentionPeriods {
+    /** One participant, with its signing secret. */
+    record Participant(Settings.Participant participant) implements View {}
+
+    /** All participants, with the ids of their tokens. */
+    record Participants(Settings settings) implements View {}
+
+    record Token(int id, String secret) implements View {}
+
+    record Revocation(int tokenId, List<Integer> remainingTokenIds) implements View {}
+
+    record Fee(String currency, Settings.FeeSchedule schedule) implements View {}
+
+    record Fees(Map<String, Settings.FeeSchedule> schedules) implements View {}
+
+    record RetentionPeriods(Retention retention) implements View {}
+}

@@ -1,0 +1,74 @@
+package io.sagaledger.model.api;
+
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The inputs of all operations. A field has the same name in a body, a batch line, a path and a query. */
+public enum Field {
+    OP,
+    ID,
+    IDS,
+    KEY,
+    PAYER,
+    PAYEE,
+    AMOUNT,
+    TIMEOUT_MS,
+    REFERENCE,
+    WAIT,
+    CONSISTENCY,
+    CURRENCY,
+    PARTICIPANT,
+    OPENING_BALANCE,
+    LIMITS,
+    PER_TRANSFER("limits.per_transfer"),
+    DAILY("limits.daily"),
+    STATUS,
+    LIMIT,
+    CURSOR,
+    APPROVED,
+    EPOCH,
+    DEEP,
+    NAME,
+    APPROVAL_URL,
+    FIXED,
+    BASIS_POINTS,
+    STEPS,
+    FOLLOW,
+    ACCOUNT,
+    KEY_HOURS,
+    LOCAL_HISTORY_HOURS,
+    HISTORY_DAYS,
+    ARCHIVE_URL;
+
+    private static final Map<String, Field> BY_NAME =
+            Arrays.stream(values()).collect(Collectors.toMap(Field::getName, field -> field));
+
+    private final String externalName;
+
+    Field() {
+        this.externalName = name().toLowerCase(Locale.ROOT);
+    }
+
+    Field(String externalName) {
+        this.externalName = externalName;
+    }
+
+    public String getName() {
+        return externalName;
+    }
+
+    public long getBit() {
+        return 1L << ordinal();
+    }
+
+    public static long toMask(Field... fields) {
+        return Arrays.stream(fields).mapToLong(Field::getBit).reduce(0, (left, right) -> left | right);
+    }
+
+    public static @Nullable Field findByName(String name) {
+        return BY_NAME.get(name);
+    }
+}

@@ -1,0 +1,86 @@
+package io.sagaledger.model.api;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.CodeTable;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.operation.account.CreateAccount;
+import io.sagaledger.model.operation.account.Deposit;
+import io.sagaledger.model.operation.account.GetAccount;
+import io.sagaledger.model.operation.account.GetAccounts;
+import io.sagaledger.model.operation.account.ListEntries;
+import io.sagaledger.model.operation.account.UpdateAccount;
+import io.sagaledger.model.operation.account.Withdraw;
+import io.sagaledger.model.operation.cluster.FinalizeFeatureLevel;
+import io.sagaledger.model.operation.cluster.GetAudit;
+import io.sagaledger.model.operation.cluster.GetStatus;
+import io.sagaledger.model.operation.fee.GetAccruedFees;
+import io.sagaledger.model.operation.fee.SweepFees;
+import io.sagaledger.model.operation.settings.AdoptRetention;
+import io.sagaledger.model.operation.settings.CreateToken;
+import io.sagaledger.model.operation.settings.GetRetention;
+import io.sagaledger.model.operation.settings.GetSettings;
+import io.sagaledger.model.operation.settings.ListFees;
+import io.sagaledger.model.operation.settings.PutFee;
+import io.sagaledger.model.operation.settings.PutParticipant;
+import io.sagaledger.model.operation.settings.PutProperty;
+import io.sagaledger.model.operation.settings.PutRetention;
+import io.sagaledger.model.operation.settings.RevokeToken;
+import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.CreateRefund;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.FindRefundPayer;
+import io.sagaledger.model.operation.transfer.FindTransfer;
+import io.sagaledger.model.operation.transfer.GetTransfer;
+import io.sagaledger.model.operation.transfer.ListEvents;
+import io.sagaledger.model.operation.transfer.ListHolds;
+import io.sagaledger.model.operation.transfer.RecordCancelDelivered;
+import io.sagaledger.model.operation.transfer.RejectHold;
+import io.sagaledger.model.operation.transfer.SubmitVerdict;
+import java.util.List;
+
+/** The table of all operations. The gateway derives its routes from it, and frames and log entries their decoding. */
+public final class Operations {
+    public static final List<OperationSpec<?>> ALL = List.of(
+            CreateTransfer.SPEC,
+            CreateRefund.SPEC,
+            Deposit.SPEC,
+            Withdraw.SPEC,
+            CreateAccount.SPEC,
+            UpdateAccount.SPEC,
+            AcceptHold.SPEC,
+            RejectHold.SPEC,
+            SubmitVerdict.SPEC,
+            PutParticipant.SPEC,
+            CreateToken.SPEC,
+            RevokeToken.SPEC,
+            PutFee.SPEC,
+            PutProperty.SPEC,
+            GetAccount.SPEC,
+            ListEntries.SPEC,
+            GetTransfer.SPEC,
+            FindTransfer.SPEC,
+            ListEvents.SPEC,
+            GetSettings.SPEC,
+            GetAccounts.SPEC,
+            GetAudit.SPEC,
+            GetStatus.SPEC,
+            FindRefundPayer.SPEC,
+            RecordCancelDelivered.SPEC,
+            ListHolds.SPEC,
+            GetAccruedFees.SPEC,
+            SweepFees.SPEC,
+            ListFees.SPEC,
+            GetRetention.SPEC,
+            PutRetention.SPEC,
+            AdoptRetention.SPEC,
+            FinalizeFeatureLevel.SPEC);
+
+    private static final CodeTable<OperationSpec<?>> CODES = new CodeTable<>("operation", ALL);
+
+    private Operations() {}
+
+    /** Reads what {@link Request#writeTo} wrote. */
+    public static Request readRequest(ByteReader reader) {
+        return reader.readCode(CODES).decoder().apply(reader.readSlice());
+    }
+}

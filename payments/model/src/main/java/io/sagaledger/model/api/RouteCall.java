@@ -1,0 +1,33 @@
+package io.sagaledger.model.api;
+
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.View;
+import io.sagaledger.replica.machine.Principal;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** One call of a route. Its handler ends it exactly once. Callbacks run later, on the handler's thread. */
+public interface RouteCall {
+    Principal getPrincipal();
+
+    void submitRequest(Principal principal, Request request, Consumer<Response> callback);
+
+    /** Submits {@code request} as the caller, and ends the call with its response. */
+    void submitRequest(Request request);
+
+    /** Ends the call. */
+    void sendView(View view);
+
+    /** Submits a read or write of the settings, and ends the call with its refusal or with the view of its excerpt. */
+    default void submitSettingsRequest(Request request, Function<Settings, View> viewFactory) {
+        submitRequest(
+                getPrincipal(),
+                request,
+                response -> sendView(
+                        response instanceof Response.SettingsExcerpt(Settings excerpt)
+                                ? viewFactory.apply(excerpt)
+                                : response));
+    }
+}

@@ -1,0 +1,63 @@
+package io.sagaledger.model.operation.settings;
+
+import io.sagaledger.model.api.ResultShape;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.View;
+import io.sagaledger.model.api.ApiRoute;
+import io.sagaledger.model.api.Authorization;
+import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.OperationSpec;
+import io.sagaledger.model.api.RequestFields;
+import io.sagaledger.model.api.RouteCall;
+import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.Idempotency;
+import io.sagaledger.replica.machine.WorkClass;
+import java.util.List;
+
+/** Reads all of the control shard's settings. */
+public record GetSettings(boolean confirmed) implements Request {
+    public static final OperationSpec<GetSettings> SPEC = new OperationSpec<>(
+            20,
+            GetSettings.class,
+            Authorization.OPERATOR,
+            WorkClass.CONTROL_READ,
+            ShardKey.CONTROL,
+            Idempotency.NATURAL,
+            GetSettings::readFields,
+            List.of(new ApiRoute(
+                    null,
+                    "GET /v1/participants",
+                    Field.toMask(Field.CONSISTENCY),
+                    Field.toMask(), ResultShape.REPORT,
+                    GetSettings::executeRoute)));
+
+    private static void executeRoute(RequestFields fields, RouteCall call) {
+        call.submitRequest(
+                call.getPrincipal(),
+                new GetSettings(FieldParsers.parseConfirmed(fields)),
+                response -> call.sendView(
+                        response instanceof Response.CurrentSettings(Settings settings)
+                                ? new View.Participants(settings)
+                                : response));
+    }
+
+    @Override
+    public OperationSpec<?> getSpec() {
+        return SPEC;
+    }
+
+    @Override
+    public void writeFields(ByteWriter writer) {
+        writer.writeBoolean(confirmed);
+    }
+
+    private static GetSettings readFields(ByteReader reader) {
+        return new GetSettings(reader.readBoolean());
+    }
+}

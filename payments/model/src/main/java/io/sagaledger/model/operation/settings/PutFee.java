@@ -1,0 +1,71 @@
+package io.sagaledger.model.operation.settings;
+
+import io.sagaledger.model.api.ResultShape;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.View;
+import io.sagaledger.model.api.ApiRoute;
+import io.sagaledger.model.api.Authorization;
+import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.OperationSpec;
+import io.sagaledger.model.api.RequestFields;
+import io.sagaledger.model.api.RouteCall;
+import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.Idempotency;
+import io.sagaledger.replica.machine.WorkClass;
+import java.util.List;
+import java.util.Map;
+
+/** Sets the fee of the sagas in {@code currency} that start afterwards. */
+public record PutFee(String currency, Settings.FeeSchedule schedule) implements Request.SettingsWrite {
+    public static final OperationSpec<PutFee> SPEC = new OperationSpec<>(
+            13,
+            PutFee.class,
+            Authorization.OPERATOR,
+            WorkClass.CONTROL_WRITE,
+            ShardKey.CONTROL,
+            Idempotency.NONE,
+            PutFee::readFields,
+            List.of(new ApiRoute(
+                    null,
+                    "PUT /v1/fees/{currency}",
+                    Field.toMask(Field.CURRENCY),
+                    Field.toMask(Field.FIXED, Field.BASIS_POINTS), ResultShape.STORED_OBJECT,
+                    PutFee::executeRoute)));
+
+    private static void executeRoute(RequestFields fields, RouteCall call) {
+        var schedule = new Settings.FeeSchedule(fields.getInteger(Field.FIXED, 0, RequestFields.MAX_INTEGER), (int)
+                fields.getInteger(Field.BASIS_POINTS, 0, Settings.FeeSchedule.BASIS_POINTS_PER_UNIT));
+        String currency = FieldParsers.parseCurrency(fields);
+        call.submitSettingsRequest(new PutFee(currency, schedule), _ -> new View.Fee(currency, schedule));
+    }
+
+    @Override
+    public Settings applyTo(Settings settings) {
+        return settings.withFees(settings.fees().plus(currency, schedule));
+    }
+
+    @Override
+    public Settings selectExcerpt(Settings settings) {
+        return settings.createEmptyExcerpt().withFees(Map.of(currency, schedule));
+    }
+
+    @Override
+    public OperationSpec<?> getSpec() {
+        return SPEC;
+    }
+
+    @Override
+    public void writeFields(ByteWriter writer) {
+        writer.writeString(currency);
+        schedule.writeTo(writer);
+    }
+
+    private static PutFee readFields(ByteReader reader) {
+        return new PutFee(reader.readString(), Settings.FeeSchedule.readFrom(reader));
+    }
+}

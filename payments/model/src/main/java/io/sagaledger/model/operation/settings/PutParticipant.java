@@ -1,0 +1,109 @@
+package io.sagaledger.model.operation.settings;
+
+import io.sagaledger.model.api.ResultShape;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.model.Patch;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.Tokens;
+import io.sagaledger.model.View;
+import io.sagaledger.model.api.ApiRoute;
+import io.sagaledger.model.api.Authorization;
+import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.OperationSpec;
+import io.sagaledger.model.api.RequestFields;
+import io.sagaledger.model.api.RouteCall;
+import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.Idempotency;
+import io.sagaledger.replica.machine.WorkClass;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.List;
+
+/** Creates or updates a participant. An existing participant keeps its signing secret. */
+public record PutParticipant(String name, Patch<String> approvalUrl, String signingSecret)
+        implements Request.SettingsWrite {
+    public static final OperationSpec<PutParticipant> SPEC = new OperationSpec<>(
+            10,
+            PutParticipant.class,
+            Authorization.OPERATOR,
+            WorkClass.CONTROL_WRITE,
+            ShardKey.CONTROL,
+            Idempotency.NONE,
+            PutParticipant::readFields,
+            List.of(new ApiRoute(
+                    null,
+                    "PUT /v1/participants/{name}",
+                    Field.toMask(Field.NAME),
+                    Field.toMask(Field.APPROVAL_URL), ResultShape.STORED_OBJECT,
+                    PutParticipant::executeRoute)));
+
+    private static final int MAX_URL_LENGTH = 2_048;
+    private static final int MAX_PORT = 65_535;
+
+    private static void executeRoute(RequestFields fields, RouteCall call) {
+        Patch<String> approvalUrl = fields.getPatch(Field.APPROVAL_URL, () -> parseUrl(fields, Field.APPROVAL_URL));
+        String name = FieldParsers.parseParticipantName(fields, Field.NAME);
+        call.submitSettingsRequest(
+                new PutParticipant(name, approvalUrl, Tokens.generateSecret()),
+                excerpt -> new View.Participant(excerpt.getParticipant(name)));
+    }
+
+    private static String parseUrl(RequestFields fields, Field field) {
+        String url = fields.getText(field, 1, MAX_URL_LENGTH);
+        if (!isHttpUrl(url)) {
+            throw fields.createInvalidField(field, "must be an http or https URL with a host and without credentials");
+        }
+        return url;
+    }
+
+    private static boolean isHttpUrl(String text) {
+        try {
+            URI uri = new URI(text);
+            boolean http = "http".equals(uri.getScheme()) || "https".equals(uri.getScheme());
+            return http && uri.getHost() != null && uri.getUserInfo() == null && uri.getPort() <= MAX_PORT;
+        } catch (URISyntaxException exception) {
+            return false;
+        }
+    }
+
+    @Override
+    public Settings applyTo(Settings settings) {
+        Settings.Participant current = settings.participants()
+                .getOrDefault(
+                        name, new Settings.Participant(settings.participants().size() + 1, name, null, signingSecret));
+        return settings.withParticipant(new Settings.Participant(
+                current.id(), name, approvalUrl.applyTo(current.approvalUrl()), current.signingSecret()));
+    }
+
+    @Override
+    public Settings selectExcerpt(Settings settings) {
+        return settings.createEmptyExcerpt().withParticipant(settings.getParticipant(name));
+    }
+
+    /** Omits the signing secret, and the URL, which can contain a credential. */
+    @Override
+    public String toString() {
+        return "PutParticipant[name=%s]".formatted(name);
+    }
+
+    @Override
+    public OperationSpec<?> getSpec() {
+        return SPEC;
+    }
+
+    @Override
+    public void writeFields(ByteWriter writer) {
+        writer.writeString(name);
+        approvalUrl.writeTo(writer, (value, target) -> target.writeString(value));
+        writer.writeString(signingSecret);
+    }
+
+    private static PutParticipant readFields(ByteReader reader) {
+        return new PutParticipant(
+                reader.readString(), Patch.readFrom(reader, ByteReader::readString), reader.readString());
+    }
+}

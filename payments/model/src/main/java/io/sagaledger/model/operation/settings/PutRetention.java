@@ -1,0 +1,115 @@
+package io.sagaledger.model.operation.settings;
+
+import io.sagaledger.model.api.ResultShape;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.model.Patch;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Retention;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.api.ApiRoute;
+import io.sagaledger.model.api.Authorization;
+import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.OperationSpec;
+import io.sagaledger.model.api.RequestFields;
+import io.sagaledger.model.api.RouteCall;
+import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.Idempotency;
+import io.sagaledger.replica.machine.WorkClass;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes the retention periods.
+ *
+ * @param keyHours 0 leaves the period, as does {@code localHistoryHours} 0
+ * @param historyHours null for ever
+ */
+public record PutRetention(int keyHours, int localHistoryHours, Patch<Integer> historyHours)
+        implements Request.SettingsWrite {
+    public static final OperationSpec<PutRetention> SPEC = new OperationSpec<>(
+            31,
+            PutRetention.class,
+            Authorization.OPERATOR,
+            WorkClass.CONTROL_WRITE,
+            ShardKey.CONTROL,
+            Idempotency.NONE,
+            PutRetention::readFields,
+            List.of(new ApiRoute(
+                    "put_retention",
+                    "PUT /v1/retention",
+                    Field.toMask(),
+                    Field.toMask(Field.KEY_HOURS, Field.LOCAL_HISTORY_HOURS, Field.HISTORY_DAYS, Field.ARCHIVE_URL), ResultShape.STORED_OBJECT,
+                    PutRetention::executeRoute)));
+
+    private static final int MAX_HOURS = Integer.MAX_VALUE;
+
+    private static void executeRoute(RequestFields fields, RouteCall call) {
+        if (fields.hasValue(Field.ARCHIVE_URL)) {
+            throw fields.createInvalidField(Field.ARCHIVE_URL, "must be null, because this version has no archive");
+        }
+        var request = new PutRetention(
+                (int) fields.getIntegerOrDefault(Field.KEY_HOURS, 1, MAX_HOURS, 0),
+                (int) fields.getIntegerOrDefault(Field.LOCAL_HISTORY_HOURS, 1, MAX_HOURS, 0),
+                fields.getPatch(
+                        Field.HISTORY_DAYS,
+                        () -> Retention.HOURS_PER_DAY
+                                * (int) fields.getInteger(Field.HISTORY_DAYS, 1, MAX_HOURS / Retention.HOURS_PER_DAY)));
+        call.submitSettingsRequest(request, GetRetention::createView);
+    }
+
+    @Override
+    public Response.@Nullable Problem findProblem(Settings settings, Map<Integer, Integer> issuedTokens) {
+        Retention merged = mergeRetention(settings);
+        int shortestHours = merged.historyHours() == Retention.FOREVER
+                ? merged.localHistoryHours()
+                : Math.min(merged.localHistoryHours(), merged.historyHours());
+        // The record of a transfer is what remembers its key.
+        return merged.keyHours() <= shortestHours
+                ? null
+                : Response.Problem.ofInvalidField(
+                        Field.KEY_HOURS.getName(),
+                        "key_hours=%d exceeds the %d hours that local_history_hours and history_days keep a transfer"
+                                .formatted(merged.keyHours(), shortestHours));
+    }
+
+    @Override
+    public Settings applyTo(Settings settings) {
+        return settings.withRetention(mergeRetention(settings));
+    }
+
+    @Override
+    public Settings selectExcerpt(Settings settings) {
+        return settings.createEmptyExcerpt().withRetention(settings.retention());
+    }
+
+    private Retention mergeRetention(Settings settings) {
+        Retention current = Objects.requireNonNullElse(settings.retention(), Retention.DEFAULT);
+        return new Retention(
+                keyHours == 0 ? current.keyHours() : keyHours,
+                localHistoryHours == 0 ? current.localHistoryHours() : localHistoryHours,
+                Objects.requireNonNullElse(historyHours.applyTo(current.historyHours()), Retention.FOREVER),
+                current.startMillis());
+    }
+
+    @Override
+    public OperationSpec<?> getSpec() {
+        return SPEC;
+    }
+
+    @Override
+    public void writeFields(ByteWriter writer) {
+        writer.writeVarLong(keyHours);
+        writer.writeVarLong(localHistoryHours);
+        historyHours.writeTo(writer, (value, target) -> target.writeVarLong(value));
+    }
+
+    private static PutRetention readFields(ByteReader reader) {
+        return new PutRetention(
+                reader.readVarInt(), reader.readVarInt(), Patch.readFrom(reader, ByteReader::readVarInt));
+    }
+}

@@ -1,0 +1,56 @@
+package io.sagaledger.model.operation.transfer;
+
+import io.sagaledger.model.api.ResultShape;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.api.ApiRoute;
+import io.sagaledger.model.api.Authorization;
+import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.OperationSpec;
+import io.sagaledger.model.api.RequestFields;
+import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.Idempotency;
+import io.sagaledger.replica.machine.WorkClass;
+import java.util.List;
+
+/** The payee's participant accepts a hold; {@code amount} 0 captures all of it. */
+public record AcceptHold(TransferId id, long amount) implements Request.ForTransfer {
+    public static final OperationSpec<AcceptHold> SPEC = new OperationSpec<>(
+            7,
+            AcceptHold.class,
+            Authorization.ANY_CALLER,
+            WorkClass.DECISION,
+            ShardKey.TRANSFER,
+            Idempotency.NATURAL,
+            AcceptHold::readFields,
+            List.of(new ApiRoute(
+                    "accept_transfer",
+                    "POST /v1/transfers/{id}/accept",
+                    Field.toMask(Field.ID),
+                    Field.toMask(Field.AMOUNT), ResultShape.STORED_OBJECT,
+                    ApiRoute.submitParsed(AcceptHold::parseFields))));
+
+    private static AcceptHold parseFields(RequestFields fields) {
+        long amount = fields.getIntegerOrDefault(Field.AMOUNT, 1, RequestFields.MAX_INTEGER, 0);
+        return new AcceptHold(FieldParsers.parseTransferId(fields), amount);
+    }
+
+    @Override
+    public OperationSpec<?> getSpec() {
+        return SPEC;
+    }
+
+    @Override
+    public void writeFields(ByteWriter writer) {
+        id.writeTo(writer);
+        writer.writeVarLong(amount);
+    }
+
+    private static AcceptHold readFields(ByteReader reader) {
+        return new AcceptHold(TransferId.readFrom(reader), reader.readVarLong());
+    }
+}

@@ -1,0 +1,76 @@
+package io.sagaledger.model.operation.transfer;
+
+import io.sagaledger.model.api.ResultShape;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.model.KeyCodec;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.api.ApiRoute;
+import io.sagaledger.model.api.Authorization;
+import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.OperationSpec;
+import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.Idempotency;
+import io.sagaledger.replica.machine.WorkClass;
+import java.util.List;
+
+/** Starts a saga from the original payee {@code account}. {@link RefundCall} copies the fields of the completed original. */
+public record CreateRefund(
+        long account,
+        String key,
+        long payee,
+        long amount,
+        TransferId original,
+        long originalCapturedAmount,
+        long originalFinishedAtMillis)
+        implements Request.Payment {
+    public static final OperationSpec<CreateRefund> SPEC = new OperationSpec<>(
+            2,
+            CreateRefund.class,
+            Authorization.ACCOUNT_OWNER,
+            WorkClass.NEW_WRITE,
+            ShardKey.ACCOUNT,
+            Idempotency.KEYED,
+            CreateRefund::readFields,
+            List.of(new ApiRoute(
+                    "create_refund",
+                    "POST /v1/transfers/{id}/refunds",
+                    Field.toMask(Field.ID, Field.KEY),
+                    Field.toMask(Field.AMOUNT), ResultShape.STORED_OBJECT,
+                    (fields, call) -> new RefundCall(fields, call).startRefund())));
+
+    @Override
+    public boolean isRetryOf(Response.Transfer stored) {
+        return original.equals(stored.refundOf()) && amount == stored.amount();
+    }
+
+    @Override
+    public OperationSpec<?> getSpec() {
+        return SPEC;
+    }
+
+    @Override
+    public void writeFields(ByteWriter writer) {
+        writer.writeVarLong(account);
+        KeyCodec.writeKey(key, writer);
+        writer.writeVarLong(payee);
+        writer.writeVarLong(amount);
+        original.writeTo(writer);
+        writer.writeVarLong(originalCapturedAmount);
+        writer.writeVarLong(originalFinishedAtMillis);
+    }
+
+    private static CreateRefund readFields(ByteReader reader) {
+        return new CreateRefund(
+                reader.readVarLong(),
+                KeyCodec.readKey(reader),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                TransferId.readFrom(reader),
+                reader.readVarLong(),
+                reader.readVarLong());
+    }
+}

@@ -1,0 +1,62 @@
+package io.sagaledger.model.operation.transfer;
+
+import io.sagaledger.model.api.ResultShape;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.model.KeyCodec;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.api.ApiRoute;
+import io.sagaledger.model.api.Authorization;
+import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.OperationSpec;
+import io.sagaledger.model.api.RequestFields;
+import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.Idempotency;
+import io.sagaledger.replica.machine.WorkClass;
+import java.util.List;
+
+/** Reads the transfer of a key that has not expired. In a batch, it is {@code get_transfer} without an id. */
+public record FindTransfer(long account, String key, boolean confirmed) implements Request.ForKey {
+    public static final OperationSpec<FindTransfer> SPEC = new OperationSpec<>(
+            18,
+            FindTransfer.class,
+            Authorization.ACCOUNT_OWNER,
+            WorkClass.READ,
+            ShardKey.ACCOUNT,
+            Idempotency.NATURAL,
+            FindTransfer::readFields,
+            List.of(new ApiRoute(
+                    null,
+                    "GET /v1/transfers",
+                    Field.toMask(Field.PAYER, Field.KEY, Field.CONSISTENCY),
+                    Field.toMask(), ResultShape.STORED_OBJECT,
+                    ApiRoute.submitParsed(FindTransfer::parseFields))));
+
+    private static FindTransfer parseFields(RequestFields fields) {
+        return new FindTransfer(
+                fields.getPositiveInteger(Field.PAYER), fields.getKeySpelling(), FieldParsers.parseConfirmed(fields));
+    }
+
+    @Override
+    public Field getAccountField() {
+        return Field.PAYER;
+    }
+
+    @Override
+    public OperationSpec<?> getSpec() {
+        return SPEC;
+    }
+
+    @Override
+    public void writeFields(ByteWriter writer) {
+        writer.writeVarLong(account);
+        KeyCodec.writeKey(key, writer);
+        writer.writeBoolean(confirmed);
+    }
+
+    private static FindTransfer readFields(ByteReader reader) {
+        return new FindTransfer(reader.readVarLong(), KeyCodec.readKey(reader), reader.readBoolean());
+    }
+}

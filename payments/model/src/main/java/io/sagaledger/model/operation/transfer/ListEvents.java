@@ -1,0 +1,48 @@
+package io.sagaledger.model.operation.transfer;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.api.Authorization;
+import io.sagaledger.model.api.OperationSpec;
+import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.Idempotency;
+import io.sagaledger.replica.machine.WorkClass;
+import java.util.List;
+
+/** Lists terminal transfers in log order from the untrusted history {@code offset}; 0 is the oldest retained. */
+public record ListEvents(int shard, long offset, int limit, boolean confirmed) implements Request.ForShard {
+    public static final OperationSpec<ListEvents> SPEC = new OperationSpec<>(
+            19,
+            ListEvents.class,
+            Authorization.OPERATOR,
+            WorkClass.CONTROL_READ,
+            ShardKey.EXPLICIT,
+            Idempotency.NATURAL,
+            ListEvents::readFields,
+            List.of());
+    public static final long END_OF_HISTORY = -1;
+
+    /** Returns a confirmed read whose page is empty, with the end of the history as its next offset. */
+    public static ListEvents createEndQuery(int shard) {
+        return new ListEvents(shard, END_OF_HISTORY, 1, true);
+    }
+
+    @Override
+    public OperationSpec<?> getSpec() {
+        return SPEC;
+    }
+
+    @Override
+    public void writeFields(ByteWriter writer) {
+        writer.writeVarLong(shard);
+        writer.writeSignedVarLong(offset);
+        writer.writeVarLong(limit);
+        writer.writeBoolean(confirmed);
+    }
+
+    private static ListEvents readFields(ByteReader reader) {
+        return new ListEvents(
+                reader.readVarInt(), reader.readSignedVarLong(), reader.readVarInt(), reader.readBoolean());
+    }
+}

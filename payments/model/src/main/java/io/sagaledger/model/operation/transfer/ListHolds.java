@@ -1,0 +1,75 @@
+package io.sagaledger.model.operation.transfer;
+
+import io.sagaledger.model.api.ResultShape;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.api.ApiRoute;
+import io.sagaledger.model.api.Authorization;
+import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.OperationSpec;
+import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.Idempotency;
+import io.sagaledger.replica.machine.WorkClass;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists up to {@code limit} open holds of one shard that the caller may see, in the order of their slots from {@code firstSlot}.
+ *
+ * @param account if not 0, only holds with this payer or payee
+ * @param participant if not null, only holds in which this participant has the payer or the payee
+ */
+public record ListHolds(
+        int shard,
+        int firstSlot,
+        int limit,
+        long account,
+        @Nullable String participant,
+        boolean confirmed) implements Request.ForShard {
+    public static final OperationSpec<ListHolds> SPEC = new OperationSpec<>(
+            26,
+            ListHolds.class,
+            Authorization.ANY_CALLER,
+            WorkClass.READ,
+            ShardKey.EXPLICIT,
+            Idempotency.NATURAL,
+            ListHolds::readFields,
+            List.of(new ApiRoute(
+                    "list_holds",
+                    "GET /v1/holds",
+                    Field.toMask(Field.ACCOUNT, Field.PARTICIPANT, Field.LIMIT, Field.CURSOR, Field.CONSISTENCY),
+                    Field.toMask(), ResultShape.HOLD_PAGE,
+                    (fields, call) -> new HoldListCall(fields, call).queryShards())));
+
+    /** Returns the cursor of the page that starts at {@code slot} of {@code shard}. */
+    public static long encodeCursor(int shard, int slot) {
+        return ((long) shard << Integer.SIZE) | slot;
+    }
+
+    @Override
+    public OperationSpec<?> getSpec() {
+        return SPEC;
+    }
+
+    @Override
+    public void writeFields(ByteWriter writer) {
+        writer.writeVarLong(shard);
+        writer.writeVarLong(firstSlot);
+        writer.writeVarLong(limit);
+        writer.writeVarLong(account);
+        writer.writeNullableString(participant);
+        writer.writeBoolean(confirmed);
+    }
+
+    private static ListHolds readFields(ByteReader reader) {
+        return new ListHolds(
+                reader.readVarInt(),
+                reader.readVarInt(),
+                reader.readVarInt(),
+                reader.readVarLong(),
+                reader.readNullableString(),
+                reader.readBoolean());
+    }
+}

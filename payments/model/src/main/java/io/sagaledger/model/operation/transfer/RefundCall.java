@@ -1,0 +1,134 @@
+package io.sagaledger.model.operation.transfer;
+
+
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Problems;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferState;
+import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.RequestFields;
+import io.sagaledger.model.api.RouteCall;
+import io.sagaledger.replica.machine.Principal;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Executes a refund request: reads the original on its shard, and starts the refund on the shard of the original's payee. */
+final class RefundCall {
+    private final RouteCall call;
+    private final String key;
+    private final long amount;
+    private final TransferId originalId;
+    private int remainingShardCount;
+    private Response searchFailure = Problems.TRANSFER_NOT_FOUND;
+
+    RefundCall(RequestFields fields, RouteCall call) {
+        this.call = call;
+        key = fields.getKeySpelling();
+        amount = fields.getPositiveInteger(Field.AMOUNT);
+        originalId = FieldParsers.parseTransferId(fields);
+        remainingShardCount = fields.getShardCount();
+    }
+
+    void startRefund() {
+        readOriginal(false);
+    }
+
+    /** A terminal transfer never changes, so a local read of one is sufficient. */
+    private void readOriginal(boolean confirmed) {
+        call.submitRequest(call.getPrincipal(), new GetTransfer(originalId, confirmed), response -> {
+            if (response instanceof Response.Transfer original
+                    && (confirmed || original.state().isTerminal())) {
+                refundOriginal(original);
+            } else if (response instanceof Response.Problem && !Problems.isTransferNotFound(response)) {
+                call.sendView(response);
+            } else if (confirmed) {
+                searchEarlierRefund();
+            } else {
+                readOriginal(true);
+            }
+        });
+    }
+
+    private void refundOriginal(Response.Transfer original) {
+        Response.Problem problem = findProblem(original);
+        if (problem != null) {
+            call.sendView(problem);
+            return;
+        }
+        long finishedAtMillis = original.steps().getLast().timeMillis();
+        call.submitRequest(new CreateRefund(
+                original.payee(),
+                key,
+                original.payer(),
+                amount,
+                originalId,
+                original.capturedAmount(),
+                finishedAtMillis));
+    }
+
+    private Response.@Nullable Problem findProblem(Response.Transfer original) {
+        // A transfer that has not reached its payee has no payee's participant yet, and is refused for its state.
+        boolean payeeKnown = original.payeeParticipantId() != Response.Transfer.UNKNOWN_PARTICIPANT;
+        if (payeeKnown && !call.getPrincipal().canAccess(original.payeeParticipantId())) {
+            return Problems.NOT_PAYEE;
+        }
+        if (original.payer() == 0 || original.payee() == 0) {
+            return new Response.Problem(
+                    ErrorCode.INVALID_STATE, "a deposit, withdrawal or fee sweep cannot be refunded");
+        }
+        if (original.state() != TransferState.COMPLETED) {
+            return new Response.Problem(
+                    ErrorCode.INVALID_STATE,
+                    "a refund needs state=completed, but the transfer has state="
+                            + original.state().name().toLowerCase(Locale.ROOT));
+        }
+        return null;
+    }
+
+    /**
+     * The request may be the retry of a refund that has outlived the record of its original. Only that record named the account that
+     * scopes the key, so every shard is asked for the account.
+     */
+    private void searchEarlierRefund() {
+        IntStream.range(0, remainingShardCount)
+                .forEach(shard -> call.submitRequest(
+                        Principal.OPERATOR, new FindRefundPayer(shard, originalId, true), this::onShardResponse));
+    }
+
+    private void onShardResponse(Response response) {
+        if (remainingShardCount == 0) {
+            return;
+        }
+        if (response instanceof Response.Account payer) {
+            remainingShardCount = 0;
+            findEarlierRefund(payer);
+            return;
+        }
+        // A shard that did not answer may have the refund, so its error takes precedence over "not found".
+        if (!Problems.isTransferNotFound(response)) {
+            searchFailure = response;
+        }
+        if (--remainingShardCount == 0) {
+            call.sendView(searchFailure);
+        }
+    }
+
+    private void findEarlierRefund(Response.Account payer) {
+        if (!call.getPrincipal().canAccess(payer.participantId())) {
+            call.sendView(Problems.TRANSFER_NOT_FOUND);
+            return;
+        }
+        call.submitRequest(call.getPrincipal(), new FindTransfer(payer.id(), key, true), response -> {
+            if (response instanceof Response.Transfer stored) {
+                // The shard compares the retry and waits for the outcome. If the key expires first, no second
+                // refund can start, because originalFinishedAtMillis=0 is outside the refund window.
+                call.submitRequest(new CreateRefund(payer.id(), key, stored.payee(), amount, originalId, 0, 0));
+            } else {
+                call.sendView(Problems.isTransferNotFound(response) ? Problems.TRANSFER_NOT_FOUND : response);
+            }
+        });
+    }
+}

@@ -1,0 +1,54 @@
+package io.sagaledger.model.operation.transfer;
+
+import io.sagaledger.model.api.ResultShape;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.api.ApiRoute;
+import io.sagaledger.model.api.Authorization;
+import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.OperationSpec;
+import io.sagaledger.model.api.RequestFields;
+import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.Idempotency;
+import io.sagaledger.replica.machine.WorkClass;
+import java.util.List;
+
+/** The payee's participant rejects a hold. */
+public record RejectHold(TransferId id) implements Request.ForTransfer {
+    public static final OperationSpec<RejectHold> SPEC = new OperationSpec<>(
+            8,
+            RejectHold.class,
+            Authorization.ANY_CALLER,
+            WorkClass.DECISION,
+            ShardKey.TRANSFER,
+            Idempotency.NATURAL,
+            RejectHold::readFields,
+            List.of(new ApiRoute(
+                    "reject_transfer",
+                    "POST /v1/transfers/{id}/reject",
+                    Field.toMask(Field.ID),
+                    Field.toMask(), ResultShape.STORED_OBJECT,
+                    ApiRoute.submitParsed(RejectHold::parseFields))));
+
+    private static RejectHold parseFields(RequestFields fields) {
+        return new RejectHold(FieldParsers.parseTransferId(fields));
+    }
+
+    @Override
+    public OperationSpec<?> getSpec() {
+        return SPEC;
+    }
+
+    @Override
+    public void writeFields(ByteWriter writer) {
+        id.writeTo(writer);
+    }
+
+    private static RejectHold readFields(ByteReader reader) {
+        return new RejectHold(TransferId.readFrom(reader));
+    }
+}

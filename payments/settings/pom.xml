@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.sagaledger</groupId>
+    <artifactId>sagaledger-parent</artifactId>
+    <version>0.2.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>sagaledger-settings</artifactId>
+  <description>Replication of the cluster-wide settings</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.sagaledger</groupId>
+      <artifactId>sagaledger-model</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.carrotsearch</groupId>
+      <artifactId>hppc</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,166 @@
+package io.sagaledger.settings;
+
+import com.carrotsearch.hppc.IntIntHashMap;
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.ChunkReader;
+import io.sagaledger.codec.SnapshotPart;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Retention;
+import io.sagaledger.model.Settings;
+import io.sagaledger.replica.machine.Principal;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+
+/** One shard's copy of the settings. The control shard orders changes, broadcasts them and collects confirmations. */
+public final class ReplicatedSettings {
+    private final SettingsOutputs outputs;
+    private final IntIntHashMap participantIdsByTokenId = new IntIntHashMap();
+    private final BitSet approvingParticipantIds = new BitSet();
+    private Settings settings = Settings.EMPTY;
+
+    /** On the control shard, the version that each account shard has confirmed. */
+    private long[] confirmedVersions;
+
+    /** On the control shard, the participant id of every token ever created, revoked or not. */
+    private final Map<Integer, Integer> issuedTokens = new TreeMap<>();
+
+    /** Properties up to this version describe the machines of the cluster from whose backup this one was restored. */
+    private long lastDiscardedVersion;
+
+    public ReplicatedSettings(int shardCount, SettingsOutputs outputs) {
+        this.outputs = outputs;
+        confirmedVersions = new long[shardCount];
+    }
+
+    /** Returns the same instance until the settings change. */
+    public Settings getSettings() {
+        return settings;
+    }
+
+    /** Returns, on the control shard, the greatest version that every shard has confirmed. */
+    public long getEnforcedVersion() {
+        return Arrays.stream(confirmedVersions).reduce(settings.version(), Math::min);
+    }
+
+    public boolean isValid(Principal principal) {
+        return principal.isOperator() || participantIdsByTokenId.get(principal.tokenId()) == principal.participantId();
+    }
+
+    public boolean hasApprovalEndpoint(int participantId) {
+        return approvingParticipantIds.get(participantId);
+    }
+
+    public Settings.FeeSchedule getFeeSchedule(String currency) {
+        Settings.FeeSchedule schedule = settings.fees().get(currency);
+        return schedule == null ? Settings.FeeSchedule.NONE : schedule;
+    }
+
+    /** Applies the operator's write on the control shard. */
+    public Response applyWrite(Request.SettingsWrite write) {
+        Response.Problem problem = write.findProblem(settings, issuedTokens);
+        if (problem != null) {
+            return problem;
+        }
+        changeSettings(write);
+        Settings excerpt = write.selectExcerpt(settings);
+        excerpt.tokens().values().forEach(token -> issuedTokens.put(token.tokenId(), token.participantId()));
+        outputs.broadcastChange(write);
+        return new Response.SettingsExcerpt(excerpt);
+    }
+
+    /** Applies the control shard's change on an account shard. */
+    public void applyChange(Request.SettingsWrite write) {
+        changeSettings(write);
+        outputs.sendConfirmation(settings.version());
+    }
+
+    public void applyConfirmation(int sourceShard, long version) {
+        long previousVersion = getEnforcedVersion();
+        confirmedVersions[sourceShard] = version;
+        hashValue(sourceShard, writer -> writer.writeVarLong(version));
+        LongStream.rangeClosed(previousVersion + 1, getEnforcedVersion()).forEach(outputs::onVersionEnforced);
+    }
+
+    /** Adds all of the settings to the state hash. */
+    public void hashSettings() {
+        hashValue(settings.version(), settings::writeTo);
+    }
+
+    /** Discards the properties set up to version {@code lastVersion}, including those still in a channel. */
+    public void discardProperties(long lastVersion) {
+        lastDiscardedVersion = lastVersion;
+        setSettings(settings);
+    }
+
+    /** Replaces the retention without a new version. Only a restore, which edits every shard alike, may do so. */
+    public void replaceRetention(Retention retention) {
+        setSettings(settings.withRetention(retention));
+    }
+
+    private void changeSettings(Request.SettingsWrite write) {
+        Settings previous = settings;
+        setSettings(SettingsCache.SHARED.applyWrite(previous, write));
+        hashValue(settings.version(), write::writeTo);
+        // An excerpt has what the write added, so only a removal needs a pass over all tokens.
+        if (settings.tokens().size() < previous.tokens().size()) {
+            participantIdsByTokenId.clear();
+            indexSettings(settings);
+        } else {
+            indexSettings(write.selectExcerpt(settings));
+        }
+    }
+
+    private void setSettings(Settings newSettings) {
+        boolean discard = newSettings.version() <= lastDiscardedVersion
+                && !newSettings.properties().isEmpty();
+        settings = discard ? newSettings.withProperties(Map.of()) : newSettings;
+    }
+
+    private void indexSettings(Settings part) {
+        part.tokens().values().forEach(token -> participantIdsByTokenId.put(token.tokenId(), token.participantId()));
+        for (Settings.Participant participant : part.participants().values()) {
+            approvingParticipantIds.set(participant.id(), participant.approvalUrl() != null);
+        }
+    }
+
+    private void hashValue(long position, Consumer<ByteWriter> encoder) {
+        ByteWriter bytes = new ByteWriter();
+        encoder.accept(bytes);
+        outputs.hashChange(position, bytes);
+    }
+
+    public SnapshotPart takeSnapshot() {
+        Settings capturedSettings = settings;
+        long[] capturedVersions = confirmedVersions.clone();
+        long capturedDiscardedVersion = lastDiscardedVersion;
+        List<Principal> capturedTokens = issuedTokens.entrySet().stream()
+                .map(token -> new Principal(token.getValue(), token.getKey()))
+                .toList();
+        return chunks -> {
+            ByteWriter writer = new ByteWriter();
+            capturedSettings.writeTo(writer);
+            writer.writeVarLongs(capturedVersions);
+            writer.writeVarLong(capturedDiscardedVersion);
+            writer.writeList(capturedTokens, Principal::writeTo);
+            chunks.writeLargeItem(writer);
+        };
+    }
+
+    /** Loads a snapshot whose settings {@code settingsDecoder} reads. */
+    public void restore(ChunkReader chunks, Function<ByteReader, Settings> settingsDecoder) {
+        ByteReader reader = chunks.readLargeItem();
+        settings = SettingsCache.SHARED.internSettings(settingsDecoder.apply(reader));
+        indexSettings(settings);
+        confirmedVersions = reader.readVarLongs();
+        lastDiscardedVersion = reader.readVarLong();
+        reader.readList(Principal::readFrom).forEach(token -> issuedTokens.put(token.tokenId(), token.participantId()));
+    }
+}

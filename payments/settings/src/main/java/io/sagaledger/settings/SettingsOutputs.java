@@ -1,0 +1,19 @@
+package io.sagaledger.settings;
+
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.model.Request;
+
+/** What a shard's copy of the settings sends and reports. */
+public interface SettingsOutputs {
+    /** Sends a change from the control shard to every account shard. */
+    void broadcastChange(Request.SettingsWrite write);
+
+    /** Tells the control shard that this account shard has applied {@code version}. */
+    void sendConfirmation(long version);
+
+    /** Reports, on the control shard, that every shard enforces {@code version}. Called once for each version, in order. */
+    void onVersionEnforced(long version);
+
+    /** Adds a change of replicated state to the shard's state hash. */
+    void hashChange(long position, ByteWriter bytes);
+}
