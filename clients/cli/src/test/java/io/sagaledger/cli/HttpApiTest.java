@@ -92,7 +92,7 @@ class HttpApiTest {
                 .isEqualTo("refund_exceeds_captured");
         assertThat(payer.readJson("/v1/accounts/30").get("balance").asLong()).isEqualTo(900);
         assertThat(getKeys(payer.readEvents(""))).containsExactlyInAnyOrder("hold", "first");
-assertThat(getKeys(payee.readEvents(""))).containsExactlyInAnyOrder("hold", "first", "second");
+        assertThat(getKeys(payee.readEvents(""))).containsExactlyInAnyOrder("hold", "first", "second");
         assertThat(getKeys(unrelated.readEvents(""))).isEmpty();
     }
 

@@ -1,10 +1,5 @@
 package io.sagaledger.gateway;
 
-import io.sagaledger.model.operation.settings.GetSettings;
-import io.sagaledger.model.operation.cluster.GetStatus;
-import io.sagaledger.model.operation.account.ListEntries;
-import io.sagaledger.model.Tokens;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -13,6 +8,10 @@ import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.Tokens;
+import io.sagaledger.model.operation.account.ListEntries;
+import io.sagaledger.model.operation.cluster.GetStatus;
+import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.replica.machine.Principal;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -93,8 +92,7 @@ final class GatewayProcess implements AutoCloseable {
         @Override
         public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
             switch (request) {
-                case GetSettings _, GetStatus _ ->
-                    deferredResponses.add(() -> callback.accept(OVERLOADED));
+                case GetSettings _, GetStatus _ -> deferredResponses.add(() -> callback.accept(OVERLOADED));
                 case ListEntries list -> callback.accept(createPage(list.limit()));
                 default -> callback.accept(createResponse(request));
             }

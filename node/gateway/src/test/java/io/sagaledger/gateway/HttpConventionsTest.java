@@ -1,12 +1,10 @@
 package io.sagaledger.gateway;
 
-import io.sagaledger.model.operation.account.GetAccount;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.operation.account.GetAccount;
 import java.net.Socket;
 import java.net.http.HttpClient;
 import java.net.http.HttpResponse;

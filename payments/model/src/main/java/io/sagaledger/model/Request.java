@@ -1,6 +1,5 @@
 package io.sagaledger.model;
 
-
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.OperationSpec;

@@ -143,12 +143,17 @@ abstract class StoredStateChecks {
         for (ApiClient site : sites) {
             mapConcurrently(expectations.exchanges(), expected -> {
                 ApiResponse response = site.sendUntilDefinite(expected.request());
-if (expected.request().path().endsWith("/reject") && !expected.request().caller().equals(OPERATOR) && expected.response().path("reason").asText().equals("rejected")) {
-// Level 1 did not record who held the payee of a released hold, so only the payer's side can see it.
-assertThat(response.status()).as("%s", expected.request()).isEqualTo(404);
-return response;
-}
-assertThat(response.status()).as("%s got %s", expected.request(), response).isEqualTo(expected.status());
+                if (expected.request().path().endsWith("/reject")
+                        && !expected.request().caller().equals(OPERATOR)
+                        && expected.response().path("reason").asText().equals("rejected")) {
+                    // Level 1 did not record who held the payee of a released hold, so only the payer's side can see
+                    // it.
+                    assertThat(response.status()).as("%s", expected.request()).isEqualTo(404);
+                    return response;
+                }
+                assertThat(response.status())
+                        .as("%s got %s", expected.request(), response)
+                        .isEqualTo(expected.status());
                 assertThat(JsonSubset.listDifferences(expected.response(), response.getBody()))
                         .as("%s at site index=%d", expected.request(), sites.indexOf(site))
                         .isEmpty();

@@ -1,7 +1,5 @@
 package io.sagaledger.gateway.api;
 
-import io.sagaledger.model.api.Field;
-
 import io.netty.buffer.ByteBuf;
 import io.sagaledger.gateway.http.ContentQueue;
 import io.sagaledger.gateway.http.Exchange;
@@ -10,6 +8,7 @@ import io.sagaledger.gateway.http.RequestHead;
 import io.sagaledger.gateway.http.RequestMemory;
 import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.json.Fields;
+import io.sagaledger.model.api.Field;
 
 /**
  * Decides when a batch starts. Once a response has started, nginx forwards no more of its request, and proxies written in

@@ -14,11 +14,6 @@ import io.sagaledger.gateway.operation.Operation;
 import io.sagaledger.gateway.operation.OperationExecutor;
 import io.sagaledger.memory.MemoryBudget;
 import java.util.concurrent.TimeUnit;
-import io.sagaledger.model.api.Field;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One running {@code POST /v1/batch}. A line starts once the memory for its result is reserved, and each result is written

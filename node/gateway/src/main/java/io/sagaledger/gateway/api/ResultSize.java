@@ -1,11 +1,9 @@
 package io.sagaledger.gateway.api;
 
-import io.sagaledger.model.api.FieldParsers;
-
-import io.sagaledger.model.api.Field;
-
 import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.gateway.operation.Operation;
+import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.FieldParsers;
 
 /** Estimates the most memory that an operation occupies from its start until its result is written. */
 final class ResultSize {
@@ -29,10 +27,11 @@ final class ResultSize {
     private ResultSize() {}
 
     static long estimateBytes(Operation operation, Fields fields, int inputBytes, boolean includeSteps) {
-        long variableBytes = switch (operation.route().resultShape()) { case NEW_TRANSFER -> includeSteps ? STEPS_BYTES : 0;
+        long variableBytes = switch (operation.route().resultShape()) {
+            case NEW_TRANSFER -> includeSteps ? STEPS_BYTES : 0;
             case ACCOUNT -> 0;
             case ENTRY_PAGE -> ELEMENT_BYTES * FieldParsers.parsePageSize(fields, MAX_ELEMENT_COUNT);
-case HOLD_PAGE -> ELEMENT_BYTES * MAX_ELEMENT_COUNT;
+            case HOLD_PAGE -> ELEMENT_BYTES * MAX_ELEMENT_COUNT;
             case ACCOUNT_LIST ->
                 ELEMENT_BYTES
                         * Math.min(

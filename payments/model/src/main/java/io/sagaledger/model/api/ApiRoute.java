@@ -12,7 +12,12 @@ import org.jspecify.annotations.Nullable;
  * @param methodAndPath such as {@code GET /v1/accounts/{id}}
  */
 public record ApiRoute(
-        @Nullable String batchName, String methodAndPath, long parameterMask, long bodyMask, ResultShape resultShape, Handler handler) {
+        @Nullable String batchName,
+        String methodAndPath,
+        long parameterMask,
+        long bodyMask,
+        ResultShape resultShape,
+        Handler handler) {
     /** Validates the fields, which it does not retain, and then submits requests. It refuses by an exception from {@code fields}. */
     @FunctionalInterface
     public interface Handler {

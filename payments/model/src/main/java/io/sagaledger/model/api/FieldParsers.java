@@ -14,7 +14,6 @@ public final class FieldParsers {
     private static final int CURRENCY_LENGTH = 3;
     private static final int MAX_NAME_LENGTH = 64;
     private static final int DEFAULT_PAGE_SIZE = 100;
-    
 
     private FieldParsers() {}
 

@@ -87,8 +87,10 @@ final class LedgerChecker {
         long settledAmount = transfer.capturedAmount() + transfer.fee();
         return switch (transfer.kind()) {
             case DEPOSIT -> List.of(new Effect(transfer.payee(), AccountEntry.Type.DEPOSIT, transfer.capturedAmount()));
-            case FEE_SWEEP -> List.of(new Effect(transfer.payee(), AccountEntry.Type.CREDIT, transfer.capturedAmount()));
-case WITHDRAWAL -> List.of(new Effect(transfer.payer(), AccountEntry.Type.WITHDRAWAL, transfer.capturedAmount()));
+            case FEE_SWEEP ->
+                List.of(new Effect(transfer.payee(), AccountEntry.Type.CREDIT, transfer.capturedAmount()));
+            case WITHDRAWAL ->
+                List.of(new Effect(transfer.payer(), AccountEntry.Type.WITHDRAWAL, transfer.capturedAmount()));
             case TRANSFER, HOLD, REFUND ->
                 List.of(
                         new Effect(transfer.payer(), AccountEntry.Type.HOLD, heldAmount),

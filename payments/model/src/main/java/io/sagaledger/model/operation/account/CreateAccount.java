@@ -1,7 +1,5 @@
 package io.sagaledger.model.operation.account;
 
-import io.sagaledger.model.api.ResultShape;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.Limits;
@@ -12,6 +10,7 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
+import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
@@ -42,7 +41,8 @@ public record CreateAccount(
                             Field.OPENING_BALANCE,
                             Field.LIMITS,
                             Field.PER_TRANSFER,
-                            Field.DAILY), ResultShape.ACCOUNT,
+                            Field.DAILY),
+                    ResultShape.ACCOUNT,
                     ApiRoute.submitParsed(CreateAccount::parseFields))));
 
     private static CreateAccount parseFields(RequestFields fields) {

@@ -1,7 +1,5 @@
 package io.sagaledger.model.operation.account;
 
-import io.sagaledger.model.api.ResultShape;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.KeyCodec;
@@ -13,6 +11,7 @@ import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
+import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
@@ -32,7 +31,8 @@ public record Deposit(long account, String key, long amount) implements Request.
                     "deposit",
                     "POST /v1/accounts/{id}/deposits",
                     Field.toMask(Field.ID, Field.KEY),
-                    Field.toMask(Field.AMOUNT), ResultShape.NEW_TRANSFER,
+                    Field.toMask(Field.AMOUNT),
+                    ResultShape.NEW_TRANSFER,
                     ApiRoute.submitParsed(Deposit::parseFields))));
 
     private static Deposit parseFields(RequestFields fields) {

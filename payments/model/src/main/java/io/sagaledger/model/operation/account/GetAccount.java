@@ -1,7 +1,5 @@
 package io.sagaledger.model.operation.account;
 
-import io.sagaledger.model.api.ResultShape;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.Request;
@@ -11,6 +9,7 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
+import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
@@ -30,7 +29,8 @@ public record GetAccount(long account, boolean confirmed) implements Request.For
                     "get_account",
                     "GET /v1/accounts/{id}",
                     Field.toMask(Field.ID, Field.CONSISTENCY),
-                    Field.toMask(), ResultShape.ACCOUNT,
+                    Field.toMask(),
+                    ResultShape.ACCOUNT,
                     ApiRoute.submitParsed(GetAccount::parseFields))));
 
     private static GetAccount parseFields(RequestFields fields) {

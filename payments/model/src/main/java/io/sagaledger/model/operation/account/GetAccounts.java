@@ -1,7 +1,5 @@
 package io.sagaledger.model.operation.account;
 
-import io.sagaledger.model.api.ResultShape;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.Request;
@@ -11,6 +9,7 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
+import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.Sharding;
@@ -35,7 +34,8 @@ public record GetAccounts(long[] accounts) implements Request.CutQuery {
                     null,
                     "GET /v1/accounts",
                     Field.toMask(Field.IDS, Field.CONSISTENCY),
-                    Field.toMask(), ResultShape.ACCOUNT_LIST,
+                    Field.toMask(),
+                    ResultShape.ACCOUNT_LIST,
                     ApiRoute.submitParsed(GetAccounts::parseFields))));
 
     private static final int MAX_ACCOUNT_COUNT = 1_000;

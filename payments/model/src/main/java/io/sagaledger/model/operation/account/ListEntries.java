@@ -1,7 +1,5 @@
 package io.sagaledger.model.operation.account;
 
-import io.sagaledger.model.api.ResultShape;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.Request;
@@ -11,6 +9,7 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
+import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
@@ -30,12 +29,13 @@ public record ListEntries(long account, int limit, long cursor, boolean confirme
                     "list_entries",
                     "GET /v1/accounts/{id}/entries",
                     Field.toMask(Field.ID, Field.LIMIT, Field.CURSOR, Field.CONSISTENCY),
-                    Field.toMask(), ResultShape.ENTRY_PAGE,
+                    Field.toMask(),
+                    ResultShape.ENTRY_PAGE,
                     ApiRoute.submitParsed(ListEntries::parseFields))));
 
     private static final int MAX_PAGE_SIZE = 1_000;
 
-private static ListEntries parseFields(RequestFields fields) {
+    private static ListEntries parseFields(RequestFields fields) {
         return new ListEntries(
                 fields.getPositiveInteger(Field.ID),
                 FieldParsers.parsePageSize(fields, MAX_PAGE_SIZE),

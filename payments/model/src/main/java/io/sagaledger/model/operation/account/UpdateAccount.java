@@ -1,7 +1,5 @@
 package io.sagaledger.model.operation.account;
 
-import io.sagaledger.model.api.ResultShape;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.AccountStatus;
@@ -13,6 +11,7 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
+import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
@@ -36,7 +35,8 @@ public record UpdateAccount(
                     "update_account",
                     "PATCH /v1/accounts/{id}",
                     Field.toMask(Field.ID),
-                    Field.toMask(Field.STATUS, Field.LIMITS, Field.PER_TRANSFER, Field.DAILY), ResultShape.ACCOUNT,
+                    Field.toMask(Field.STATUS, Field.LIMITS, Field.PER_TRANSFER, Field.DAILY),
+                    ResultShape.ACCOUNT,
                     ApiRoute.submitParsed(UpdateAccount::parseFields))));
 
     private static UpdateAccount parseFields(RequestFields fields) {

@@ -1,7 +1,5 @@
 package io.sagaledger.model.operation.cluster;
 
-import io.sagaledger.model.api.ResultShape;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.Request;
@@ -10,6 +8,7 @@ import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
+import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
@@ -29,7 +28,8 @@ public record GetAudit(boolean deep) implements Request.CutQuery {
                     null,
                     "GET /v1/audit",
                     Field.toMask(Field.DEEP),
-                    Field.toMask(), ResultShape.REPORT,
+                    Field.toMask(),
+                    ResultShape.REPORT,
                     ApiRoute.submitParsed(GetAudit::parseFields))));
 
     private static GetAudit parseFields(RequestFields fields) {

@@ -1,7 +1,5 @@
 package io.sagaledger.model.operation.cluster;
 
-import io.sagaledger.model.api.ResultShape;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.Request;
@@ -9,6 +7,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.OperationSpec;
+import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
@@ -28,7 +27,8 @@ public record GetStatus() implements Request {
                     null,
                     "GET /v1/status",
                     Field.toMask(),
-                    Field.toMask(), ResultShape.REPORT,
+                    Field.toMask(),
+                    ResultShape.REPORT,
                     ApiRoute.submitParsed(_ -> new GetStatus()))));
 
     @Override

@@ -1,7 +1,5 @@
 package io.sagaledger.model.operation.fee;
 
-import io.sagaledger.model.api.ResultShape;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.Request;
@@ -11,6 +9,7 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
+import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
@@ -30,7 +29,8 @@ public record GetAccruedFees(String currency) implements Request.CutQuery {
                     "get_accrued_fees",
                     "GET /v1/fees/{currency}/accrued",
                     Field.toMask(Field.CURRENCY),
-                    Field.toMask(), ResultShape.STORED_OBJECT,
+                    Field.toMask(),
+                    ResultShape.STORED_OBJECT,
                     ApiRoute.submitParsed(GetAccruedFees::parseFields))));
 
     private static GetAccruedFees parseFields(RequestFields fields) {

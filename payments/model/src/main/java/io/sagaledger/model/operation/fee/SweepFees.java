@@ -1,7 +1,5 @@
 package io.sagaledger.model.operation.fee;
 
-import io.sagaledger.model.api.ResultShape;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.KeyCodec;
@@ -14,6 +12,7 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
+import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
@@ -33,7 +32,8 @@ public record SweepFees(long account, String key, String currency) implements Re
                     "sweep_fees",
                     "POST /v1/fees/{currency}/sweeps",
                     Field.toMask(Field.CURRENCY, Field.KEY),
-                    Field.toMask(Field.ACCOUNT), ResultShape.NEW_TRANSFER,
+                    Field.toMask(Field.ACCOUNT),
+                    ResultShape.NEW_TRANSFER,
                     ApiRoute.submitParsed(SweepFees::parseFields))));
 
     private static SweepFees parseFields(RequestFields fields) {

@@ -1,6 +1,5 @@
 package io.sagaledger.model.operation.settings;
 
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.ErrorCode;

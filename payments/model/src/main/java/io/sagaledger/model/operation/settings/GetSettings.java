@@ -1,7 +1,5 @@
 package io.sagaledger.model.operation.settings;
 
-import io.sagaledger.model.api.ResultShape;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.Request;
@@ -14,6 +12,7 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
+import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.Idempotency;
@@ -34,7 +33,8 @@ public record GetSettings(boolean confirmed) implements Request {
                     null,
                     "GET /v1/participants",
                     Field.toMask(Field.CONSISTENCY),
-                    Field.toMask(), ResultShape.REPORT,
+                    Field.toMask(),
+                    ResultShape.REPORT,
                     GetSettings::executeRoute)));
 
     private static void executeRoute(RequestFields fields, RouteCall call) {

@@ -1,7 +1,5 @@
 package io.sagaledger.model.operation.settings;
 
-import io.sagaledger.model.api.ResultShape;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.Request;
@@ -12,6 +10,7 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
+import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.Idempotency;
@@ -29,7 +28,12 @@ public record ListFees(boolean confirmed) implements Request {
             Idempotency.NATURAL,
             ListFees::readFields,
             List.of(new ApiRoute(
-                    null, "GET /v1/fees", Field.toMask(Field.CONSISTENCY), Field.toMask(), ResultShape.REPORT, ListFees::executeRoute)));
+                    null,
+                    "GET /v1/fees",
+                    Field.toMask(Field.CONSISTENCY),
+                    Field.toMask(),
+                    ResultShape.REPORT,
+                    ListFees::executeRoute)));
 
     private static void executeRoute(RequestFields fields, RouteCall call) {
         call.submitSettingsRequest(

@@ -1,7 +1,5 @@
 package io.sagaledger.model.operation.settings;
 
-import io.sagaledger.model.api.ResultShape;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.Request;
@@ -13,6 +11,7 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
+import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.Idempotency;
@@ -34,7 +33,8 @@ public record PutFee(String currency, Settings.FeeSchedule schedule) implements 
                     null,
                     "PUT /v1/fees/{currency}",
                     Field.toMask(Field.CURRENCY),
-                    Field.toMask(Field.FIXED, Field.BASIS_POINTS), ResultShape.STORED_OBJECT,
+                    Field.toMask(Field.FIXED, Field.BASIS_POINTS),
+                    ResultShape.STORED_OBJECT,
                     PutFee::executeRoute)));
 
     private static void executeRoute(RequestFields fields, RouteCall call) {

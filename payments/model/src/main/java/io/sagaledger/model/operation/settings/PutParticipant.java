@@ -1,7 +1,5 @@
 package io.sagaledger.model.operation.settings;
 
-import io.sagaledger.model.api.ResultShape;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.Patch;
@@ -15,6 +13,7 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
+import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.Idempotency;
@@ -38,7 +37,8 @@ public record PutParticipant(String name, Patch<String> approvalUrl, String sign
                     null,
                     "PUT /v1/participants/{name}",
                     Field.toMask(Field.NAME),
-                    Field.toMask(Field.APPROVAL_URL), ResultShape.STORED_OBJECT,
+                    Field.toMask(Field.APPROVAL_URL),
+                    ResultShape.STORED_OBJECT,
                     PutParticipant::executeRoute)));
 
     private static final int MAX_URL_LENGTH = 2_048;

@@ -1,7 +1,5 @@
 package io.sagaledger.model.operation.settings;
 
-import io.sagaledger.model.api.ResultShape;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.Patch;
@@ -14,6 +12,7 @@ import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
+import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.Idempotency;
@@ -43,7 +42,8 @@ public record PutRetention(int keyHours, int localHistoryHours, Patch<Integer> h
                     "put_retention",
                     "PUT /v1/retention",
                     Field.toMask(),
-                    Field.toMask(Field.KEY_HOURS, Field.LOCAL_HISTORY_HOURS, Field.HISTORY_DAYS, Field.ARCHIVE_URL), ResultShape.STORED_OBJECT,
+                    Field.toMask(Field.KEY_HOURS, Field.LOCAL_HISTORY_HOURS, Field.HISTORY_DAYS, Field.ARCHIVE_URL),
+                    ResultShape.STORED_OBJECT,
                     PutRetention::executeRoute)));
 
     private static final int MAX_HOURS = Integer.MAX_VALUE;

@@ -1,7 +1,5 @@
 package io.sagaledger.model.operation.settings;
 
-import io.sagaledger.model.api.ResultShape;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.ErrorCode;
@@ -16,6 +14,7 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
+import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.Idempotency;
@@ -42,7 +41,8 @@ public record RevokeToken(String participant, int tokenId) implements Request.Se
                     null,
                     "DELETE /v1/participants/{name}/tokens/{id}",
                     Field.toMask(Field.NAME, Field.ID),
-                    Field.toMask(), ResultShape.STORED_OBJECT,
+                    Field.toMask(),
+                    ResultShape.STORED_OBJECT,
                     RevokeToken::executeRoute)));
 
     private static void executeRoute(RequestFields fields, RouteCall call) {

@@ -1,7 +1,5 @@
 package io.sagaledger.model.operation.transfer;
 
-import io.sagaledger.model.api.ResultShape;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.KeyCodec;
@@ -12,6 +10,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.OperationSpec;
+import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
@@ -39,7 +38,8 @@ public record CreateRefund(
                     "create_refund",
                     "POST /v1/transfers/{id}/refunds",
                     Field.toMask(Field.ID, Field.KEY),
-                    Field.toMask(Field.AMOUNT), ResultShape.STORED_OBJECT,
+                    Field.toMask(Field.AMOUNT),
+                    ResultShape.STORED_OBJECT,
                     (fields, call) -> new RefundCall(fields, call).startRefund())));
 
     @Override

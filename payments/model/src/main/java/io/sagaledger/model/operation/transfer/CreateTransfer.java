@@ -1,7 +1,5 @@
 package io.sagaledger.model.operation.transfer;
 
-import io.sagaledger.model.api.ResultShape;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.KeyCodec;
@@ -14,6 +12,7 @@ import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
+import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
@@ -51,13 +50,15 @@ public record CreateTransfer(
                             "create_transfer",
                             "POST /v1/transfers",
                             Field.toMask(Field.KEY, Field.WAIT),
-                            Field.toMask(Field.PAYER, Field.PAYEE, Field.AMOUNT, Field.TIMEOUT_MS, Field.REFERENCE), ResultShape.NEW_TRANSFER,
+                            Field.toMask(Field.PAYER, Field.PAYEE, Field.AMOUNT, Field.TIMEOUT_MS, Field.REFERENCE),
+                            ResultShape.NEW_TRANSFER,
                             ApiRoute.submitParsed(fields -> parseFields(fields, false))),
                     new ApiRoute(
                             "create_hold",
                             "POST /v1/holds",
                             Field.toMask(Field.KEY, Field.WAIT),
-                            Field.toMask(Field.PAYER, Field.PAYEE, Field.AMOUNT, Field.TIMEOUT_MS, Field.REFERENCE), ResultShape.NEW_TRANSFER,
+                            Field.toMask(Field.PAYER, Field.PAYEE, Field.AMOUNT, Field.TIMEOUT_MS, Field.REFERENCE),
+                            ResultShape.NEW_TRANSFER,
                             ApiRoute.submitParsed(fields -> parseFields(fields, true)))));
     public static final long DEFAULT_TIMEOUT_MILLIS = 10_000;
 

@@ -1,7 +1,5 @@
 package io.sagaledger.model.operation.transfer;
 
-import io.sagaledger.model.api.ResultShape;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.KeyCodec;
@@ -12,6 +10,7 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
+import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
@@ -31,7 +30,8 @@ public record FindTransfer(long account, String key, boolean confirmed) implemen
                     null,
                     "GET /v1/transfers",
                     Field.toMask(Field.PAYER, Field.KEY, Field.CONSISTENCY),
-                    Field.toMask(), ResultShape.STORED_OBJECT,
+                    Field.toMask(),
+                    ResultShape.STORED_OBJECT,
                     ApiRoute.submitParsed(FindTransfer::parseFields))));
 
     private static FindTransfer parseFields(RequestFields fields) {

@@ -1,7 +1,5 @@
 package io.sagaledger.model.operation.transfer;
 
-import io.sagaledger.model.api.ResultShape;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.Request;
@@ -12,6 +10,7 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
+import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
@@ -31,7 +30,8 @@ public record GetTransfer(TransferId id, boolean confirmed) implements Request.F
                     "get_transfer",
                     "GET /v1/transfers/{id}",
                     Field.toMask(Field.ID, Field.CONSISTENCY),
-                    Field.toMask(), ResultShape.STORED_OBJECT,
+                    Field.toMask(),
+                    ResultShape.STORED_OBJECT,
                     ApiRoute.submitParsed(GetTransfer::parseFields))));
 
     private static GetTransfer parseFields(RequestFields fields) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HoldListCall {
     private static final int MAX_PAGE_SIZE = 200;
-private static final int PARTS_PER_PAGE = 4;
+    private static final int PARTS_PER_PAGE = 4;
 
     private final RouteCall call;
     private final long account;

@@ -1,7 +1,5 @@
 package io.sagaledger.model.operation.transfer;
 
-import io.sagaledger.model.api.ResultShape;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.Request;
@@ -9,6 +7,7 @@ import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.OperationSpec;
+import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
@@ -40,7 +39,8 @@ public record ListHolds(
                     "list_holds",
                     "GET /v1/holds",
                     Field.toMask(Field.ACCOUNT, Field.PARTICIPANT, Field.LIMIT, Field.CURSOR, Field.CONSISTENCY),
-                    Field.toMask(), ResultShape.HOLD_PAGE,
+                    Field.toMask(),
+                    ResultShape.HOLD_PAGE,
                     (fields, call) -> new HoldListCall(fields, call).queryShards())));
 
     /** Returns the cursor of the page that starts at {@code slot} of {@code shard}. */

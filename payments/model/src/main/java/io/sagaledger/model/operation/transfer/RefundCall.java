@@ -1,6 +1,5 @@
 package io.sagaledger.model.operation.transfer;
 
-
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Response;

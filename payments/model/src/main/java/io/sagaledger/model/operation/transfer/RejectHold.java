@@ -1,7 +1,5 @@
 package io.sagaledger.model.operation.transfer;
 
-import io.sagaledger.model.api.ResultShape;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.Request;
@@ -12,6 +10,7 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
+import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
@@ -31,7 +30,8 @@ public record RejectHold(TransferId id) implements Request.ForTransfer {
                     "reject_transfer",
                     "POST /v1/transfers/{id}/reject",
                     Field.toMask(Field.ID),
-                    Field.toMask(), ResultShape.STORED_OBJECT,
+                    Field.toMask(),
+                    ResultShape.STORED_OBJECT,
                     ApiRoute.submitParsed(RejectHold::parseFields))));
 
     private static RejectHold parseFields(RequestFields fields) {
