@@ -24,6 +24,16 @@ is worth more to the caller than an immediate "unknown".
 Cancelling the operation's future first and the dependent stage second does not work: an `exceptionally` stage in between turns the
 cancellation into a value. Hence the two phases of `CancellableWork`.
 
+## Cost
+
+Process CPU per transfer against a mock node, over 375,000 transfers after as many for warm-up, with `-XX:ActiveProcessorCount=2` on a
+busy 32-core host. The versions ran alternately. The difference is within the noise at the lower load.
+
+| Load average | Released client (us) | This client (us) |
+|---|---|---|
+| 49 | 21.7, 15.1, 14.5 | 31.6, 18.0, 18.6 |
+| 25 | 11.4, 13.8, 13.6 | 12.5, 15.7, 11.1 |
+
 ## What stayed for compatibility
 
 - `close()` does not wait as `HttpClient.close` does, because its documentation promised an immediate failure.
