@@ -21,7 +21,7 @@ final class ApiContractCheck implements Check {
     public void checkHistory(History history, Violations violations) {
         for (Call call : history.calls) {
             violations.requireThat(
-                    call.needsRetry() || isStatusAllowed(call),
+                    call.needsRetry() || isStatusAllowed(history, call),
                     "unexpected status",
                     call,
                     call.request(),
@@ -41,6 +41,11 @@ final class ApiContractCheck implements Check {
                     call.request(),
                     transfer);
         });
+        for (Call call : history.listSuccesses(Operation.ACCEPT)) {
+            for (Transfer hold : call.result().transfers()) {
+                violations.requireThat(!isAcceptOfAnotherAmount(call.request(), hold), "an accept of another amount than the captured one succeeded", call, call.request(), hold);
+            }
+        }
         checkApprovalCalls(history, violations);
         checkFinalTransfers(history, violations);
     }
@@ -69,7 +74,7 @@ final class ApiContractCheck implements Check {
                 AccountGroup group = history.setup.getGroup(transfer.payer());
                 violations.requireThat(
                         group.containsAccount(transfer.payee())
-                                && transfer.fee() == group.computeFee(transfer.capturedAmount()),
+                                && transfer.fee() == group.computeFee(transfer, transfer.capturedAmount()),
                         "a transfer completed with an invalid payee or fee",
                         transfer);
                 violations.requireThat(
@@ -108,15 +113,27 @@ final class ApiContractCheck implements Check {
         };
     }
 
-    private static boolean isStatusAllowed(Call call) {
+    private static boolean isAcceptOfAnotherAmount(Request request, Transfer hold) {
+        return request.operation() == Operation.ACCEPT
+                && hold.hasCompleted()
+                && request.getAcceptedAmount(hold) != hold.capturedAmount();
+    }
+
+    private static boolean isStatusAllowed(History history, Call call) {
         Request request = call.request();
-        if (!request.authorized()) {
-            return call.status() == 401 || call.status() == 403 || call.status() == 404;
+        Transfer transfer = history.finalTransfers.get(request.transferId());
+ if (!request.authorized()) {
+            return switch (call.status()) {
+                case 401, 403, 404 -> true;
+                // Until its payee is confirmed, a transfer has no payee's participant to tell from the payer's.
+                case 409 -> transfer != null && transfer.isVisibleTo(request.caller()) && !transfer.hasReachedPayee();
+                default -> false;
+            };
         }
         return switch (call.status()) {
             case 200 -> true;
             case 404 -> request.operation() == Operation.FIND_TRANSFER || request.allowsStaleResult();
-            case 409 -> request.operation() == Operation.VERDICT;
+            case 409 -> request.operation() == Operation.VERDICT || (transfer != null && isAcceptOfAnotherAmount(request, transfer));
             case 422 -> request.operation().isCreation();
             default -> false;
         };

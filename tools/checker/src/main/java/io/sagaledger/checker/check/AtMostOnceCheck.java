@@ -60,9 +60,9 @@ final class AtMostOnceCheck implements Check {
         if (!transfer.hasCompleted() && transfer.findStep("hold").isEmpty()) {
             return List.of();
         }
-        long held = transfer.amount() + group.computeFee(transfer.amount());
+        long held = transfer.amount() + group.computeFee(transfer, transfer.amount());
         long settled =
-                transfer.hasCompleted() ? transfer.capturedAmount() + group.computeFee(transfer.capturedAmount()) : 0;
+                transfer.hasCompleted() ? transfer.capturedAmount() + group.computeFee(transfer, transfer.capturedAmount()) : 0;
         return Stream.of(new Effect("hold", held), new Effect("release", held - settled), new Effect("settle", settled))
                 .filter(effect -> effect.amount() != 0)
                 .toList();

@@ -26,17 +26,11 @@ final class EventStreamCheck implements Check {
                             "an event is repeated or not terminal",
                             call,
                             transfer);
-                    violations.requireThat(
-                            isOwner(caller, transfer.payer()) || isOwner(caller, transfer.payee()),
-                            "an event belongs to another participant",
-                            call,
-                            transfer);
+                    violations.requireThat(transfer.isVisibleTo(caller), "an event belongs to another participant", call, transfer);
                 }
             });
             for (Transfer transfer : history.finalTransfers.values()) {
-                if (isOwner(caller, transfer.payer())
-                        || (isOwner(caller, transfer.payee())
-                                && history.setup.listAccounts().contains(transfer.payee()))) {
+                if (transfer.isVisibleTo(caller)) {
                     violations.requireThat(
                             deliveredIds.contains(transfer.id()), "an event is missing", caller, transfer);
                 }
@@ -44,7 +38,5 @@ final class EventStreamCheck implements Check {
         }
     }
 
-    private static boolean isOwner(Caller caller, long account) {
-        return account != 0 && Caller.getOwner(account) == caller;
-    }
+    
 }

@@ -67,14 +67,12 @@ final class OutcomeCauses {
                         .isPresent()
                 && history.streamDecisions(hold, Operation.ACCEPT)
                         .anyMatch(request ->
-                                request.body().path("amount").asLong(hold.amount()) == hold.capturedAmount());
+                                request.getAcceptedAmount(hold) == hold.capturedAmount());
     }
 
     /** A decline writes no entry, so it may precede or follow each entry that has its log time. */
     private boolean mayHaveExceededBalance(Transfer transfer) {
-        long fee = transfer.hasTwoAccounts()
-                ? history.setup.getGroup(transfer.payer()).computeFee(transfer.amount())
-                : 0;
+        long fee = history.setup.getGroup(transfer.payer()).computeFee(transfer, transfer.amount());
         long requiredBalance = transfer.amount() + fee;
         long timeMicros = transfer.steps().getLast().parseTimeMicros();
         NavigableMap<Long, List<Entry>> entries =

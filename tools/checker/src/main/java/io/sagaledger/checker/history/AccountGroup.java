@@ -22,7 +22,10 @@ public record AccountGroup(
         return accountCount * openingBalance;
     }
 
-    public long computeFee(long amount) {
-        return fixedFee + (amount * feeBasisPoints + BASIS_POINTS_PER_UNIT / 2) / BASIS_POINTS_PER_UNIT;
+    /** Returns the fee for {@code amount} of {@code transfer}. Only transfers and holds have one. */
+    public long computeFee(Transfer transfer, long amount) {
+        return transfer.kind().equals("transfer") || transfer.kind().equals("hold")
+                ? fixedFee + (amount * feeBasisPoints + BASIS_POINTS_PER_UNIT / 2) / BASIS_POINTS_PER_UNIT
+                : 0;
     }
 }

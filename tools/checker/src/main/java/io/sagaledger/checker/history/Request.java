@@ -76,6 +76,10 @@ public record Request(
         return body.path(name).asLong();
     }
 
+    public long getAcceptedAmount(Transfer hold) {
+        return body.path("amount").asLong(hold.amount());
+    }
+
     public ScopedKey toScopedKey() {
         return new ScopedKey(account, key);
     }

@@ -39,6 +39,17 @@ public record Transfer(
         return payer != 0 && payee != 0;
     }
 
+    /** Returns whether the payee's participant may see this transfer: it was credited, or is a confirmed hold. */
+    public boolean hasReachedPayee() {
+        return findStep("credit").isPresent() || findStep("resolve_payee").isPresent();
+    }
+
+    public boolean isVisibleTo(Caller caller) {
+        return caller == Caller.OPERATOR
+                || (payer != 0 && Caller.getOwner(payer) == caller)
+                || (payee != 0 && Caller.getOwner(payee) == caller && (payer == 0 || hasReachedPayee()));
+    }
+
     public ScopedKey toScopedKey() {
         return new ScopedKey(payer == 0 ? payee : payer, key);
     }
