@@ -43,7 +43,12 @@ final class ApiContractCheck implements Check {
         });
         for (Call call : history.listSuccesses(Operation.ACCEPT)) {
             for (Transfer hold : call.result().transfers()) {
-                violations.requireThat(!isAcceptOfAnotherAmount(call.request(), hold), "an accept of another amount than the captured one succeeded", call, call.request(), hold);
+                violations.requireThat(
+                        !isAcceptOfAnotherAmount(call.request(), hold),
+                        "an accept of another amount than the captured one succeeded",
+                        call,
+                        call.request(),
+                        hold);
             }
         }
         checkApprovalCalls(history, violations);
@@ -122,7 +127,7 @@ final class ApiContractCheck implements Check {
     private static boolean isStatusAllowed(History history, Call call) {
         Request request = call.request();
         Transfer transfer = history.finalTransfers.get(request.transferId());
- if (!request.authorized()) {
+        if (!request.authorized()) {
             return switch (call.status()) {
                 case 401, 403, 404 -> true;
                 // Until its payee is confirmed, a transfer has no payee's participant to tell from the payer's.
@@ -133,7 +138,9 @@ final class ApiContractCheck implements Check {
         return switch (call.status()) {
             case 200 -> true;
             case 404 -> request.operation() == Operation.FIND_TRANSFER || request.allowsStaleResult();
-            case 409 -> request.operation() == Operation.VERDICT || (transfer != null && isAcceptOfAnotherAmount(request, transfer));
+            case 409 ->
+                request.operation() == Operation.VERDICT
+                        || (transfer != null && isAcceptOfAnotherAmount(request, transfer));
             case 422 -> request.operation().isCreation();
             default -> false;
         };

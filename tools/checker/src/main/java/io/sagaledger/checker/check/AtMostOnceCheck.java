@@ -61,8 +61,9 @@ final class AtMostOnceCheck implements Check {
             return List.of();
         }
         long held = transfer.amount() + group.computeFee(transfer, transfer.amount());
-        long settled =
-                transfer.hasCompleted() ? transfer.capturedAmount() + group.computeFee(transfer, transfer.capturedAmount()) : 0;
+        long settled = transfer.hasCompleted()
+                ? transfer.capturedAmount() + group.computeFee(transfer, transfer.capturedAmount())
+                : 0;
         return Stream.of(new Effect("hold", held), new Effect("release", held - settled), new Effect("settle", settled))
                 .filter(effect -> effect.amount() != 0)
                 .toList();

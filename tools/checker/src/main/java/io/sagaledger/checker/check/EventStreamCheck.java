@@ -26,7 +26,8 @@ final class EventStreamCheck implements Check {
                             "an event is repeated or not terminal",
                             call,
                             transfer);
-                    violations.requireThat(transfer.isVisibleTo(caller), "an event belongs to another participant", call, transfer);
+                    violations.requireThat(
+                            transfer.isVisibleTo(caller), "an event belongs to another participant", call, transfer);
                 }
             });
             for (Transfer transfer : history.finalTransfers.values()) {
@@ -37,6 +38,4 @@ final class EventStreamCheck implements Check {
             }
         }
     }
-
-    
 }

@@ -66,8 +66,7 @@ final class OutcomeCauses {
                         .filter(step -> step.parseTimeMicros() <= hold.parseDeadlineMicros())
                         .isPresent()
                 && history.streamDecisions(hold, Operation.ACCEPT)
-                        .anyMatch(request ->
-                                request.getAcceptedAmount(hold) == hold.capturedAmount());
+                        .anyMatch(request -> request.getAcceptedAmount(hold) == hold.capturedAmount());
     }
 
     /** A decline writes no entry, so it may precede or follow each entry that has its log time. */
