@@ -61,7 +61,8 @@ paths:
       tags: [accounts]
       summary: Change the status or replace the limits of an account
       description: >-
-        Only the operator lifts a freeze that the operator set.
+        Only the operator lifts a freeze or loosens a limit that the operator set. The operator's freeze compensates
+        the account's approving transfers with payer_frozen.
       parameters:
         - $ref: '#/components/parameters/AccountId'
       requestBody:
@@ -151,7 +152,8 @@ paths:
       tags: [transfers]
       summary: Reserve money until the payee accepts or rejects it
       description: >-
-        Answers when the transfer is held or terminal.
+        Answers when the transfer is held or terminal. It is held only after the payee's shard has confirmed the payee,
+        and is otherwise compensated with the reason that a transfer would get.
       parameters:
         - $ref: '#/components/parameters/IdempotencyKey'
         - $ref: '#/components/parameters/Wait'
@@ -161,12 +163,33 @@ paths:
       responses:
         '200': {$ref: '#/components/responses/Transfer'}
         default: {$ref: '#/components/responses/Problem'}
+    get:
+      operationId: listHolds
+      tags: [transfers]
+      summary: List the open holds of which the caller is the payer's or the payee's participant
+      description: >-
+        The order is unspecified. A sequence of pages has every hold that stays open throughout exactly once.
+      parameters:
+        - {name: account, in: query, description: Only holds with this payer or payee., schema: {$ref: '#/components/schemas/AccountId'}}
+        - name: participant
+          in: query
+          description: Only holds whose payer or payee belongs to this participant.
+          schema: {$ref: '#/components/schemas/ParticipantName'}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 200, default: 100}}
+        - {name: cursor, in: query, description: The next_cursor of the previous page., schema: {type: string}}
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200':
+          description: One page of holds.
+          content: {application/json: {schema: {$ref: '#/components/schemas/HoldPage'}}}
+        default: {$ref: '#/components/responses/Problem'}
 
   /v1/transfers/{id}:
     get:
       operationId: getTransfer
       tags: [transfers]
       summary: Read a transfer (payer's or payee's participant)
+      description: The payee's participant sees a transfer only after its credit, and a hold once it was held.
       parameters:
         - $ref: '#/components/parameters/TransferId'
         - $ref: '#/components/parameters/Consistency'
@@ -180,8 +203,8 @@ paths:
       tags: [transfers]
       summary: Capture a hold (payee's participant)
       description: >-
-        Answers with the terminal transfer, whichever decision won. A plain transfer, or a hold that is still
-        approving, gets 409 invalid_state.
+        Answers with the terminal transfer, whichever decision won. An accept of another amount after a capture, a
+        plain transfer, or a hold that is still approving gets 409 invalid_state.
       parameters:
         - $ref: '#/components/parameters/TransferId'
       requestBody:
@@ -228,7 +251,8 @@ paths:
       summary: Refund a completed transfer (payee's participant)
       description: >-
         Runs a new saga from the payee to the payer. It is compensated with refund_exceeds_captured if the refunds
-        would total more than captured_amount. A transfer that is not completed gets 409 invalid_state.
+        would total more than captured_amount. A transfer that is not completed gets 409 invalid_state. A refund costs
+        no fee and uses no limit, and the operator may refund from a frozen account.
       parameters:
         - $ref: '#/components/parameters/TransferId'
         - $ref: '#/components/parameters/IdempotencyKey'
@@ -400,7 +424,8 @@ paths:
     put:
       operationId: putParticipant
       tags: [operator]
-      summary: Create a participant or replace its approval URL (operator)
+      summary: Create or update a participant (operator)
+      description: An omitted field is unchanged, and null removes it.
       parameters:
         - $ref: '#/components/parameters/ParticipantName'
       requestBody:
@@ -466,6 +491,62 @@ paths:
         '200':
           description: Every shard now applies the schedule.
           content: {application/json: {schema: {$ref: '#/components/schemas/Fee'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/fees/{currency}/accrued:
+    get:
+      operationId: getAccruedFees
+      tags: [operator]
+      summary: Sum the fees that no sweep has moved to an account, at one consistent cut (operator)
+      parameters:
+        - {name: currency, in: path, required: true, schema: {$ref: '#/components/schemas/Currency'}}
+      responses:
+        '200':
+          description: The sum.
+          content: {application/json: {schema: {$ref: '#/components/schemas/AccruedFees'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/fees/{currency}/sweeps:
+    post:
+      operationId: sweepFees
+      tags: [operator]
+      summary: Move the accrued fees to an account (operator)
+      description: >-
+        Answers when the fees are in the account, with a transfer of kind fee_sweep whose captured_amount is their sum.
+      parameters:
+        - {name: currency, in: path, required: true, schema: {$ref: '#/components/schemas/Currency'}}
+        - $ref: '#/components/parameters/IdempotencyKey'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/NewFeeSweep'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Transfer'}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/retention:
+    get:
+      operationId: getRetention
+      tags: [operator]
+      summary: Read how long keys and history are kept (operator)
+      parameters:
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200':
+          description: The periods that apply.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Retention'}}}
+        default: {$ref: '#/components/responses/Problem'}
+    put:
+      operationId: putRetention
+      tags: [operator]
+      summary: Change how long keys and history are kept (operator)
+      description: An omitted field is unchanged. key_hours cannot exceed either of the other periods.
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/RetentionUpdate'}}}
+      responses:
+        '200':
+          description: Every shard now applies the periods.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Retention'}}}
         default: {$ref: '#/components/responses/Problem'}
 
   /v1/status:
@@ -667,9 +748,9 @@ components:
       in: header
       required: true
       description: >-
-        Scoped to the debited account, or to the account of a deposit, and kept for at least 24 hours after the
-        terminal state. A retry at any site returns the same transfer. The same key with a different operation or
-        body gets 422 idempotency_key_reused.
+        Scoped to the debited account, or to the account of a deposit or sweep, and kept for key_hours (24 by default)
+        after the terminal state. A retry at any site returns the same transfer. The same key with a different
+        operation or body gets 422 idempotency_key_reused. The quoted form "k" names the same key as k.
       schema: {$ref: '#/components/schemas/Key'}
     Consistency:
       name: consistency
@@ -785,7 +866,13 @@ components:
     Amount: {type: integer, format: int64, minimum: 1, maximum: 9007199254740991, description: Minor units.}
     Balance: {type: integer, format: int64, minimum: 0, maximum: 9007199254740991, description: Minor units.}
     Currency: {type: string, pattern: '^[A-Z]{3}$'}
-    Key: {type: string, minLength: 1, maxLength: 255}
+    Key:
+      type: string
+      minLength: 1
+      maxLength: 255
+      description: >-
+        A new key gets 400 if a header cannot carry it unchanged, that is, if it has a control character, starts or
+        ends with a space or tab, or is itself a quoted string.
     Reference: {type: string, maxLength: 255}
     ParticipantName: {type: string, pattern: '^[A-Za-z0-9._-]{1,64}$'}
     Consistency: {type: string, enum: [confirmed, local]}
@@ -914,11 +1001,11 @@ components:
       required: [id, kind, key, payer, payee, amount, fee, currency, state, captured_amount, reason, deadline]
       properties:
         id: {type: string, description: Opaque.}
-        kind: {type: string, enum: [transfer, hold, refund, deposit, withdrawal]}
+        kind: {type: string, enum: [transfer, hold, refund, deposit, withdrawal, fee_sweep]}
         key: {$ref: '#/components/schemas/Key'}
-        payer: {type: integer, format: int64, nullable: true, description: Null for a deposit.}
+        payer: {type: integer, format: int64, nullable: true, description: Null for a deposit or a fee sweep.}
         payee: {type: integer, format: int64, nullable: true, description: Null for a withdrawal.}
-        amount: {$ref: '#/components/schemas/Amount'}
+        amount: {$ref: '#/components/schemas/Balance'}
         fee: {$ref: '#/components/schemas/Balance'}
         currency: {$ref: '#/components/schemas/Currency'}
         state: {type: string, enum: [approving, held, crediting, completed, compensated]}
@@ -945,12 +1032,19 @@ components:
         reference: {$ref: '#/components/schemas/Reference'}
         refund_of: {type: string, description: The id of the refunded transfer.}
         steps: {type: array, items: {$ref: '#/components/schemas/Step'}}
+    HoldPage:
+      type: object
+      additionalProperties: false
+      required: [holds, next_cursor]
+      properties:
+        holds: {type: array, items: {$ref: '#/components/schemas/Transfer'}}
+        next_cursor: {type: string, nullable: true}
     Step:
       type: object
       additionalProperties: false
       required: [name, site, epoch, time]
       properties:
-        name: {type: string, enum: [hold, check, approve, accept, credit, settle, release]}
+        name: {type: string, enum: [hold, check, approve, resolve_payee, accept, collect_fees, credit, settle, release]}
         site: {type: string}
         epoch: {type: integer, format: int64}
         time: {type: string, format: date-time}
@@ -976,6 +1070,11 @@ components:
             - submit_verdict
             - create_refund
             - get_transfer
+            - list_holds
+            - get_accrued_fees
+            - sweep_fees
+            - get_retention
+            - put_retention
         id: {oneOf: [{$ref: '#/components/schemas/AccountId'}, {type: string}]}
         key: {$ref: '#/components/schemas/Key'}
         payer: {$ref: '#/components/schemas/AccountId'}
@@ -994,6 +1093,11 @@ components:
         cursor: {type: string}
         approved: {type: boolean}
         epoch: {type: integer, format: int64}
+        account: {$ref: '#/components/schemas/AccountId'}
+        key_hours: {type: integer}
+        local_history_hours: {type: integer}
+        history_days: {type: integer, nullable: true}
+        archive_url: {type: string, nullable: true}
     BatchResult:
       type: object
       additionalProperties: false
@@ -1014,6 +1118,9 @@ components:
         - $ref: '#/components/schemas/Transfer'
         - $ref: '#/components/schemas/Account'
         - $ref: '#/components/schemas/EntryPage'
+        - $ref: '#/components/schemas/HoldPage'
+        - $ref: '#/components/schemas/AccruedFees'
+        - $ref: '#/components/schemas/Retention'
         - $ref: '#/components/schemas/Problem'
     EventLine:
       type: object
@@ -1042,7 +1149,7 @@ components:
       type: object
       additionalProperties: false
       properties:
-        approval_url: {type: string, nullable: true, maxLength: 2048, description: Absent or null disables approval.}
+        approval_url: {type: string, nullable: true, maxLength: 2048, description: Absent is unchanged. Null disables approval.}
     Participant:
       type: object
       additionalProperties: false
@@ -1101,6 +1208,41 @@ components:
       required: [fees]
       properties:
         fees: {type: array, items: {$ref: '#/components/schemas/Fee'}}
+    AccruedFees:
+      type: object
+      additionalProperties: false
+      required: [currency, amount]
+      properties:
+        currency: {$ref: '#/components/schemas/Currency'}
+        amount: {$ref: '#/components/schemas/Balance'}
+    NewFeeSweep:
+      type: object
+      additionalProperties: false
+      required: [account]
+      properties:
+        account: {$ref: '#/components/schemas/AccountId'}
+    RetentionUpdate:
+      type: object
+      additionalProperties: false
+      properties:
+        key_hours: {type: integer, minimum: 1}
+        local_history_hours: {type: integer, minimum: 1}
+        history_days: {type: integer, minimum: 1, nullable: true, description: Null keeps history for ever.}
+        archive_url: {type: string, nullable: true, description: Must be null in this version.}
+    Retention:
+      type: object
+      description: The periods count from a transfer's terminal state.
+      additionalProperties: false
+      required: [key_hours, local_history_hours, history_days, archive_url]
+      properties:
+        key_hours: {type: integer, description: How long a key deduplicates retries and finds its transfer.}
+        local_history_hours: {type: integer, description: How long history stays on the nodes once an archive holds it.}
+        history_days:
+          type: number
+          format: double
+          nullable: true
+          description: How long history exists; null is for ever. Only a node's retention_hours can give a fraction.
+        archive_url: {type: string, nullable: true}
     Status:
       type: object
       additionalProperties: false

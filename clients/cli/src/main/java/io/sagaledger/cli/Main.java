@@ -7,6 +7,7 @@ import io.sagaledger.cli.api.AccountCommand;
 import io.sagaledger.cli.api.AuditCommand;
 import io.sagaledger.cli.api.FeeCommand;
 import io.sagaledger.cli.api.ParticipantCommand;
+import io.sagaledger.cli.api.RetentionCommand;
 import io.sagaledger.cli.api.StatusCommand;
 import io.sagaledger.cli.api.TransferCommand;
 import io.sagaledger.cli.backup.BackupCommand;
@@ -38,6 +39,7 @@ public final class Main {
             TransferCommand.class,
             ParticipantCommand.class,
             FeeCommand.class,
+            RetentionCommand.class,
             BenchCommand.class,
             ApprovalEndpointCommand.class,
             SimulateCommand.class);

@@ -101,6 +101,13 @@ public final class SagaledgerClient implements AutoCloseable {
         return submitWrite(new CreationLine("create_hold", hold, "accepted"), Transfer.class);
     }
 
+    /** Lists up to {@code limit} open holds, at most 200; {@code cursor} is null for the first page. */
+    public CompletableFuture<HoldPage> listHolds(HoldFilter filter, int limit, @Nullable String cursor) {
+        ObjectNode line = createLine("list_holds").put("limit", limit);
+        line.setAll(ApiJson.MAPPER.<ObjectNode>valueToTree(filter));
+        return submitRead(cursor == null ? line : line.put("cursor", cursor), HoldPage.class);
+    }
+
     public CompletableFuture<Transfer> acceptHold(String id) {
         return submitWrite(createLine("accept_transfer").put("id", id), Transfer.class);
     }
@@ -160,9 +167,15 @@ public final class SagaledgerClient implements AutoCloseable {
         return submitGet("/v1/status", ClusterStatus.class);
     }
 
-    /** Creates a participant or replaces its approval URL; with null, its debits need no approval. */
+    /** Creates a participant without an approval URL, or returns the existing one unchanged. */
+    public CompletableFuture<Participant> putParticipant(String name) {
+        return submitRequest(
+                "PUT", getParticipantPath(name), NO_BODY, Operation.Kind.IDEMPOTENT_WRITE, Participant.class);
+    }
+
+    /** Creates a participant or replaces its approval URL; null removes the URL, so that its debits need no approval. */
     public CompletableFuture<Participant> putParticipant(String name, @Nullable String approvalUrl) {
-        Map<String, String> fields = approvalUrl == null ? Map.of() : Map.of("approval_url", approvalUrl);
+        ObjectNode fields = ApiJson.MAPPER.createObjectNode().put("approval_url", approvalUrl);
         return submitPut(getParticipantPath(name), fields, Participant.class);
     }
 
@@ -187,6 +200,33 @@ public final class SagaledgerClient implements AutoCloseable {
 
     public CompletableFuture<List<FeeSchedule>> listFees() {
         return readList("/v1/fees", "fees", FeeSchedule[].class);
+    }
+
+    /** Sums the fees that no sweep has moved to an account, at one consistent cut. */
+    public CompletableFuture<AccruedFees> getAccruedFees(String currency) {
+        return submitLine(
+                createLine("get_accrued_fees").put("currency", currency), Operation.Kind.READ, AccruedFees.class);
+    }
+
+    /** Completes when the accrued fees are in {@code account}. The result's captured amount is their sum. */
+    public CompletableFuture<Transfer> sweepFees(String currency, long account, String key) {
+        return submitWrite(
+                createLine("sweep_fees")
+                        .put("currency", currency)
+                        .put("account", account)
+                        .put("key", key),
+                Transfer.class);
+    }
+
+    public CompletableFuture<Retention> getRetention() {
+        return submitRead(createLine("get_retention"), Retention.class);
+    }
+
+    public CompletableFuture<Retention> putRetention(RetentionUpdate update) {
+        return submitLine(
+                createLine("put_retention").setAll(update.copyFields()),
+                Operation.Kind.NON_IDEMPOTENT_WRITE,
+                Retention.class);
     }
 
     /** Fails unfinished operations with an unknown outcome, without waiting for responses. Repeating it has no effect. */

@@ -8,10 +8,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A transfer, hold, refund, deposit or withdrawal. A decline is {@code COMPENSATED} with a {@code reason}. Times are RFC 3339.
+ * A movement of money. A decline is {@code COMPENSATED} with a {@code reason}. Times are RFC 3339.
  *
- * @param kind {@code transfer}, {@code hold}, {@code refund}, {@code deposit} or {@code withdrawal}
- * @param payer 0 for a deposit
+ * @param kind {@code transfer}, {@code hold}, {@code refund}, {@code deposit}, {@code withdrawal} or {@code fee_sweep}
+ * @param payer 0 for a deposit or a fee sweep
  * @param payee 0 for a withdrawal
  * @param state null only if a newer node reports a state that this client does not know
  * @param refundOf the id of the transfer that a refund returns

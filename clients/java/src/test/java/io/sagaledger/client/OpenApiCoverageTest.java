@@ -69,6 +69,17 @@ class OpenApiCoverageTest {
         addCalls("getAudit", client -> client.getAudit(true));
         addCalls("listParticipants", client -> client.withLocalReads().listParticipants());
         addCalls("putParticipant", client -> client.putParticipant("bank", "url"));
+        addCalls("listHolds", client -> client.withLocalReads().listHolds(new HoldFilter(1L, "bank"), 2, "cursor"));
+        addCalls("getAccruedFees", client -> client.getAccruedFees("EUR"));
+        addCalls("sweepFees", client -> client.sweepFees("EUR", 1, "key"));
+        addCalls("getRetention", client -> client.withLocalReads().getRetention());
+        addCalls(
+                "putRetention",
+                client -> client.putRetention(new RetentionUpdate()
+                        .withKeyHours(1)
+                        .withLocalHistoryHours(2)
+                        .withHistoryDays(null)
+                        .withArchiveUrl(null)));
         addCalls("createToken", client -> client.createToken("bank"));
         addCalls("revokeToken", client -> client.revokeToken("bank", 1));
         addCalls("listFees", client -> client.withLocalReads().listFees());

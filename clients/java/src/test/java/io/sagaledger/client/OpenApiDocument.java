@@ -51,6 +51,7 @@ final class OpenApiDocument {
             case "array" -> JSON.arrayNode().add(createExample(schema.get("items")));
             case "integer" ->
                 schema.path("format").asText().equals("int64") ? JSON.numberNode(5_000_000_000L) : JSON.numberNode(7);
+            case "number" -> JSON.numberNode(1.5);
             case "boolean" -> JSON.booleanNode(true);
             case "string" -> JSON.textNode("text");
             default -> throw new IllegalArgumentException("no example for schema=" + schema);

@@ -1,11 +1,9 @@
 package io.sagaledger.cli.api;
 
-import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options of a command that moves money. */
-final class KeyedAmount {
+/** The options of a command that moves a given amount. */
+final class KeyedAmount extends KeyOption {
     @Option(
             names = "--amount",
             required = true,
@@ -13,22 +11,7 @@ final class KeyedAmount {
             description = "The amount in minor units, such as cents.")
     private long amount;
 
-    @Option(
-            names = "--key",
-            paramLabel = "KEY",
-            description = "The idempotency key. Default: a random UUID, printed to standard error.")
-    private @Nullable String key;
-
     long getAmount() {
         return amount;
-    }
-
-    /** Prints a generated key before its use, because a retry after an unknown outcome needs it. */
-    String getOrGenerateKey() {
-        if (key == null) {
-            key = UUID.randomUUID().toString();
-            System.err.println("Using --key " + key);
-        }
-        return key;
     }
 }

@@ -4,7 +4,6 @@ import io.sagaledger.client.Participant;
 import io.sagaledger.client.SagaledgerClient;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,21 +53,9 @@ public final class ParticipantCommand {
         }
         boolean keepsUrl = approvalUrl == null && !noApproval;
         return api.runOperation(
-                client -> keepsUrl ? putWithCurrentUrl(client, name) : client.putParticipant(name, approvalUrl),
+                client -> keepsUrl ? client.putParticipant(name) : client.putParticipant(name, approvalUrl),
                 ParticipantCommand::formatParticipant,
                 _ -> true);
-    }
-
-    /** The API replaces the whole participant, so a request without the URL would turn its approvals off. */
-    private static CompletableFuture<Participant> putWithCurrentUrl(SagaledgerClient client, String name) {
-        return client.listParticipants().thenCompose(summaries -> {
-            String currentUrl = summaries.stream()
-                    .filter(summary -> summary.name().equals(name))
-                    .findFirst()
-                    .map(Participant.Summary::approvalUrl)
-                    .orElse(null);
-            return client.putParticipant(name, currentUrl);
-        });
     }
 
     @Command(name = "list", description = "List the participants and their token ids.")

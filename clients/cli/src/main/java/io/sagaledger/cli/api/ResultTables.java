@@ -4,9 +4,11 @@ import io.sagaledger.client.Account;
 import io.sagaledger.client.Audit;
 import io.sagaledger.client.ClusterStatus;
 import io.sagaledger.client.EntryPage;
+import io.sagaledger.client.HoldPage;
 import io.sagaledger.client.Transfer;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Formats API results for a terminal. */
 public final class ResultTables {
@@ -30,7 +32,26 @@ public final class ResultTables {
                         entry.balance(),
                         entry.held(),
                         entry.transferId()));
-        return table.formatRows() + (page.nextCursor() == null ? "" : "\nMore: --cursor=" + page.nextCursor());
+        return formatPage(table, page.nextCursor());
+    }
+
+    static String formatHolds(HoldPage page) {
+        Table table = new Table("ID", "KEY", "STATE", "PAYER", "PAYEE", "AMOUNT", "CURRENCY", "DEADLINE");
+        page.holds()
+                .forEach(hold -> table.addRow(
+                        hold.id(),
+                        hold.key(),
+                        hold.state(),
+                        hold.payer(),
+                        hold.payee(),
+                        hold.amount(),
+                        hold.currency(),
+                        hold.deadline()));
+        return formatPage(table, page.nextCursor());
+    }
+
+    private static String formatPage(Table table, @Nullable String nextCursor) {
+        return table.formatRows() + (nextCursor == null ? "" : "\nMore: --cursor=" + nextCursor);
     }
 
     public static String formatTransfer(Transfer transfer) {

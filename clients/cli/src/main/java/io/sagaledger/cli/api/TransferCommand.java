@@ -1,5 +1,6 @@
 package io.sagaledger.cli.api;
 
+import io.sagaledger.client.HoldFilter;
 import io.sagaledger.client.NewTransfer;
 import io.sagaledger.client.Transfer;
 import java.io.IOException;
@@ -44,6 +45,37 @@ public final class TransferCommand {
     @Command(name = "hold", description = "Hold an amount until it is accepted, rejected or expired.")
     int createHold(@Mixin ApiInvocation api, @Mixin TransferOptions options) throws IOException {
         return api.runTransfer(client -> client.createHold(options.toNewTransfer()));
+    }
+
+    @Command(name = "holds", description = "List open holds.")
+    int listHolds(
+            @Mixin ApiInvocation api,
+            @Option(names = "--account", paramLabel = "ID", description = "Only holds with this payer or payee.")
+                    @Nullable
+                    Long account,
+            @Option(
+                            names = "--participant",
+                            paramLabel = "NAME",
+                            description = "Only holds whose payer or payee it has.")
+                    @Nullable
+                    String participant,
+            @Option(
+                            names = "--limit",
+                            paramLabel = "COUNT",
+                            defaultValue = "100",
+                            description = "At most 200. Default: 100.")
+                    int limit,
+            @Option(
+                            names = "--cursor",
+                            paramLabel = "CURSOR",
+                            description = "The cursor that the previous page printed.")
+                    @Nullable
+                    String cursor)
+            throws IOException {
+        return api.runOperation(
+                client -> client.listHolds(new HoldFilter(account, participant), limit, cursor),
+                ResultTables::formatHolds,
+                _ -> true);
     }
 
     @Command(name = "accept", description = "Capture a hold, or --amount of it.")

@@ -1,0 +1,23 @@
+package io.sagaledger.cli.api;
+
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The idempotency key of a command that moves money. */
+class KeyOption {
+    @Option(
+            names = "--key",
+            paramLabel = "KEY",
+            description = "The idempotency key. Default: a random UUID, printed to standard error.")
+    private @Nullable String key;
+
+    /** Prints a generated key before its use, because a retry after an unknown outcome needs it. */
+    String getOrGenerateKey() {
+        if (key == null) {
+            key = UUID.randomUUID().toString();
+            System.err.println("Using --key " + key);
+        }
+        return key;
+    }
+}
