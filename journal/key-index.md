@@ -65,3 +65,51 @@ of the initial rate. They needed no change to the index. The preload takes 5 to 
   slower than the last: 15, 34, 53 and 136 s. That suggests a download at about half of the 40 MB/s at which the history grew. The cause of
   that download rate was not found. A shard's share of the peak is 1/250 of this load.
 - **After the preload's overload,** one run refused 4,139 requests in the first 5 s of the next warm-up.
+
+## Keys that expire while history stays
+
+With history kept for ever, the first design failed twice: filters took 1.22 B of heap per transfer (6.5 GB per site and day at peak),
+and the oldest run was rewritten whenever the others reached an eighth of it, in merges of unbounded length. Lookups by transfer id
+use the same index, so expired keys cannot simply be left out.
+
+| Place for the filters | For | Against |
+|---|---|---|
+| Mapped files (not built) | The kernel does the eviction | A cold page stalls the worker and its safepoints. A page that is read again is not verified, and a damaged filter pays twice. A read error is a SIGBUS. |
+| Page-sized cache entries (not built) | Exact bound | A table lookup per filter and probe. Probes are uniform, so a partly cached filter misses all the time anyway. |
+| Whole filters in a bounded heap cache, files otherwise (chosen) | The probe is unchanged and never waits. Every byte is verified. Released runs need no conversion. | Above the budget, every new key costs a background lookup. |
+
+Only a probed shard fills the cache, so followers hold nothing. Stored filters went from chunks of 256 KiB to 1 KiB, because a
+lookup by id reads one chunk per run. Large filters went from 9.5 to 12 bits per key, since a day is now three or four runs.
+
+A model of the merge policies, at a window of 86 M keys, averaged over 314 M keys and five table sizes:
+
+| Policy | Filters per probe | False positives | Writes per key |
+|---|---|---|---|
+| First design | 6.6 | 1.9% | 11.1 |
+| Tiers, sealed at 33.5 M keys (chosen) | 9.3 | 2.2% | 5.0 |
+| The same; the oldest unsealed run absorbs every 4.2 M keys | 7.9 | 2.0% | 8.1 |
+| The same, every 2.1 M keys | 7.3 | 1.9% | 11.3 |
+
+The disk limits the peak rate, so the fewest writes won. The wrong guess was that the branch-free probe already overlapped its
+cache misses: the worker's time per transfer rose from 0.60 to 0.98 µs to 0.93 to 1.69 µs. Each filter takes about 40 instructions,
+which probably fill the reorder buffer after a few filters. In a microbenchmark (five rounds, ns per probe):
+
+| Probe | ns |
+|---|---|
+| 7 filters, as before | 367 to 479 |
+| 10 filters | 619 to 889 |
+| 10 filters, unrolled with one hash | 534 to 871 |
+| 10 filters, four words of each first | 435 to 674 |
+| 10 filters, after a loop that only touches their blocks (chosen) | 400 to 529 |
+
+`KeyIndexBenchmark` at 86 M keys, three alternating runs on a host with a load average of 30:
+
+| | Before | After |
+|---|---|---|
+| Insert with all merges, µs | 1.12, 0.75, 0.81 | 0.49, 0.55, 0.52 |
+| Probe alone, µs | 0.50, 0.41, 0.46 | 0.69, 0.58, 0.51 |
+| Worker per transfer, mean of four rounds, µs | 0.82, 0.87, 0.87 | 0.94, 0.93, 0.97 |
+| Process per transfer, mean of four rounds, µs | 1.87, 1.72, 1.78 | 1.79, 1.91, 1.90 |
+| Heap per unexpired key, B | 1.22 on five replicas | 1.55 on one |
+
+The owner of a full shard still pays about 0.1 µs more per transfer, and all five replicas about 0.35 µs less for the insert.
