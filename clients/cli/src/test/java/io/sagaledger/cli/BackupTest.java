@@ -221,7 +221,7 @@ class BackupTest {
         NodeConfig restored = ConfigLoader.loadConfig(file, 0, null);
         assertThat(restored)
                 .usingRecursiveComparison()
-                .comparingOnlyFields("retentionMillis", "approvalHosts", "limits", "tuning", "cluster.workerCount")
+                .comparingOnlyFields("retentionHours", "approvalHosts", "limits", "tuning", "cluster.workerCount")
                 .isEqualTo(sourceConfig);
         assertThat(restored.cluster().workerCount()).isEqualTo(3);
         assertThat(restored.peerProxy()).isNull();

@@ -27,9 +27,6 @@ public interface ShardStore extends HistoryWriter {
     /** Returns false if no record from the key cutoff on has {@code keyHash}. Uses memory only. */
     boolean mightContain(long keyHash);
 
-    /** Tells the log time of the records that follow, which drives retention. */
-    void advanceTime(long timeMillis);
-
     /**
      * Sets the log time of the records that follow. Call it before each log entry. Either cutoff may move backwards, and
      * {@code Long.MIN_VALUE} means that nothing expires.

@@ -18,6 +18,8 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EventStreamTest extends GatewayTestBase {
     /** What format 1 sent first on a stream without a cursor: offset 0 for every shard. */
@@ -135,6 +137,27 @@ class EventStreamTest extends GatewayTestBase {
                 : null;
         assertThat(sendAsOperator("GET /v1/events?cursor=" + cursor, "").status())
                 .isEqualTo(410);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"follow=false", "follow=false&cursor=now"})
+    void refusesCursorAfterHistoryReachedItsOffsetsWithOtherEvents(String query) throws Exception {
+        addEvent(0, "kept");
+        String earlierCursor = readEndCursor();
+        addEvent(0, "lost");
+        String cursor = openEvents(FakeBackend.OPERATOR_TOKEN, query)
+                .readRemainingLines()
+                .getLast()
+                .get("cursor")
+                .asText();
+
+        backend.events.getFirst().removeLast();
+        addEvent(0, "after recovery");
+
+        assertCursorRefused(cursor, "forced recovery");
+        assertThat(getKeys(openEvents(FakeBackend.OPERATOR_TOKEN, "follow=false&cursor=" + earlierCursor)
+                        .readRemainingLines()))
+                .containsExactly("after recovery");
     }
 
     @Test

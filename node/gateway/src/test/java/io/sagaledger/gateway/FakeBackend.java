@@ -78,10 +78,10 @@ class FakeBackend implements Backend {
     final Queue<Request> requests = new ConcurrentLinkedQueue<>();
     /** The responses to requests that match {@link #deferredRequests}; running one delivers it. */
     final BlockingQueue<Runnable> deferredResponses = new LinkedBlockingQueue<>();
-    /** The history of every shard; the event with index i has offset i + 1. */
     /** How many events of each shard retention has deleted. */
     volatile int droppedEventCount;
 
+    /** The history of every shard; the event with index i has offset i + 1. */
     final List<List<Response.Transfer>> events = Stream.<List<Response.Transfer>>generate(CopyOnWriteArrayList::new)
             .limit(SHARD_COUNT)
             .toList();
@@ -186,7 +186,10 @@ class FakeBackend implements Backend {
                 ? history.size()
                 : Math.clamp(request.offset() - 1, droppedEventCount, history.size());
         int end = Math.min(history.size(), start + request.limit());
-        return new Response.EventPage(history.subList(start, end), end + 1L);
+        return new Response.EventPage(
+                history.subList(start, end),
+                end + 1L,
+                end == 0 ? 1 : history.get(end - 1).key().hashCode() | 1);
     }
 
     static Response.Account createAccount(long id) {

@@ -14,6 +14,7 @@ import io.sagaledger.gateway.Gateway;
 import io.sagaledger.gateway.GatewayConfig;
 import io.sagaledger.gateway.HistoryOrigin;
 import io.sagaledger.memory.MemoryBudget;
+import io.sagaledger.model.Retention;
 import io.sagaledger.model.Settings;
 import io.sagaledger.placement.PlacementAgent;
 import io.sagaledger.replica.FeatureLevelConfig;
@@ -149,6 +150,7 @@ public final class Node implements AutoCloseable {
             NodeStorage storage = node.openStorage();
             node.startReplicas(storage);
             node.startMonitoring(storage);
+            node.startRetentionAdoption();
             node.startGateway();
             return node;
         } catch (IOException exception) {
@@ -215,8 +217,7 @@ public final class Node implements AutoCloseable {
                 System::nanoTime,
                 createSender(Lane.STORAGE),
                 new QueuedStorageListener(threads.consensus, onFatalError));
-        openedStorage = NodeStorage.open(
-                new StorageConfig(clusterId, node, bootNonce, config.retentionMillis(), StorageSizes.DEFAULT), ports);
+        openedStorage = NodeStorage.open(new StorageConfig(clusterId, node, bootNonce, StorageSizes.DEFAULT), ports);
         new FixedSettingsFile(ports.fileSystem()).checkSettings(config.cluster());
         divergenceMarkers.deleteMarkedReplicas(openedStorage);
         return openedStorage;
@@ -280,7 +281,7 @@ public final class Node implements AutoCloseable {
                     new ShardHost(
                             hostConfig,
                             membership.getMap().topology(),
-                            PaymentProtocol.INSTANCE,
+                            new PaymentProtocol(Retention.createDefault(config.retentionHours())),
                             new WorkerEnvironment(worker, outputs)),
                     (host, queueDelayNanos) -> {
                         recordWorkerDelay(hostConfig.worker(), queueDelayNanos, host.takeApplyLagNanos());
@@ -314,6 +315,14 @@ public final class Node implements AutoCloseable {
         metrics.registerHealth(health);
         metrics.registerAudit(audit);
         metrics.registerApprovals(approvals);
+    }
+
+    private void startRetentionAdoption() {
+        Integer retentionHours = config.retentionHours();
+        if (retentionHours != null) {
+            RetentionAdopter adopter = new RetentionAdopter(retentionHours, requests::executeRequest);
+            threads.scheduleTask(RetentionAdopter.RETRY_INTERVAL, adopter::attemptAdoption);
+        }
     }
 
     /** Starts the gateway, whose channels close with {@code apiLoops}. */

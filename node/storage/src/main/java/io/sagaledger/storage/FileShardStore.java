@@ -38,7 +38,6 @@ import org.jspecify.annotations.Nullable;
 /** Joins the history, key index and checkpoint of one replica, and orders their writes. */
 final class FileShardStore implements ShardStore, Closeable {
     private final ShardContext context;
-    private final long retentionMillis;
     private final StorageCounters counters;
     private final CheckpointFiles checkpoints;
     private final SegmentFiles segments;
@@ -56,13 +55,11 @@ final class FileShardStore implements ShardStore, Closeable {
             ShardContext context,
             CheckpointFiles checkpoints,
             ShardPeers peers,
-            long retentionMillis,
             SummaryBudget summaryBudget,
             StorageCounters counters)
             throws IOException {
         this.context = context;
         this.checkpoints = checkpoints;
-        this.retentionMillis = retentionMillis;
         this.counters = counters;
         CheckpointMetadata metadata = checkpoints.getMetadata();
         RunFiles runFiles = new RunFiles(context);
@@ -141,11 +138,6 @@ final class FileShardStore implements ShardStore, Closeable {
     @Override
     public boolean mightContain(long keyHash) {
         return index.mightContain(keyHash);
-    }
-
-    @Override
-    public void advanceTime(long timeMillis) {
-        advanceTime(timeMillis, timeMillis - retentionMillis, timeMillis - retentionMillis);
     }
 
     @Override

@@ -153,12 +153,7 @@ public final class NodeStorage implements Closeable {
         try {
             CheckpointFiles checkpoints = new CheckpointFiles(context, lastCheckpointId::incrementAndGet);
             FileShardStore store = new FileShardStore(
-                    context,
-                    checkpoints,
-                    snapshotCopies.createPeers(context, members),
-                    config.retentionMillis(),
-                    summaryBudget,
-                    counters);
+                    context, checkpoints, snapshotCopies.createPeers(context, members), summaryBudget, counters);
             store.startBackgroundWork();
             stores.put(shard, store);
             return store;

@@ -2,6 +2,7 @@ package io.sagaledger.storage;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.replica.machine.HistoryReader;
+import io.sagaledger.storage.file.Checksums;
 import io.sagaledger.storage.history.HistoryView;
 import io.sagaledger.storage.history.Pages;
 import io.sagaledger.storage.history.RecordCursor;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the history and key index as they were when a read was submitted. Used by one task. */
 final class ViewReader implements HistoryReader {
+    /** Includes the log time of at least one record. Issued event cursors depend on this value. */
+    private static final int CHECKSUM_WINDOW_BYTES = 256;
+
     private final HistoryView history;
     private final IndexView index;
     private final RecordCursor cursor;
@@ -129,6 +133,16 @@ final class ViewReader implements HistoryReader {
             }
         }
         return new Scan(records, cursor.getNextOffset());
+    }
+
+    @Override
+    public int computeChecksumBefore(long offset) {
+        long startOffset = Math.max(Pages.FIRST_RECORD_OFFSET, offset - CHECKSUM_WINDOW_BYTES);
+        if (startOffset < history.getFirstOffset() || offset > history.endOffset()) {
+            return UNKNOWN_CHECKSUM;
+        }
+        byte[] window = cursor.copyRange(startOffset, offset);
+        return Checksums.computeChecksum(0, window, 0, window.length) | 1;
     }
 
     private boolean isDropped(long offset) {

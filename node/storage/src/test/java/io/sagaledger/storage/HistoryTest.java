@@ -116,6 +116,30 @@ class HistoryTest {
     }
 
     @Test
+    void computesChecksumThatDependsOnlyOnPrecedingRecords() throws IOException {
+        TestReplica other = new TestReplica(new TestCluster(2, 1).nodes.getFirst());
+        replica.applyEntries(300);
+        other.applyEntries(300);
+        long commonOffset = node.store.getNextOffset();
+        node.store.appendRecord(TestReplica.createRecord(new byte[] {1}));
+        other.node.store.appendRecord(TestReplica.createRecord(new byte[] {2}));
+        long endOffset = node.store.getNextOffset();
+
+        assertThat(computeChecksum(replica, commonOffset))
+                .isEqualTo(computeChecksum(other, commonOffset))
+                .isNotZero();
+        assertThat(computeChecksum(replica, endOffset)).isNotEqualTo(computeChecksum(other, endOffset));
+        assertThat(computeChecksum(replica, 1)).isNotZero();
+
+        node.store.advanceTime(2, 1, 1);
+        replica.writeCheckpoint();
+        long oldestOffset = replica.readHistory(reader -> reader.scanIndexed(0, 0))
+                .orElseThrow()
+                .nextOffset();
+        assertThat(computeChecksum(replica, oldestOffset)).isEqualTo(HistoryReader.UNKNOWN_CHECKSUM);
+    }
+
+    @Test
     void walksDenseChainBackwardWithFewReads() throws IOException {
         useDefaultSizes();
         replica.applyEntries(5000);
@@ -183,6 +207,11 @@ class HistoryTest {
     private void useDefaultSizes() throws IOException {
         node.sizes = StorageSizes.DEFAULT;
         node.restartProcess();
+    }
+
+    private static int computeChecksum(TestReplica target, long offset) {
+        return target.readHistory(reader -> reader.computeChecksumBefore(offset))
+                .orElseThrow();
     }
 
     private static boolean isAccepted(HistoryReader reader, long offset) {

@@ -44,8 +44,7 @@ final class TestNode implements Witness, StorageListener {
         }
         fatalError = null;
         replayedRecords.clear();
-        var config = new StorageConfig(
-                TestCluster.CLUSTER_ID, id, cluster.random.nextLong(), StorageConfig.MIN_RETENTION_MILLIS, sizes);
+        var config = new StorageConfig(TestCluster.CLUSTER_ID, id, cluster.random.nextLong(), sizes);
         storage = NodeStorage.open(config, createPorts());
         diskState = storage.replayWal((_, record) -> replayedRecords.add(record));
         openShard();

@@ -109,7 +109,7 @@ class KeyTest {
         cluster.activateLevel2();
         assertProblem(cluster.submitRequest(new PutRetention(72, 0, Patch.of(48))), ErrorCode.INVALID_REQUEST);
         cluster.changeSettings(new PutRetention(72, 0, Patch.of(96)));
-        assertProblem(cluster.submitRequest(new AdoptRetention(Retention.DEFAULT)), ErrorCode.CONFLICT);
+        assertProblem(cluster.submitRequest(new AdoptRetention(720)), ErrorCode.CONFLICT);
         Response.Transfer original = pay("key");
 
         advanceLogTime(3 * DAY_MILLIS);
@@ -119,7 +119,19 @@ class KeyTest {
                 .isEqualTo(cluster.getTimeMillis() - 4 * DAY_MILLIS);
         assertThat(cluster.changeSettings(new PutRetention(0, 0, Patch.of(null)))
                         .retention())
-                .isEqualTo(new Retention(72, Retention.DEFAULT.localHistoryHours(), Retention.FOREVER, 0));
+                .isEqualTo(new Retention(72, Retention.DEFAULT.localHistoryHours(), Retention.FOREVER, 0, true));
+    }
+
+    @Test
+    void adoptsTheLongestConfiguredRetention() {
+        cluster.activateLevel2();
+        cluster.changeSettings(new AdoptRetention(48));
+
+        assertThat(cluster.changeSettings(new AdoptRetention(720)).retention()).isEqualTo(Retention.createDefault(720));
+        assertProblem(cluster.submitRequest(new AdoptRetention(48)), ErrorCode.CONFLICT);
+        advanceLogTime(40 * DAY_MILLIS);
+        assertThat(cluster.getOwner(1).machine.getKeyCutoffMillis())
+                .isEqualTo(cluster.getTimeMillis() - 30 * DAY_MILLIS);
     }
 
     private Response.Transfer pay(String spelling) {

@@ -6,7 +6,9 @@ import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.HistoryWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 
 /** A history in memory. */
@@ -70,6 +72,14 @@ final class MemoryHistory implements HistoryWriter, HistoryReader {
             position += stored.bytes().length;
         }
         return new Scan(found, position);
+    }
+
+    @Override
+    public int computeChecksumBefore(long offset) {
+        Map.Entry<Long, Stored> previous = records.lowerEntry(offset);
+        return previous == null
+                ? UNKNOWN_CHECKSUM
+                : Arrays.hashCode(previous.getValue().bytes()) | 1;
     }
 
     private long storeRecord(Long keyHash, ByteWriter record) {

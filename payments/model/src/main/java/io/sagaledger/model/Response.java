@@ -2,6 +2,7 @@ package io.sagaledger.model;
 
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.replica.ShardStatus;
+import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
 import java.util.List;
@@ -81,7 +82,12 @@ public sealed interface Response extends MachineResponse, View {
     /** A page of entries; {@code nextCursor} is 0 after the oldest retained entry. */
     record EntryPage(List<AccountEntry> entries, long nextCursor) implements Response {}
 
-    record EventPage(List<Transfer> transfers, long nextOffset) implements Response {}
+    /** {@code checksum} is {@link HistoryReader#computeChecksumBefore} of {@code nextOffset}. */
+    record EventPage(List<Transfer> transfers, long nextOffset, int checksum) implements Response {
+        public EventPage(List<Transfer> transfers, long nextOffset) {
+            this(transfers, nextOffset, HistoryReader.UNKNOWN_CHECKSUM);
+        }
+    }
 
     /** A page of open holds; {@code nextCursor} is 0 after the last. */
     record HoldPage(List<Transfer> holds, long nextCursor) implements Response {}

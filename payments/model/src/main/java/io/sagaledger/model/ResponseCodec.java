@@ -61,6 +61,7 @@ public final class ResponseCodec {
             case Response.EventPage value -> {
                 writer.writeList(value.transfers(), ResponseCodec::writeTransfer);
                 writer.writeVarLong(value.nextOffset());
+                writer.writeInt(value.checksum());
             }
             case Response.CurrentSettings value -> value.settings().writeTo(writer);
             case Response.Accounts value -> writer.writeList(value.accounts(), ResponseCodec::writeAccount);
@@ -94,7 +95,8 @@ public final class ResponseCodec {
                         reader.readCode(ErrorCode.CODES), reader.readString(), reader.readNullableString());
             case ENTRY_PAGE -> new Response.EntryPage(reader.readList(ResponseCodec::readEntry), reader.readVarLong());
             case EVENT_PAGE ->
-                new Response.EventPage(reader.readList(ResponseCodec::readTransfer), reader.readVarLong());
+                new Response.EventPage(
+                        reader.readList(ResponseCodec::readTransfer), reader.readVarLong(), reader.readInt());
             case CURRENT_SETTINGS -> new Response.CurrentSettings(Settings.readFrom(reader));
             case ACCOUNTS -> new Response.Accounts(reader.readList(ResponseCodec::readAccount));
             case AUDIT -> new Response.Audit(reader.readMap(ResponseCodec::readTotals), reader.readVarLong());

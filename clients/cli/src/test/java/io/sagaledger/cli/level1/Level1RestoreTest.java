@@ -1,5 +1,8 @@
 package io.sagaledger.cli.level1;
 
+import org.junit.jupiter.api.Order;
+import java.time.Instant;
+import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.devcluster.LocalCluster;
@@ -21,6 +24,13 @@ class Level1RestoreTest extends StoredStateChecks {
     @Override
     void startNodes(LocalCluster stoppedCluster) throws Exception {
         stoppedCluster.startNodes();
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void remembersKeysAlthoughBackupRecordsNoRetention() throws Exception {
+        assertThat(api.fetchJson("/v1/retention").get("history_days").isNull()).isTrue();
+        assertRemembersKeysAt(Instant.now().plus(Duration.ofDays(3)));
     }
 
     @Test

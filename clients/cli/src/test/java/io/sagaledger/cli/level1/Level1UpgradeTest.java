@@ -1,5 +1,6 @@
 package io.sagaledger.cli.level1;
 
+import org.junit.jupiter.api.Order;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -70,6 +71,15 @@ class Level1UpgradeTest extends StoredStateChecks {
                 .until(() -> api.fetchJson("/v1/cluster"), map -> map.has("nodes"));
         api.fetchJson(ApiRequest.createWrite(ApiRequest.OPERATOR, "DELETE", "/v1/cluster/drains/s5", null, ""));
         start.get();
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void keepsKeysAndHistoryForConfiguredRetentionHours() throws Exception {
+        JsonNode retention = api.fetchJson("/v1/retention");
+        assertThat(retention.get("key_hours").asInt()).isEqualTo(48);
+        assertThat(retention.get("history_days").asInt()).isEqualTo(2);
+        assertRemembersKeysAt(getStoredTime().plus(Duration.ofHours(47)));
     }
 
     @Test

@@ -280,7 +280,7 @@ abstract class StoredStateChecks {
     }
 
     @Test
-    @Order(Integer.MAX_VALUE)
+    @Order(Integer.MAX_VALUE - 1)
     void endsWithBalancedAuditAndEqualHistoryAtEverySite() throws Exception {
         JsonNode currencies = api.fetchJson("/v1/audit?deep=true").get("currencies");
         assertThat(currencies)
@@ -304,6 +304,21 @@ abstract class StoredStateChecks {
         assertThat(cluster.getNodes()).allMatch(cluster::isRunning);
     }
 
+    /** Moves all clocks to {@code time}, and checks that the stored keys still return their transfers. No test may follow. */
+    void assertRemembersKeysAt(Instant time) throws Exception {
+        cluster.setClockOffset(cluster.getNodes().stream().map(ClusterFile.Node::id).toList(), Duration.between(Instant.now(), time));
+        api.fetchJson(ApiRequest.createWrite(OPERATOR, "POST", "/v1/accounts", null, "{'id':987654321,'currency':'EUR'}"));
+        await().atMost(CONVERGENCE_TIMEOUT).until(() -> {
+            JsonNode deposit = api.fetchJson(ApiRequest.createWrite(
+                    OPERATOR, "POST", "/v1/accounts/987654321/deposits", UUID.randomUUID().toString(), "{'amount':1}"));
+            return Instant.parse(deposit.at("/steps/0/time").asText()).isAfter(time);
+        });
+        assertThat(expectations.concurrentTransfers())
+                .filteredOn(transfer -> transfer.acknowledgedId() != null)
+                .isNotEmpty()
+                .allSatisfy(transfer -> assertThat(api.fetchJson(transfer.request()).get("id").asText()).isEqualTo(transfer.acknowledgedId()));
+    }
+
     Expectations readExpectations(String fileName) throws IOException {
         return new ObjectMapper()
                 .readValue(
@@ -325,7 +340,7 @@ abstract class StoredStateChecks {
         }
     }
 
-    private Instant getStoredTime() {
+    Instant getStoredTime() {
         return Instant.ofEpochMilli(expectations.timeMillis());
     }
 

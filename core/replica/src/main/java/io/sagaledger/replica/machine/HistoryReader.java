@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Blocking access to a shard's history, for use off the apply thread. */
 public interface HistoryReader {
+    int UNKNOWN_CHECKSUM = 0;
+
     record IndexedRecord(long keyHash, ByteReader content) {}
 
     /** The result of a scan, which continues at {@code nextOffset}. */
@@ -46,4 +48,10 @@ public interface HistoryReader {
      */
     @Nullable
     Scan scanIndexed(long offset, int limit);
+
+    /**
+     * Returns a checksum of the last bytes before the record boundary {@code offset}, or {@link #UNKNOWN_CHECKSUM} if they are
+     * deleted. It tells this history from one that reached the same offset with other records.
+     */
+    int computeChecksumBefore(long offset);
 }

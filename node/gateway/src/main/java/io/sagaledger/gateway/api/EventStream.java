@@ -46,6 +46,7 @@ final class EventStream implements ExchangeListener {
     private final Credential credential;
     private final Admission.Quota quota;
     private final long[] offsets;
+    private final int[] checksums;
     private final List<ShardPoller> pollers;
     private final FlushQueue.Flush flush;
     private final Future<?> timer;
@@ -57,12 +58,19 @@ final class EventStream implements ExchangeListener {
     private long lastCursorTick;
     private long lastQuorumTick;
 
-    EventStream(LoopContext context, ApiRequest request, Admission.Quota quota, long[] offsets, long[] endOffsets) {
+    EventStream(
+            LoopContext context,
+            ApiRequest request,
+            Admission.Quota quota,
+            long[] offsets,
+            int[] checksums,
+            long[] endOffsets) {
         this.context = context;
         this.exchange = request.exchange();
         this.credential = request.credential();
         this.quota = quota;
         this.offsets = offsets;
+        this.checksums = checksums;
         this.pollers = IntStream.range(0, offsets.length)
                 .mapToObj(shard -> new ShardPoller(shard, endOffsets[shard]))
                 .toList();
@@ -151,8 +159,8 @@ final class EventStream implements ExchangeListener {
 
     private void sendCursor() {
         lastCursorTick = tick;
-        String cursor =
-                EventCursor.encodeOffsets(offsets, context.gateway().config().historyOrigin());
+        String cursor = EventCursor.create(offsets, checksums)
+                .encodeCursor(context.gateway().config().historyOrigin());
         sendLine("cursor", output -> output.getGenerator().writeString(cursor));
     }
 
@@ -240,7 +248,10 @@ final class EventStream implements ExchangeListener {
                     .toList());
             exchange.getMemory().getReservation().releaseBytes(PAGE_MEMORY_BYTES);
             // A replica that lags behind the cursor must not move it back.
-            offsets[shard] = Math.max(offsets[shard], page.nextOffset());
+            if (page.nextOffset() > offsets[shard]) {
+                offsets[shard] = page.nextOffset();
+                checksums[shard] = page.checksum();
+            }
             if (isFinished()) {
                 flush.scheduleFlush();
             }

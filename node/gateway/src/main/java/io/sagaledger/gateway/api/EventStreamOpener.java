@@ -27,8 +27,9 @@ final class EventStreamOpener {
     private final Admission.Quota quota;
     private final boolean follow;
     private final boolean startsAtEnd;
-    private final boolean hasCursor;
+    private final @Nullable EventCursor resumedCursor;
     private final long[] startOffsets;
+    private final int[] startChecksums;
     private final long[] endOffsets;
     private int pendingProbeCount;
     private @Nullable ApiException failure;
@@ -43,11 +44,12 @@ final class EventStreamOpener {
         this.quota = context.gateway().admission().getQuota(request.credential().principal());
         this.follow = fields.getBooleanOrDefault(Field.FOLLOW, true);
         this.startsAtEnd = CURSOR_NOW.equals(cursor);
-        this.hasCursor = cursor != null && !startsAtEnd;
-        this.startOffsets = cursor == null || startsAtEnd
-                ? new long[shardCount]
-                : EventCursor.decodeOffsets(
+        this.resumedCursor = cursor == null || startsAtEnd
+                ? null
+                : EventCursor.decodeCursor(
                         cursor, shardCount, context.gateway().config().historyOrigin());
+        this.startOffsets = resumedCursor == null ? new long[shardCount] : resumedCursor.offsets();
+        this.startChecksums = new int[shardCount];
         this.endOffsets = new long[shardCount];
     }
 
@@ -65,16 +67,23 @@ final class EventStreamOpener {
                 response ->
                         context.gateway().settings().recordSettings(((Response.CurrentSettings) response).settings()));
         IntStream.range(0, endOffsets.length).forEach(shard -> {
-            sendProbe(
-                    ListEvents.createEndQuery(shard),
-                    response -> endOffsets[shard] = ((Response.EventPage) response).nextOffset());
+            sendProbe(ListEvents.createEndQuery(shard), response -> {
+                endOffsets[shard] = ((Response.EventPage) response).nextOffset();
+                if (startsAtEnd) {
+                    recordStart(shard, (Response.EventPage) response);
+                }
+            });
             if (!startsAtEnd) {
                 sendProbe(
                         EventStream.createPositionQuery(shard, startOffsets[shard], true),
-                        response -> startOffsets[shard] =
-                                Math.max(startOffsets[shard], ((Response.EventPage) response).nextOffset()));
+                        response -> recordStart(shard, (Response.EventPage) response));
             }
         });
+    }
+
+    private void recordStart(int shard, Response.EventPage page) {
+        startOffsets[shard] = Math.max(startOffsets[shard], page.nextOffset());
+        startChecksums[shard] = page.checksum();
     }
 
     private void sendProbe(Request probe, Consumer<Response> onSuccess) {
@@ -100,22 +109,25 @@ final class EventStreamOpener {
             quota.releaseEventStream();
             return;
         }
-        long[] offsets = startsAtEnd ? endOffsets.clone() : startOffsets;
         if (follow) {
             Arrays.fill(endOffsets, EventStream.NO_END_OFFSET);
         }
-        new EventStream(context, request, quota, offsets, endOffsets).startStreaming();
+        new EventStream(context, request, quota, startOffsets, startChecksums, endOffsets).startStreaming();
     }
 
     private @Nullable ApiException findRefusal() {
         if (request.credential().isRevoked(context.gateway().settings())) {
             return ApiException.of(Credential.INVALID_TOKEN);
         }
-        if (failure == null
-                && hasCursor
-                && IntStream.range(0, endOffsets.length).anyMatch(shard -> startOffsets[shard] > endOffsets[shard])) {
+        if (failure != null || resumedCursor == null) {
+            return failure;
+        }
+        if (IntStream.range(0, endOffsets.length).anyMatch(shard -> startOffsets[shard] > endOffsets[shard])) {
             return Fields.createViolation(Field.CURSOR, "is ahead of the history");
         }
-        return failure;
+        return resumedCursor.hasDivergedFrom(EventCursor.create(startOffsets, startChecksums))
+                ? Fields.createViolation(
+                        Field.CURSOR, "covers writes that a forced recovery lost; use an earlier cursor or none")
+                : null;
     }
 }

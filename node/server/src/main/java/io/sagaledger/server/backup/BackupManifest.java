@@ -1,5 +1,6 @@
 package io.sagaledger.server.backup;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.core.JacksonException;
@@ -9,6 +10,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sagaledger.replica.ShardExport;
 import io.sagaledger.replica.machine.Sharding;
+import io.sagaledger.server.config.CarriedSettings;
 import io.sagaledger.storage.backup.ShardArchive;
 import io.sagaledger.storage.file.LocalFileSystem;
 import io.sagaledger.storage.file.OwnerOnly;
@@ -30,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * The file that completes a backup. It is written last, once all other files are durable and verified.
  *
  * @param startedAt an RFC 3339 time; the backup has every write acknowledged before it
- * @param configuration the {@link io.sagaledger.server.config.CarriedSettings} of one node; null in format 1
+ * @param configuration the {@link CarriedSettings} of one node; null in format 1
  * @param files by name
  */
 public record BackupManifest(
@@ -82,6 +84,11 @@ public record BackupManifest(
         } catch (JacksonException error) {
             throw new IOException("backup file=%s is damaged: %s".formatted(file, error.getOriginalMessage()), error);
         }
+    }
+
+    @JsonIgnore
+    public CarriedSettings getCarriedSettings() {
+        return configuration == null ? CarriedSettings.createEmpty() : new CarriedSettings(configuration);
     }
 
     public void writeTo(Path directory) throws IOException {

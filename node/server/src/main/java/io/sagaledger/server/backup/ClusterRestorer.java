@@ -1,11 +1,12 @@
 package io.sagaledger.server.backup;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.engine.SagaConfig;
 import io.sagaledger.engine.runtime.RestoredState;
 import io.sagaledger.gateway.HistoryOrigin.RestorePoint;
+import io.sagaledger.model.Retention;
+import io.sagaledger.model.Settings;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.replica.machine.Sharding;
 import io.sagaledger.server.config.CarriedSettings;
@@ -35,6 +36,7 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
     private final Sharding sharding;
     private final long epoch;
     private final long settingsVersion;
+    private final Retention retention;
     private final List<Long> historyEndOffsets = new ArrayList<>();
 
     /** Verifies the whole backup, and that {@code now} is not before it. */
@@ -46,22 +48,32 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
         // Approval endpoints ignore low epochs, and the backup cannot tell which were used after it, by its own cluster
         // or by earlier restores. No epoch grows as fast as this function of time.
         epoch = Duration.between(EPOCH_ORIGIN, now).dividedBy(EPOCH_INTERVAL);
+        long oldestFileAgeMillis = 0;
         for (int shard = 0; shard < sharding.getGroupCount(); shard++) {
             try (ShardArchive archive = openArchive(shard)) {
                 checkClock(now, archive.getPosition());
                 historyEndOffsets.add(archive.getHistoryEndOffset());
+                oldestFileAgeMillis = Math.max(oldestFileAgeMillis, archive.getOldestFileAgeMillis());
             }
         }
         try (ShardArchive archive = openArchive(sharding.getControlShard())) {
-            settingsVersion = decodeState(archive, sharding.getControlShard())
+            Settings settings = decodeState(archive, sharding.getControlShard())
                     .getMachine()
-                    .getSettings()
-                    .version();
+                    .getSettings();
+            settingsVersion = settings.version();
+            // Everything in the backup counts as written now, so its age deletes no record and frees no key.
+            retention = RestoredRetention.findSourceRetention(
+                            manifest, settings.retention(), Duration.ofMillis(oldestFileAgeMillis))
+                    .withStartMillis(now.toEpochMilli());
         }
     }
 
     public BackupManifest getManifest() {
         return manifest;
+    }
+
+    public Retention getRetention() {
+        return retention;
     }
 
     /** Returns the number that all epochs of the new cluster exceed. */
@@ -81,8 +93,7 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
 
     @Override
     public CarriedSettings getCarriedSettings() {
-        ObjectNode configuration = manifest.configuration();
-        return configuration == null ? CarriedSettings.createEmpty() : new CarriedSettings(configuration);
+        return manifest.getCarriedSettings();
     }
 
     @Override
@@ -99,6 +110,7 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
         try (ShardArchive archive = openArchive(shard)) {
             RestoredState state = decodeState(archive, shard);
             state.getMachine().discardProperties(settingsVersion);
+            state.getMachine().replaceRetention(retention);
             LogPosition cut = archive.getPosition();
             archive.writeReplica(
                     fileSystem, clusterId, new LogPosition(cut.index(), epoch, cut.timeMillis()), state.takeSnapshot());

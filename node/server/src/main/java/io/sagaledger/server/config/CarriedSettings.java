@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of a configuration file that a backup records. A restore applies every one that does not describe the source
@@ -42,6 +43,12 @@ public record CarriedSettings(ObjectNode values) {
 
     public int getWorkerCount() {
         return values.path(WORKER_THREADS).asInt(ClusterIdentity.DEFAULT_WORKERS);
+    }
+
+    public @Nullable Integer getRetentionHours() {
+        return values.has(ConfigLoader.RETENTION_HOURS)
+                ? values.path(ConfigLoader.RETENTION_HOURS).asInt()
+                : null;
     }
 
     /** Returns, as YAML lines, the settings that name paths, files or addresses of the source cluster's hosts. */

@@ -1,5 +1,6 @@
 package io.sagaledger.server.config;
 
+import java.time.Duration;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -9,8 +10,8 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.gateway.GatewayLimits;
 import io.sagaledger.gateway.HistoryOrigin.RestorePoint;
+import io.sagaledger.model.Retention;
 import io.sagaledger.replica.HostConfig;
-import io.sagaledger.storage.StorageConfig;
 import io.sagaledger.storage.file.MappedWitness;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -18,7 +19,6 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -32,6 +32,7 @@ import org.yaml.snakeyaml.error.MarkedYAMLException;
 /** Reads and validates the configuration file. The keys are documented in docs/configuration.md. */
 public final class ConfigLoader {
     static final String DATA_DIRECTORY = "data";
+    static final String RETENTION_HOURS = "retention_hours";
 
     private static final ObjectMapper YAML = YAMLMapper.builder()
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
@@ -99,7 +100,6 @@ public final class ConfigLoader {
         Path configuredDataDirectory = nodeDirectory.resolve(root.getString("data_directory", DATA_DIRECTORY));
         boolean usesTls =
                 root.hasKey("tls") ? !root.isFalse("tls") : !nodes.stream().allMatch(NodeAddress::isLoopback);
-        int minRetentionHours = (int) TimeUnit.MILLISECONDS.toHours(StorageConfig.MIN_RETENTION_MILLIS);
         return new NodeConfig(
                 cluster,
                 root.hasKey("restored_from")
@@ -112,8 +112,9 @@ public final class ConfigLoader {
                         .toAbsolutePath(),
                 nodeDirectory.resolve(root.getString("witness_directory", MappedWitness.DEFAULT_DIRECTORY.toString())),
                 nodeDirectory.resolve(root.getString("disk_witness_directory", ".")),
-                TimeUnit.HOURS.toMillis(
-                        root.getInt("retention_hours", minRetentionHours, Integer.MAX_VALUE, minRetentionHours)),
+                root.hasKey(RETENTION_HOURS)
+                        ? root.getInt(RETENTION_HOURS, Retention.DEFAULT.keyHours(), Integer.MAX_VALUE)
+                        : null,
                 Duration.ofSeconds(root.getInt(
                         "rereplication_delay_s", 0, Integer.MAX_VALUE, DEFAULT_REREPLICATION_DELAY_SECONDS)),
                 root.hasKey("peer_proxy") ? parseProxy(root) : null,

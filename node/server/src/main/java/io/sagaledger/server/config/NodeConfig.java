@@ -24,7 +24,7 @@ public record NodeConfig(
         Path dataDirectory,
         Path witnessDirectory,
         Path diskWitnessDirectory,
-        long retentionMillis,
+        @Nullable Integer retentionHours,
         Duration rereplicationDelay,
         @Nullable InetSocketAddress peerProxy,
         boolean peerProxyWithinSite,

@@ -23,6 +23,7 @@ import io.sagaledger.storage.history.SegmentFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 
 /** The files of one shard in a backup. Their checksums are those of the source cluster, so they cover the whole copy. */
 public final class ShardArchive implements Closeable {
@@ -67,6 +68,15 @@ public final class ShardArchive implements Closeable {
 
     public long getHistoryEndOffset() {
         return checkpoint.metadata().history().endOffset();
+    }
+
+    /** Returns the time from the end of the oldest complete history file to the cut, or 0 if there is no such file. */
+    public long getOldestFileAgeMillis() {
+        List<HistoryState.SegmentEnd> segmentEnds =
+                checkpoint.metadata().history().segmentEnds();
+        return segmentEnds.isEmpty()
+                ? 0
+                : getPosition().timeMillis() - segmentEnds.getFirst().timeMillis();
     }
 
     public <T> T restoreState(ShardStore.Restorer<T> restorer) {

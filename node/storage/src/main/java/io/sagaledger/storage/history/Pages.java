@@ -15,7 +15,7 @@ public final class Pages {
     public static final int PAYLOAD_BYTES = PAGE_BYTES - Short.BYTES - Checksums.BYTES;
 
     /** Offset 0 is reserved, so that callers can use it for "no record". */
-    static final long FIRST_RECORD_OFFSET = 1;
+    public static final long FIRST_RECORD_OFFSET = 1;
 
     private static final VarHandle SHORT = MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.LITTLE_ENDIAN);
 

@@ -119,7 +119,8 @@ public final class RecordCursor {
         }
     }
 
-    private byte[] copyRange(long startOffset, long endOffset) {
+    /** Returns retained bytes of the record stream, without moving the cursor. */
+    public byte[] copyRange(long startOffset, long endOffset) {
         byte[] copy = new byte[Math.toIntExact(endOffset - startOffset)];
         int copiedBytes = 0;
         while (copiedBytes < copy.length) {

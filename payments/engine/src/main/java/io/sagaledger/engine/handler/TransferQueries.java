@@ -86,9 +86,13 @@ final class TransferQueries {
 
     ApplyResult listEvents(Caller caller, ListEvents request) {
         long endOffset = history.getNextOffset();
-        if (request.offset() == ListEvents.END_OF_HISTORY || request.offset() >= endOffset) {
-            // A cursor from a replica that is further ahead must not move backwards.
-            return new ApplyResult.Ready(new Response.EventPage(List.of(), Math.max(request.offset(), endOffset)));
+        if (request.offset() == ListEvents.END_OF_HISTORY) {
+            return listEvents(caller, new ListEvents(request.shard(), endOffset, 0, request.confirmed()));
+        }
+        // A cursor from a replica that is further ahead must not move backwards, and a poll at the end needs no
+        // checksum.
+        if (request.offset() > endOffset || (request.offset() == endOffset && request.limit() > 0)) {
+            return new ApplyResult.Ready(new Response.EventPage(List.of(), request.offset()));
         }
         if (request.offset() < 0) {
             return new ApplyResult.Ready(Problems.createInvalidCursor(request.offset()));

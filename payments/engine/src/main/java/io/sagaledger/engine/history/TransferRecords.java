@@ -91,7 +91,8 @@ public final class TransferRecords {
                     scan.records().stream()
                             .map(record -> readTransfer(request.shard(), record).toResponse())
                             .toList(),
-                    scan.nextOffset());
+                    scan.nextOffset(),
+                    history.computeChecksumBefore(scan.nextOffset()));
         } catch (MalformedDataException exception) {
             return Problems.createInvalidCursor(request.offset());
         }

@@ -188,12 +188,7 @@ public final class NodeProcess {
 
     private NodeStorage openStorage(long bootNonce) throws IOException {
         long delayNanos = context.config().delays().diskNanos();
-        var config = new StorageConfig(
-                ClusterContext.CLUSTER_ID,
-                node.getId(),
-                bootNonce,
-                StorageConfig.MIN_RETENTION_MILLIS,
-                StorageSizes.SMALL);
+        var config = new StorageConfig(ClusterContext.CLUSTER_ID, node.getId(), bootNonce, StorageSizes.SMALL);
         var ports = new StoragePorts(
                 node.getDisk().mount(tasks::isAlive),
                 node.getWitness(),

@@ -14,10 +14,14 @@ import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Makes a node's configured retention the replicated one, unless that is already set. */
-public record AdoptRetention(Retention retention) implements Request.SettingsWrite {
+/**
+ * Applies a node's {@code retention_hours} unless the operator has set the retention. It never shortens a period, so the longest
+ * value of any node wins.
+ */
+public record AdoptRetention(int retentionHours) implements Request.SettingsWrite {
     public static final OperationSpec<AdoptRetention> SPEC = new OperationSpec<>(
             32,
             AdoptRetention.class,
@@ -30,19 +34,26 @@ public record AdoptRetention(Retention retention) implements Request.SettingsWri
 
     @Override
     public Response.@Nullable Problem findProblem(Settings settings, Map<Integer, Integer> issuedTokens) {
-        return settings.retention() == null
-                ? null
-                : new Response.Problem(ErrorCode.CONFLICT, "the retention is already set to " + settings.retention());
+        return mergeRetention(settings).equals(settings.retention())
+                ? new Response.Problem(
+                        ErrorCode.CONFLICT,
+                        "retentionHours=%d does not change %s".formatted(retentionHours, settings.retention()))
+                : null;
     }
 
     @Override
     public Settings applyTo(Settings settings) {
-        return settings.withRetention(retention);
+        return settings.withRetention(mergeRetention(settings));
     }
 
     @Override
     public Settings selectExcerpt(Settings settings) {
-        return settings.createEmptyExcerpt().withRetention(retention);
+        return settings.createEmptyExcerpt().withRetention(settings.retention());
+    }
+
+    private Retention mergeRetention(Settings settings) {
+        Retention current = Objects.requireNonNullElse(settings.retention(), Retention.createDefault(retentionHours));
+        return current.setByOperator() ? current : current.extendPeriods(retentionHours);
     }
 
     @Override
@@ -52,10 +63,10 @@ public record AdoptRetention(Retention retention) implements Request.SettingsWri
 
     @Override
     public void writeFields(ByteWriter writer) {
-        retention.writeTo(writer);
+        writer.writeVarLong(retentionHours);
     }
 
     private static AdoptRetention readFields(ByteReader reader) {
-        return new AdoptRetention(Retention.readFrom(reader));
+        return new AdoptRetention(reader.readVarInt());
     }
 }

@@ -27,8 +27,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param keyHours 0 leaves the period, as does {@code localHistoryHours} 0
  * @param historyHours null for ever
+ * @param unsetRetention supplies the periods that this write leaves, if no retention is replicated yet
  */
-public record PutRetention(int keyHours, int localHistoryHours, Patch<Integer> historyHours)
+public record PutRetention(int keyHours, int localHistoryHours, Patch<Integer> historyHours, Retention unsetRetention)
         implements Request.SettingsWrite {
     public static final OperationSpec<PutRetention> SPEC = new OperationSpec<>(
             31,
@@ -48,6 +49,10 @@ public record PutRetention(int keyHours, int localHistoryHours, Patch<Integer> h
 
     private static final int MAX_HOURS = Integer.MAX_VALUE;
 
+    public PutRetention(int keyHours, int localHistoryHours, Patch<Integer> historyHours) {
+        this(keyHours, localHistoryHours, historyHours, Retention.DEFAULT);
+    }
+
     private static void executeRoute(RequestFields fields, RouteCall call) {
         if (fields.hasValue(Field.ARCHIVE_URL)) {
             throw fields.createInvalidField(Field.ARCHIVE_URL, "must be null, because this version has no archive");
@@ -59,7 +64,20 @@ public record PutRetention(int keyHours, int localHistoryHours, Patch<Integer> h
                         Field.HISTORY_DAYS,
                         () -> Retention.HOURS_PER_DAY
                                 * (int) fields.getInteger(Field.HISTORY_DAYS, 1, MAX_HOURS / Retention.HOURS_PER_DAY)));
-        call.submitSettingsRequest(request, GetRetention::createView);
+        // Just after an upgrade, the periods that apply can come from a retention_hours that is not adopted yet.
+        call.submitRequest(call.getPrincipal(), new GetRetention(true), response -> {
+            if (response instanceof Response.SettingsExcerpt(Settings excerpt)) {
+                call.submitSettingsRequest(
+                        request.withUnsetRetention(Objects.requireNonNull(excerpt.retention())),
+                        GetRetention::createView);
+            } else {
+                call.sendView(response);
+            }
+        });
+    }
+
+    private PutRetention withUnsetRetention(Retention retention) {
+        return new PutRetention(keyHours, localHistoryHours, historyHours, retention);
     }
 
     @Override
@@ -88,12 +106,13 @@ public record PutRetention(int keyHours, int localHistoryHours, Patch<Integer> h
     }
 
     private Retention mergeRetention(Settings settings) {
-        Retention current = Objects.requireNonNullElse(settings.retention(), Retention.DEFAULT);
+        Retention current = Objects.requireNonNullElse(settings.retention(), unsetRetention);
         return new Retention(
                 keyHours == 0 ? current.keyHours() : keyHours,
                 localHistoryHours == 0 ? current.localHistoryHours() : localHistoryHours,
                 Objects.requireNonNullElse(historyHours.applyTo(current.historyHours()), Retention.FOREVER),
-                current.startMillis());
+                current.startMillis(),
+                true);
     }
 
     @Override
@@ -106,10 +125,14 @@ public record PutRetention(int keyHours, int localHistoryHours, Patch<Integer> h
         writer.writeVarLong(keyHours);
         writer.writeVarLong(localHistoryHours);
         historyHours.writeTo(writer, (value, target) -> target.writeVarLong(value));
+        unsetRetention.writeTo(writer);
     }
 
     private static PutRetention readFields(ByteReader reader) {
         return new PutRetention(
-                reader.readVarInt(), reader.readVarInt(), Patch.readFrom(reader, ByteReader::readVarInt));
+                reader.readVarInt(),
+                reader.readVarInt(),
+                Patch.readFrom(reader, ByteReader::readVarInt),
+                Retention.readFrom(reader));
     }
 }
