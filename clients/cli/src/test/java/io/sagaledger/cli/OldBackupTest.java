@@ -32,20 +32,25 @@ class OldBackupTest {
             retention = operator.getResult("PUT /v1/retention", null, "{'key_hours':30,'history_days':2}");
             operator.getResult("POST /v1/accounts", null, "{'id':1,'currency':'EUR'}");
             original = depositFunds(operator);
-            assertThat(Main.executeCommand("backup", "--cluster=" + source.getDirectory(), "--output=" + backupDirectory))
+            assertThat(Main.executeCommand(
+                            "backup", "--cluster=" + source.getDirectory(), "--output=" + backupDirectory))
                     .isZero();
         }
 
-        try (LocalCluster restored = LocalCluster.createFromBackup(directory.resolve("restored"), OPTIONS, backupDirectory)) {
+        try (LocalCluster restored =
+                LocalCluster.createFromBackup(directory.resolve("restored"), OPTIONS, backupDirectory)) {
             ApiCaller operator = startCluster(restored, Duration.ofHours(29));
             assertThat(operator.readJson("/v1/retention")).isEqualTo(retention);
             assertThat(depositFunds(operator)).isEqualTo(original);
 
             restored.setClockOffset(SITES, Duration.ofHours(31));
-            await().atMost(Duration.ofMinutes(1)).until(() -> !depositFunds(operator).equals(original));
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> !depositFunds(operator).equals(original));
         }
         Instant now = Instant.now();
-        assertThat(new ClusterRestorer(backupDirectory, now).getRetention().getHistoryCutoffMillis(now.plus(Duration.ofDays(2)).toEpochMilli()))
+        assertThat(new ClusterRestorer(backupDirectory, now)
+                        .getRetention()
+                        .getHistoryCutoffMillis(now.plus(Duration.ofDays(2)).toEpochMilli()))
                 .isEqualTo(Long.MIN_VALUE);
     }
 
@@ -53,7 +58,9 @@ class OldBackupTest {
         cluster.enableClockOffsets();
         cluster.setClockOffset(SITES, clockOffset);
         cluster.startNodes();
-        return new ApiCaller(List.of(cluster.getNodes().getFirst().url()), cluster.readClusterFile().getOperatorToken());
+        return new ApiCaller(
+                List.of(cluster.getNodes().getFirst().url()),
+                cluster.readClusterFile().getOperatorToken());
     }
 
     private static JsonNode depositFunds(ApiCaller operator) throws Exception {

@@ -26,7 +26,8 @@ class RetentionAdoptionTest {
 
             Files.writeString(configFile, Files.readString(configFile) + "retention_hours: 720\n");
             restartNode(cluster, 4);
-            cluster.waitUntil(() -> cluster.callApi(0, "GET", PATH, "").get("key_hours").asInt() != 24);
+            cluster.waitUntil(
+                    () -> cluster.callApi(0, "GET", PATH, "").get("key_hours").asInt() != 24);
             assertPeriods(cluster.callApi(0, "GET", PATH, ""), "720", "30");
 
             assertPeriods(cluster.callApi(1, "PUT", PATH, "{'key_hours':48}"), "48", "30");

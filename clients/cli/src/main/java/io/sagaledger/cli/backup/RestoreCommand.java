@@ -27,14 +27,16 @@ public final class RestoreCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, GeneralSecurityException {
-        ClusterRestorer restorer = new ClusterRestorer(backupDirectory, Instant.ofEpochMilli(System.currentTimeMillis()));
+        ClusterRestorer restorer =
+                new ClusterRestorer(backupDirectory, Instant.ofEpochMilli(System.currentTimeMillis()));
         BackupManifest manifest = restorer.getManifest();
         System.out.printf(
                 "Verified the backup of cluster %s from %s. Epochs continue above %d.%n",
                 manifest.clusterId(), manifest.startedAt(), restorer.getEpoch());
         if (manifest.configuration() == null) {
-            System.out.printf("This backup does not record the configuration, so history is kept for ever and keys for %d hours.%n"
-                    + "Set the old periods with PUT /v1/retention, and copy limits and tuning from the old configuration file.%n",
+            System.out.printf(
+                    "This backup does not record the configuration, so history is kept for ever and keys for %d hours.%n"
+                            + "Set the old periods with PUT /v1/retention, and copy limits and tuning from the old configuration file.%n",
                     restorer.getRetention().keyHours());
         }
         restorer.getCarriedSettings()

@@ -1,12 +1,12 @@
 package io.sagaledger.cli.level1;
 
-import org.junit.jupiter.api.Order;
-import java.time.Instant;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.devcluster.LocalCluster;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
 /** Restores a backup that was taken under load. */

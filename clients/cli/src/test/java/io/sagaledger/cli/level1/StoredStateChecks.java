@@ -306,17 +306,25 @@ abstract class StoredStateChecks {
 
     /** Moves all clocks to {@code time}, and checks that the stored keys still return their transfers. No test may follow. */
     void assertRemembersKeysAt(Instant time) throws Exception {
-        cluster.setClockOffset(cluster.getNodes().stream().map(ClusterFile.Node::id).toList(), Duration.between(Instant.now(), time));
-        api.fetchJson(ApiRequest.createWrite(OPERATOR, "POST", "/v1/accounts", null, "{'id':987654321,'currency':'EUR'}"));
+        cluster.setClockOffset(
+                cluster.getNodes().stream().map(ClusterFile.Node::id).toList(), Duration.between(Instant.now(), time));
+        api.fetchJson(
+                ApiRequest.createWrite(OPERATOR, "POST", "/v1/accounts", null, "{'id':987654321,'currency':'EUR'}"));
         await().atMost(CONVERGENCE_TIMEOUT).until(() -> {
             JsonNode deposit = api.fetchJson(ApiRequest.createWrite(
-                    OPERATOR, "POST", "/v1/accounts/987654321/deposits", UUID.randomUUID().toString(), "{'amount':1}"));
+                    OPERATOR,
+                    "POST",
+                    "/v1/accounts/987654321/deposits",
+                    UUID.randomUUID().toString(),
+                    "{'amount':1}"));
             return Instant.parse(deposit.at("/steps/0/time").asText()).isAfter(time);
         });
         assertThat(expectations.concurrentTransfers())
                 .filteredOn(transfer -> transfer.acknowledgedId() != null)
                 .isNotEmpty()
-                .allSatisfy(transfer -> assertThat(api.fetchJson(transfer.request()).get("id").asText()).isEqualTo(transfer.acknowledgedId()));
+                .allSatisfy(transfer -> assertThat(
+                                api.fetchJson(transfer.request()).get("id").asText())
+                        .isEqualTo(transfer.acknowledgedId()));
     }
 
     Expectations readExpectations(String fileName) throws IOException {
