@@ -59,7 +59,7 @@ final class BatchOpener implements ExchangeListener {
         long maxLineBytes = context.gateway().config().limits().maxLineBytes();
         long lineBytes = lengthKnown ? Math.min(maxLineBytes, head.contentLength()) : maxLineBytes;
         if (!memory.tryRetainBytes(BatchStream.estimateBufferBytes(lineBytes))) {
-            throw MemoryWaiter.MEMORY_EXHAUSTED;
+            throw MemoryWaiter.createRefusal();
         }
         if (buffered) {
             exchange.setCloseAction(memoryWaiter::cancelRetry);
@@ -67,7 +67,7 @@ final class BatchOpener implements ExchangeListener {
         } else if (exchange.tryReserveInputWindow() && hasRoomForLines(0)) {
             new BatchStream(context, request, includeSteps, body).startStreaming();
         } else {
-            throw MemoryWaiter.MEMORY_EXHAUSTED;
+            throw MemoryWaiter.createRefusal();
         }
     }
 
@@ -76,6 +76,7 @@ final class BatchOpener implements ExchangeListener {
             exchange.enlargeInputWindow();
             exchange.setListener(this);
         } else {
+            exchange.suspendIdleTimeout();
             memoryWaiter.scheduleRetry();
         }
     }
@@ -87,7 +88,7 @@ final class BatchOpener implements ExchangeListener {
             context.responder().sendResult(exchange, createSizeViolation());
         } else if (contentBytes > reservedContentBytes && !tryReserveContent(contentBytes)) {
             // Partly buffered batches that waited for each other's memory would wait for ever.
-            context.responder().sendResult(exchange, MemoryWaiter.MEMORY_EXHAUSTED);
+            context.responder().sendResult(exchange, MemoryWaiter.createRefusal());
         } else {
             body.addContent(content);
         }

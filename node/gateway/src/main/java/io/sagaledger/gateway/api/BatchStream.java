@@ -172,8 +172,8 @@ final class BatchStream implements ExchangeListener {
         }
         try {
             return tryStartOperation(splitter.getLineBytes(), splitter.getLineLength());
-        } catch (ApiException problem) {
-            sendResult(lineCount++, problem);
+        } catch (RuntimeException exception) {
+            sendResult(lineCount++, Responder.describeFailure(exception));
             return true;
         }
     }

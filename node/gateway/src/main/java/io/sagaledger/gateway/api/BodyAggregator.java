@@ -47,7 +47,7 @@ final class BodyAggregator implements ExchangeListener {
         if (bodyLength + contentLength > body.length) {
             int capacity = Math.clamp(2L * body.length, bodyLength + contentLength, maxBodyBytes);
             if (!exchange.getMemory().tryRetainBytes(capacity - body.length)) {
-                context.responder().sendResult(exchange, MemoryWaiter.MEMORY_EXHAUSTED);
+                context.responder().sendResult(exchange, MemoryWaiter.createRefusal());
                 return;
             }
             body = Arrays.copyOf(body, capacity);

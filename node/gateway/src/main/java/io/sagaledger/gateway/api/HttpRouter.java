@@ -86,7 +86,7 @@ public final class HttpRouter implements RequestHandler {
 
     @Override
     public void onMemoryExhausted(Exchange exchange) {
-        responder.sendResult(exchange, MemoryWaiter.MEMORY_EXHAUSTED);
+        responder.sendResult(exchange, MemoryWaiter.createRefusal());
     }
 
     @Override
@@ -117,7 +117,7 @@ public final class HttpRouter implements RequestHandler {
                             .getMemory()
                             .tryAssignParticipant(
                                     request.credential().principal().participantId())) {
-                throw MemoryWaiter.MEMORY_EXHAUSTED;
+                throw MemoryWaiter.createRefusal();
             }
             route.endpoint().accept(request);
         } catch (RuntimeException exception) {

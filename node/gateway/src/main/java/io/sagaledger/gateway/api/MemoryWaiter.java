@@ -9,11 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Retries work that found no room in the memory budget. It polls, because any thread may release the memory. */
 final class MemoryWaiter {
-    /** The answer to a request that cannot wait. */
-    static final ApiException MEMORY_EXHAUSTED = ApiException.of(
-            ErrorCode.OVERLOADED,
-            "the caller's requests and unread results exceed its share of this node's memory. The request had no effect.");
-
     private static final long MIN_DELAY_MILLIS = 2;
     private static final long MAX_DELAY_MILLIS = 200;
 
@@ -25,6 +20,13 @@ final class MemoryWaiter {
     MemoryWaiter(EventExecutor eventLoop, Runnable retryAction) {
         this.eventLoop = eventLoop;
         this.retryAction = retryAction;
+    }
+
+    /** Returns the answer to a request that cannot wait. */
+    static ApiException createRefusal() {
+        return ApiException.of(
+                ErrorCode.OVERLOADED,
+                "the caller's requests and unread results exceed its share of this node's memory; the request had no effect");
     }
 
     /** Runs the action once, after a delay that doubles until {@link #resetDelay}. */

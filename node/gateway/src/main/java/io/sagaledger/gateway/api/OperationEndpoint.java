@@ -42,7 +42,7 @@ final class OperationEndpoint {
         Exchange exchange = request.exchange();
         RequestMemory memory = exchange.getMemory();
         if (!memory.tryRetainBytes(ResultSize.estimateBytes(operation, fields, bodyLength, true))) {
-            throw MemoryWaiter.MEMORY_EXHAUSTED;
+            throw MemoryWaiter.createRefusal();
         }
         // The operation keeps the request reachable, even if the client disconnects.
         long operationBytes = memory.takeRetainedBytes();

@@ -77,13 +77,16 @@ final class Responder {
                 new ResponseHead(200, reply.contentType(), headers), Unpooled.wrappedBuffer(reply.body()));
     }
 
-    /** Sends an {@link ApiException} as it is, and any other failure as a 500. */
     void sendFailure(Exchange exchange, Throwable failure) {
+        sendResult(exchange, describeFailure(failure));
+    }
+
+    /** Returns an {@link ApiException} as it is, and logs any other failure and returns a 500. */
+    static ApiException describeFailure(Throwable failure) {
         if ((failure instanceof CompletionException ? failure.getCause() : failure) instanceof ApiException problem) {
-            sendResult(exchange, problem);
-        } else {
-            LOGGER.error("Cannot process a request", failure);
-            sendResult(exchange, ApiException.ofInternalError());
+            return problem;
         }
+        LOGGER.error("Cannot process a request", failure);
+        return ApiException.ofInternalError();
     }
 }
