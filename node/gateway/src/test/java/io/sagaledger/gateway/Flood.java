@@ -121,13 +121,13 @@ enum Flood {
         int excess = value.length() - 127;
         String valueLength = excess < 0
                 ? Character.toString(value.length())
-                : "\177" + (char) (excess & 127 | 128) + (char) (excess >> 7);
+                : "\177" + (char) ((excess & 127) | 128) + (char) (excess >> 7);
         return "\0" + (char) name.length() + name + valueLength + value;
     }
 
     private static String formatFrame(byte type, int flags, int streamId, String payload) {
         ByteBuffer header = ByteBuffer.allocate(9)
-                .putInt(payload.length() << 8 | type)
+                .putInt((payload.length() << 8) | type)
                 .put((byte) flags)
                 .putInt(streamId);
         return new String(header.array(), StandardCharsets.ISO_8859_1) + payload;
