@@ -17,7 +17,7 @@ itself is not measured.
 | Single and batch | Both fill `Fields` and go through `OperationExecutor` | Two sets of validation rules would diverge |
 | HTTP/2 | A frame listener behind the `Exchange` class, with 16,384 streams | Netty's multiplex handler creates a channel and a pipeline per request. The usual 100 streams allow 400 requests/s per connection at 250 ms |
 | Results | One queue per event loop. The first result wakes the loop; while results keep arriving, it drains every 1 ms | A task per result costs a wakeup and a socket write each |
-| Backpressure | A batch stops reading at 200,000 outstanding lines or 64 MiB unsent | Netty's 64 KiB write watermark would deadlock a client that sends its whole batch before it reads |
+| Backpressure | A batch stops reading at 200,000 outstanding lines or when its share of the [memory budget](memory-budget.md) is full | Netty's 64 KiB write watermark would deadlock a client that sends its whole batch before it reads |
 | Fair share | A caller may have as many operations outstanding as remain free | A fixed share per participant wastes capacity when one participant sends most of the traffic |
 | Unknown token | Rejected after a confirmed settings read that starts after the request arrives | Joining a read in flight can miss a token created just before the request |
 | Payee's rights | The gateway reads the payee account and caches its participant, which never changes | The payer's shard learns that participant only with the credit |

@@ -269,7 +269,8 @@ paths:
       tags: [streams]
       summary: Execute a stream of operations
       description: >-
-        Full duplex. The schemas describe one line. Lines run concurrently and succeed or fail separately. If the
+        Starts when the body is complete if it has a Content-Length or passed a proxy; otherwise, or with the header
+        `Incremental: ?1`, it is full duplex. The schemas describe one line. Lines run concurrently and succeed or fail separately. If the
         response ends early, a line without a result has an unknown outcome.
       parameters:
         - {name: steps, in: query, description: Include the steps of transfers., schema: {type: boolean, default: false}}

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.handler.codec.http.HttpMethod;
 import io.sagaledger.memory.MemoryBudget;
-import io.sagaledger.model.Request;
+import io.sagaledger.model.operation.transfer.ListEvents;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.util.concurrent.TimeUnit;
@@ -91,7 +91,7 @@ class MemoryLimitTest extends GatewayTestBase {
         DuplexClient events = openStream(false, FakeBackend.PAYER_TOKEN, HttpMethod.GET, "/v1/events?follow=false");
         assertThat(events.readLine().has("cursor")).isTrue();
         assertThat(backend.requests)
-                .noneMatch(request -> request instanceof Request.ListEvents list && list.limit() > 1);
+                .noneMatch(request -> request instanceof ListEvents list && list.limit() > 1);
 
         otherWork.releaseBytes(3_700 << 10);
 
