@@ -90,8 +90,7 @@ class MemoryLimitTest extends GatewayTestBase {
         otherWork.forceReserve(3_700 << 10);
         DuplexClient events = openStream(false, FakeBackend.PAYER_TOKEN, HttpMethod.GET, "/v1/events?follow=false");
         assertThat(events.readLine().has("cursor")).isTrue();
-        assertThat(backend.requests)
-                .noneMatch(request -> request instanceof ListEvents list && list.limit() > 1);
+        assertThat(backend.requests).noneMatch(request -> request instanceof ListEvents list && list.limit() > 1);
 
         otherWork.releaseBytes(3_700 << 10);
 
