@@ -1076,6 +1076,7 @@ components:
             - sweep_fees
             - get_retention
             - put_retention
+            - put_participant
         id: {oneOf: [{$ref: '#/components/schemas/AccountId'}, {type: string}]}
         key: {$ref: '#/components/schemas/Key'}
         payer: {$ref: '#/components/schemas/AccountId'}
@@ -1095,6 +1096,8 @@ components:
         approved: {type: boolean}
         epoch: {type: integer, format: int64}
         account: {$ref: '#/components/schemas/AccountId'}
+        name: {$ref: '#/components/schemas/ParticipantName'}
+        approval_url: {type: string, nullable: true}
         key_hours: {type: integer}
         local_history_hours: {type: integer}
         history_days: {type: integer, nullable: true}
@@ -1122,6 +1125,7 @@ components:
         - $ref: '#/components/schemas/HoldPage'
         - $ref: '#/components/schemas/AccruedFees'
         - $ref: '#/components/schemas/Retention'
+        - $ref: '#/components/schemas/Participant'
         - $ref: '#/components/schemas/Problem'
     EventLine:
       type: object

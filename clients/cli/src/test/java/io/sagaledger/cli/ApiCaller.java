@@ -13,8 +13,8 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Sends requests to {@code urls} in round-robin order. A route is a method and a path; {@code key} is null for no Idempotency-Key. */
-record ApiCaller(List<URI> urls, String token) {
-    static final Set<Integer> RETRYABLE_STATUSES = Set.of(429, 503, 504);
+public record ApiCaller(List<URI> urls, String token) {
+    public static final Set<Integer> RETRYABLE_STATUSES = Set.of(429, 503, 504);
 
     private static final ObjectMapper MAPPER = new ObjectMapper();
     private static final HttpClient HTTP_CLIENT =
@@ -27,7 +27,7 @@ record ApiCaller(List<URI> urls, String token) {
         return text.replace('\'', '"');
     }
 
-    JsonNode readJson(String path) throws Exception {
+    public JsonNode readJson(String path) throws Exception {
         return getResult("GET " + path, null, "");
     }
 
@@ -35,7 +35,7 @@ record ApiCaller(List<URI> urls, String token) {
         return getLines("GET /v1/events?follow=false&cursor=" + cursor, null, "");
     }
 
-    JsonNode getResult(String route, String key, String body) throws Exception {
+    public JsonNode getResult(String route, String key, String body) throws Exception {
         return getLines(route, key, body).getFirst();
     }
 
@@ -44,11 +44,11 @@ record ApiCaller(List<URI> urls, String token) {
     }
 
     /** Returns the first JSON value of a response with any status. */
-    JsonNode getBody(String route, String key, String body) throws Exception {
+    public JsonNode getBody(String route, String key, String body) throws Exception {
         return MAPPER.readTree(sendRequest(route, key, body).body());
     }
 
-    List<JsonNode> getLines(String route, String key, String body) throws Exception {
+    public List<JsonNode> getLines(String route, String key, String body) throws Exception {
         HttpResponse<String> response = sendRequest(route, key, body);
         assertThat(response.statusCode()).as("%s: %s", route, response.body()).isEqualTo(200);
         return MAPPER.readerFor(JsonNode.class)

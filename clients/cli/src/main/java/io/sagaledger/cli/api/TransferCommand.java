@@ -95,6 +95,24 @@ public final class TransferCommand {
                 transfer -> transfer.state() == Transfer.State.COMPENSATED);
     }
 
+    @Command(name = "verdict", description = "Resolve a pending approval.")
+    int submitVerdict(
+            @Mixin ApiInvocation api,
+            @Parameters(paramLabel = "ID") String id,
+            @Option(names = "--approved", paramLabel = "true|false", arity = "1", required = true) boolean approved,
+            @Option(
+                            names = "--epoch",
+                            paramLabel = "EPOCH",
+                            required = true,
+                            description = "That of the approval request.")
+                    long epoch)
+            throws IOException {
+        return api.runOperation(
+                client -> client.submitVerdict(id, approved, epoch),
+                ResultTables::formatTransfer,
+                transfer -> approved != (transfer.state() == Transfer.State.COMPENSATED));
+    }
+
     @Command(name = "refund", description = "Return money of a completed transfer.")
     int createRefund(@Mixin ApiInvocation api, @Parameters(paramLabel = "ID") String id, @Mixin KeyedAmount money)
             throws IOException {

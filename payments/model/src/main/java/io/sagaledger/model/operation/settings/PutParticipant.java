@@ -34,7 +34,7 @@ public record PutParticipant(String name, Patch<String> approvalUrl, String sign
             Idempotency.NONE,
             PutParticipant::readFields,
             List.of(new ApiRoute(
-                    null,
+                    "put_participant",
                     "PUT /v1/participants/{name}",
                     Field.toMask(Field.NAME),
                     Field.toMask(Field.APPROVAL_URL),
