@@ -69,14 +69,7 @@ public final class ByteReader {
         return readByte() != 0;
     }
 
-    public <E extends Enum<E>> E readEnum(E[] constants) {
-        int ordinal = readByte();
-        if (ordinal >= constants.length) {
-            throw new MalformedDataException(
-                    "ordinal=%d is not one of %s".formatted(ordinal, Arrays.toString(constants)));
-        }
-        return constants[ordinal];
-    }
+    
 
     public <T extends Coded> T readCode(CodeTable<T> table) {
         return table.get(readByte());
@@ -171,9 +164,7 @@ public final class ByteReader {
         return values;
     }
 
-    public <E extends Enum<E>> @Nullable E readNullableEnum(E[] constants) {
-        return readBoolean() ? readEnum(constants) : null;
-    }
+    
 
     public <T> @Nullable T readNullable(Function<ByteReader, T> decoder) {
         return readBoolean() ? decoder.apply(this) : null;

@@ -53,10 +53,7 @@ public final class ByteWriter {
         writeByte(value ? 1 : 0);
     }
 
-    /** Writes the ordinal, so the constants of an encoded enum may only be appended to. */
-    public void writeEnum(Enum<?> value) {
-        writeByte(value.ordinal());
-    }
+    
 
     public void writeCode(Coded value) {
         writeByte(value.getCode());
@@ -161,12 +158,7 @@ public final class ByteWriter {
         }
     }
 
-    public void writeNullableEnum(@Nullable Enum<?> value) {
-        writeBoolean(value != null);
-        if (value != null) {
-            writeEnum(value);
-        }
-    }
+    
 
     public <T> void writeNullable(@Nullable T value, BiConsumer<T, ByteWriter> encoder) {
         writeBoolean(value != null);

@@ -1,5 +1,8 @@
 package io.sagaledger.consensus;
 
+import io.sagaledger.codec.CodeTable;
+import io.sagaledger.codec.Coded;
+
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 
@@ -21,12 +24,19 @@ record ReplicaSummary(
         Health health,
         int connectedSiteCount) {
     /** What a replica is able to do. */
-    enum Health {
-        RECOVERING,
-        DISK_STALLED,
+    enum Health implements Coded { RECOVERING(0), DISK_STALLED(1),
         /** Votes and acknowledges, but is drained or lags in apply, so it leads only if no other replica can. */
-        VOTER,
-        ELIGIBLE;
+        VOTER(2), ELIGIBLE(3);
+
+static final CodeTable<Health> CODES = CodeTable.of(Health.class);
+
+private final int code;
+
+Health(int code) { this.code = code; }
+
+@Override
+public int getCode() { return code; }
+
 
         boolean canVote() {
             return this == VOTER || this == ELIGIBLE;
@@ -39,10 +49,10 @@ record ReplicaSummary(
                 Lineage.readFrom(reader),
                 Fields.readCounter(reader),
                 Incarnations.readFrom(reader),
-                reader.readEnum(Role.values()),
+                reader.readCode(Role.CODES),
                 reader.readBoolean(),
                 Fields.readCounter(reader),
-                reader.readEnum(Health.values()),
+                reader.readCode(Health.CODES),
                 reader.readByte());
     }
 
@@ -51,10 +61,10 @@ record ReplicaSummary(
         lineage.writeTo(writer);
         writer.writeVarLong(term);
         incarnations.writeTo(writer);
-        writer.writeEnum(role);
+        writer.writeCode(role);
         writer.writeBoolean(supportsLeader);
         writer.writeVarLong(releasedTerm);
-        writer.writeEnum(health);
+        writer.writeCode(health);
         writer.writeByte(connectedSiteCount);
     }
 }

@@ -26,11 +26,29 @@ class IdentityTest {
 
     @Test
     void refusesNewerFormat() {
-        byte[] content = node.disk.getContent(IdentityFile.FILE_NAME);
-        LittleEndian.putInt(content, 0, IdentityFile.FORMAT_VERSION + 1);
-        Checksums.putTrailer(0, content, 0, content.length);
-        assertThatThrownBy(node::restartProcess).hasMessageContaining("format version=2");
-    }
+setFormatVersion(IdentityFile.FORMAT_VERSION + 1);
+
+assertThatThrownBy(node::restartProcess).hasMessageContaining("format version=3");
+}
+
+@Test
+void raisesFormatVersionOfLevel1Directory() throws IOException {
+setFormatVersion(1);
+
+node.restartProcess();
+
+assertThat(node.diskState).isEqualTo(DiskState.INTACT);
+assertThat(getFormatVersion()).isEqualTo(2);
+}
+
+@Test
+void keepsFormatVersionOfForeignDirectory() {
+setFormatVersion(1);
+
+assertThatThrownBy(() -> openAs("other", 0)).hasMessageContaining("belongs to");
+
+assertThat(getFormatVersion()).isEqualTo(1);
+}
 
     @Test
     void refusesToFormatUsedDirectory() {
@@ -51,7 +69,15 @@ class IdentityTest {
         assertThat(openAs(TestCluster.CLUSTER_ID, 1).replayWal((_, _) -> {})).isEqualTo(DiskState.LOST);
     }
 
-    private NodeStorage openAs(String clusterId, int nodeId) throws IOException {
+    private int getFormatVersion() { return LittleEndian.getInt(node.disk.getContent(IdentityFile.FILE_NAME), 0); }
+
+private void setFormatVersion(int version) {
+byte[] content = node.disk.getContent(IdentityFile.FILE_NAME);
+LittleEndian.putInt(content, 0, version);
+Checksums.putTrailer(0, content, 0, content.length);
+}
+
+private NodeStorage openAs(String clusterId, int nodeId) throws IOException {
         return NodeStorage.open(StorageConfig.createDefault(clusterId, nodeId, 1), node.createPorts());
     }
 }

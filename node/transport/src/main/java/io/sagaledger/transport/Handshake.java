@@ -21,7 +21,7 @@ record Handshake(String clusterId, String sharedSettings, int sourceNode, int de
                 reader.readString(),
                 reader.readVarInt(),
                 reader.readVarInt(),
-                reader.readEnum(Lane.values()));
+                Lane.values()[reader.readByte()]);
     }
 
     byte[] encode() {
@@ -31,7 +31,7 @@ record Handshake(String clusterId, String sharedSettings, int sourceNode, int de
         writer.writeString(sharedSettings);
         writer.writeVarLong(sourceNode);
         writer.writeVarLong(destinationNode);
-        writer.writeEnum(lane);
+        writer.writeByte(lane.ordinal());
         return writer.toByteArray();
     }
 

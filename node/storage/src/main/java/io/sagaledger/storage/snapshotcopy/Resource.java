@@ -1,13 +1,25 @@
 package io.sagaledger.storage.snapshotcopy;
 
+import io.sagaledger.codec.CodeTable;
+import io.sagaledger.codec.Coded;
+
 /** Data of a shard that a peer can read. {@code checkpointId} is 0 except for {@link Kind#STATE}. */
 record Resource(int shard, Kind kind, long checkpointId) {
-    enum Kind {
+    enum Kind implements Coded {
         /** The id and metadata of the latest checkpoint, whatever range is requested. */
-        OFFER,
+        OFFER(0),
         /** The stored state chunks of an offered checkpoint. */
-        STATE,
+        STATE(1),
         /** The history pages, which are identical on all replicas. */
-        HISTORY
-    }
+        HISTORY(2);
+
+static final CodeTable<Kind> CODES = CodeTable.of(Kind.class);
+
+private final int code;
+
+Kind(int code) { this.code = code; }
+
+@Override
+public int getCode() { return code; }
+}
 }

@@ -1,5 +1,8 @@
 package io.sagaledger.storage.snapshotcopy;
 
+import io.sagaledger.codec.CodeTable;
+import io.sagaledger.codec.Coded;
+
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
@@ -15,10 +18,17 @@ sealed interface SnapshotCopyMessage {
     /** The limit on the size of a frame without its data. */
     int MAX_OVERHEAD_BYTES = 64;
 
-    enum Type {
-        REQUEST,
-        DATA,
-        UNAVAILABLE
+    enum Type implements Coded { REQUEST(0), DATA(1), UNAVAILABLE(2);
+
+static final CodeTable<Type> CODES = CodeTable.of(Type.class);
+
+private final int code;
+
+Type(int code) { this.code = code; }
+
+@Override
+public int getCode() { return code; }
+
     }
 
     record Request(long requestId, Resource resource, long position, int length) implements SnapshotCopyMessage {}
@@ -39,7 +49,7 @@ sealed interface SnapshotCopyMessage {
             throw new MalformedDataException("unsupported frame version=" + version);
         }
         long requestId = reader.readLong();
-        return switch (reader.readEnum(Type.values())) {
+        return switch (reader.readCode(Type.CODES)) {
             case REQUEST -> decodeRequest(requestId, reader);
             case DATA -> new Data(requestId, reader.readSlice());
             case UNAVAILABLE -> new Unavailable(requestId);
@@ -48,7 +58,7 @@ sealed interface SnapshotCopyMessage {
 
     private static Request decodeRequest(long requestId, ByteReader reader) {
         Resource resource =
-                new Resource(reader.readVarInt(), reader.readEnum(Resource.Kind.values()), reader.readLong());
+                new Resource(reader.readVarInt(), reader.readCode(Resource.Kind.CODES), reader.readLong());
         long position = reader.readVarLong();
         int length = reader.readVarInt();
         if (position < 0 || length > MAX_CHUNK_BYTES) {
@@ -64,18 +74,18 @@ sealed interface SnapshotCopyMessage {
         writer.writeLong(requestId());
         switch (this) {
             case Request request -> {
-                writer.writeEnum(Type.REQUEST);
+                writer.writeCode(Type.REQUEST);
                 writer.writeVarLong(request.resource().shard());
-                writer.writeEnum(request.resource().kind());
+                writer.writeCode(request.resource().kind());
                 writer.writeLong(request.resource().checkpointId());
                 writer.writeVarLong(request.position());
                 writer.writeVarLong(request.length());
             }
             case Data data -> {
-                writer.writeEnum(Type.DATA);
+                writer.writeCode(Type.DATA);
                 writer.writeBytes(data.content().getArray(), data.content().getPosition(), dataBytes);
             }
-            case Unavailable _ -> writer.writeEnum(Type.UNAVAILABLE);
+            case Unavailable _ -> writer.writeCode(Type.UNAVAILABLE);
         }
         writer.writeInt(Checksums.computeChecksum(0, writer.getArray(), 0, writer.size()));
         return writer.toByteArray();
