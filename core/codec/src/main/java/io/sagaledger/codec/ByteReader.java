@@ -69,8 +69,6 @@ public final class ByteReader {
         return readByte() != 0;
     }
 
-    
-
     public <T extends Coded> T readCode(CodeTable<T> table) {
         return table.get(readByte());
     }
@@ -163,8 +161,6 @@ public final class ByteReader {
         Arrays.setAll(values, _ -> readVarLong());
         return values;
     }
-
-    
 
     public <T> @Nullable T readNullable(Function<ByteReader, T> decoder) {
         return readBoolean() ? decoder.apply(this) : null;

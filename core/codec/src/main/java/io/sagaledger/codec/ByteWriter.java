@@ -53,8 +53,6 @@ public final class ByteWriter {
         writeByte(value ? 1 : 0);
     }
 
-    
-
     public void writeCode(Coded value) {
         writeByte(value.getCode());
     }
@@ -157,8 +155,6 @@ public final class ByteWriter {
             encoder.accept(element, this);
         }
     }
-
-    
 
     public <T> void writeNullable(@Nullable T value, BiConsumer<T, ByteWriter> encoder) {
         writeBoolean(value != null);

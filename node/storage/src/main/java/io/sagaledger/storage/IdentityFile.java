@@ -11,7 +11,7 @@ import java.io.IOException;
 final class IdentityFile {
     static final String FILE_NAME = "identity";
     static final int FORMAT_VERSION = 2;
-static final int OLDEST_FORMAT_VERSION = 1;
+    static final int OLDEST_FORMAT_VERSION = 1;
 
     private static final int MAX_FILE_BYTES = 4096;
 
@@ -46,7 +46,10 @@ static final int OLDEST_FORMAT_VERSION = 1;
         if (!storedClusterId.equals(clusterId) || storedNode != node) {
             throw new IOException("data directory %s belongs to node=%s of cluster=%s, not to node=%s of cluster=%s"
                     .formatted(
-                            fileSystem, NodeIds.format(storedNode), storedClusterId, NodeIds.format(node), clusterId)); }
-if (version < FORMAT_VERSION) { writeIdentity(fileSystem, clusterId, node); }
+                            fileSystem, NodeIds.format(storedNode), storedClusterId, NodeIds.format(node), clusterId));
+        }
+        if (version < FORMAT_VERSION) {
+            writeIdentity(fileSystem, clusterId, node);
+        }
     }
 }

@@ -26,29 +26,29 @@ class IdentityTest {
 
     @Test
     void refusesNewerFormat() {
-setFormatVersion(IdentityFile.FORMAT_VERSION + 1);
+        setFormatVersion(IdentityFile.FORMAT_VERSION + 1);
 
-assertThatThrownBy(node::restartProcess).hasMessageContaining("format version=3");
-}
+        assertThatThrownBy(node::restartProcess).hasMessageContaining("format version=3");
+    }
 
-@Test
-void raisesFormatVersionOfLevel1Directory() throws IOException {
-setFormatVersion(1);
+    @Test
+    void raisesFormatVersionOfLevel1Directory() throws IOException {
+        setFormatVersion(1);
 
-node.restartProcess();
+        node.restartProcess();
 
-assertThat(node.diskState).isEqualTo(DiskState.INTACT);
-assertThat(getFormatVersion()).isEqualTo(2);
-}
+        assertThat(node.diskState).isEqualTo(DiskState.INTACT);
+        assertThat(getFormatVersion()).isEqualTo(2);
+    }
 
-@Test
-void keepsFormatVersionOfForeignDirectory() {
-setFormatVersion(1);
+    @Test
+    void keepsFormatVersionOfForeignDirectory() {
+        setFormatVersion(1);
 
-assertThatThrownBy(() -> openAs("other", 0)).hasMessageContaining("belongs to");
+        assertThatThrownBy(() -> openAs("other", 0)).hasMessageContaining("belongs to");
 
-assertThat(getFormatVersion()).isEqualTo(1);
-}
+        assertThat(getFormatVersion()).isEqualTo(1);
+    }
 
     @Test
     void refusesToFormatUsedDirectory() {
@@ -69,15 +69,17 @@ assertThat(getFormatVersion()).isEqualTo(1);
         assertThat(openAs(TestCluster.CLUSTER_ID, 1).replayWal((_, _) -> {})).isEqualTo(DiskState.LOST);
     }
 
-    private int getFormatVersion() { return LittleEndian.getInt(node.disk.getContent(IdentityFile.FILE_NAME), 0); }
+    private int getFormatVersion() {
+        return LittleEndian.getInt(node.disk.getContent(IdentityFile.FILE_NAME), 0);
+    }
 
-private void setFormatVersion(int version) {
-byte[] content = node.disk.getContent(IdentityFile.FILE_NAME);
-LittleEndian.putInt(content, 0, version);
-Checksums.putTrailer(0, content, 0, content.length);
-}
+    private void setFormatVersion(int version) {
+        byte[] content = node.disk.getContent(IdentityFile.FILE_NAME);
+        LittleEndian.putInt(content, 0, version);
+        Checksums.putTrailer(0, content, 0, content.length);
+    }
 
-private NodeStorage openAs(String clusterId, int nodeId) throws IOException {
+    private NodeStorage openAs(String clusterId, int nodeId) throws IOException {
         return NodeStorage.open(StorageConfig.createDefault(clusterId, nodeId, 1), node.createPorts());
     }
 }

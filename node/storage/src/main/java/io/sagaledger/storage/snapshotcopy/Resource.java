@@ -13,13 +13,17 @@ record Resource(int shard, Kind kind, long checkpointId) {
         /** The history pages, which are identical on all replicas. */
         HISTORY(2);
 
-static final CodeTable<Kind> CODES = CodeTable.of(Kind.class);
+        static final CodeTable<Kind> CODES = CodeTable.of(Kind.class);
 
-private final int code;
+        private final int code;
 
-Kind(int code) { this.code = code; }
+        Kind(int code) {
+            this.code = code;
+        }
 
-@Override
-public int getCode() { return code; }
-}
+        @Override
+        public int getCode() {
+            return code;
+        }
+    }
 }

@@ -1,10 +1,9 @@
 package io.sagaledger.storage.snapshotcopy;
 
-import io.sagaledger.codec.CodeTable;
-import io.sagaledger.codec.Coded;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.CodeTable;
+import io.sagaledger.codec.Coded;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.storage.file.Checksums;
 
@@ -18,17 +17,23 @@ sealed interface SnapshotCopyMessage {
     /** The limit on the size of a frame without its data. */
     int MAX_OVERHEAD_BYTES = 64;
 
-    enum Type implements Coded { REQUEST(0), DATA(1), UNAVAILABLE(2);
+    enum Type implements Coded {
+        REQUEST(0),
+        DATA(1),
+        UNAVAILABLE(2);
 
-static final CodeTable<Type> CODES = CodeTable.of(Type.class);
+        static final CodeTable<Type> CODES = CodeTable.of(Type.class);
 
-private final int code;
+        private final int code;
 
-Type(int code) { this.code = code; }
+        Type(int code) {
+            this.code = code;
+        }
 
-@Override
-public int getCode() { return code; }
-
+        @Override
+        public int getCode() {
+            return code;
+        }
     }
 
     record Request(long requestId, Resource resource, long position, int length) implements SnapshotCopyMessage {}
@@ -57,8 +62,7 @@ public int getCode() { return code; }
     }
 
     private static Request decodeRequest(long requestId, ByteReader reader) {
-        Resource resource =
-                new Resource(reader.readVarInt(), reader.readCode(Resource.Kind.CODES), reader.readLong());
+        Resource resource = new Resource(reader.readVarInt(), reader.readCode(Resource.Kind.CODES), reader.readLong());
         long position = reader.readVarLong();
         int length = reader.readVarInt();
         if (position < 0 || length > MAX_CHUNK_BYTES) {
