@@ -145,6 +145,21 @@ final class ViewReader implements HistoryReader {
         return Checksums.computeChecksum(0, window, 0, window.length) | 1;
     }
 
+    @Override
+    public long getEndOffset() {
+        return history.endOffset();
+    }
+
+    @Override
+    public void visitRecords(long minOffset, RecordVisitor visitor) {
+        cursor.seekToPage(Pages.getPage(Math.max(minOffset, history.getFirstOffset())));
+        boolean continues = true;
+        while (continues && cursor.moveToNext()) {
+            continues = visitor.visitRecord(
+                    cursor.isIndexed(), cursor.isIndexed() ? cursor.readKeyHash() : 0, cursor.readContent());
+        }
+    }
+
     private boolean isDropped(long offset) {
         return offset > 0 && offset < history.getFirstOffset();
     }

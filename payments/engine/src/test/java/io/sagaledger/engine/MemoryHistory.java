@@ -88,4 +88,19 @@ final class MemoryHistory implements HistoryWriter, HistoryReader {
         nextOffset += record.size();
         return offset;
     }
+
+    @Override
+    public long getEndOffset() {
+        return nextOffset;
+    }
+
+    @Override
+    public void visitRecords(long minOffset, RecordVisitor visitor) {
+        for (Stored stored : records.tailMap(minOffset).values()) {
+            boolean indexed = stored.keyHash() != null;
+            if (!visitor.visitRecord(indexed, indexed ? stored.keyHash() : 0, new ByteReader(stored.bytes()))) {
+                return;
+            }
+        }
+    }
 }

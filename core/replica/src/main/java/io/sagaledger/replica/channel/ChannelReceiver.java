@@ -80,7 +80,9 @@ public final class ChannelReceiver {
     }
 
     private boolean tryPropose(ChannelMessage message) {
-        if (message.sequence() != proposedSequences[message.source()] + 1 || !proposer.tryAddMessage(message)) {
+        if (message.sequence() != proposedSequences[message.source()] + 1
+                || isSuspended(message.source())
+                || !proposer.tryAddMessage(message)) {
             return false;
         }
         proposedSequences[message.source()]++;
@@ -194,6 +196,17 @@ public final class ChannelReceiver {
         unproposedSources.set(0, inboxes.length);
     }
 
+    /** Asks for the messages that the source sent with the new sequences before this replica resumed. */
+    public void onChannelResumed(int source) {
+        proposedSequences[source] = channels.get().getAppliedSequence(source);
+        sendPosition(
+                context.getLinkToReplica(context.getTopology().getNode(source, context.getSite()), source), source);
+    }
+
+    private boolean isSuspended(int source) {
+        return channels.get().getSuspensions().isSuspended(source);
+    }
+
     public boolean hasUnproposedMessages() {
         return !unproposedSources.isEmpty();
     }
@@ -204,7 +217,9 @@ public final class ChannelReceiver {
                 source >= 0;
                 source = unproposedSources.nextSetBit(source + 1)) {
             MessageQueue messages = inboxes[source].messages;
-            for (long sequence = proposedSequences[source] + 1; sequence <= messages.getLastSequence(); sequence++) {
+            for (long sequence = proposedSequences[source] + 1;
+                    sequence <= messages.getLastSequence() && !isSuspended(source);
+                    sequence++) {
                 if (!tryPropose(new ChannelMessage(source, sequence, messages.get(sequence)))) {
                     return;
                 }

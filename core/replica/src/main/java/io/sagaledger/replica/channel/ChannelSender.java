@@ -51,6 +51,18 @@ public final class ChannelSender {
                 new ByteReader(message.getArray(), 0, message.size()));
     }
 
+    /** Forgets what was reported under the earlier sequences, and sends the first messages that the resumption kept. */
+    public void onChannelResumed(int destination) {
+        reportedSequences[destination] = 0;
+        unconfirmedDestinations.set(destination);
+        long resumeSequence = getOutboxes().getTrimmedSequence(destination);
+        onPosition(
+                context.getTopology().getNode(destination, context.getSite()),
+                destination,
+                resumeSequence,
+                resumeSequence);
+    }
+
     /** Returns how many messages {@code destination} is not known to have applied. */
     public long getBacklog(int destination) {
         return getOutboxes().getLastSequence(destination) - getConfirmedSequence(destination);
@@ -98,6 +110,9 @@ public final class ChannelSender {
     }
 
     private void sendToNode(int node, int destination, long sequence, ByteReader content) {
+        if (channels.get().getSuspensions().isSuspended(destination)) {
+            return;
+        }
         new ChannelMessage(replica.getShard(), sequence, content)
                 .writeTo(context.beginMessage(node, MessageType.CHANNEL_MESSAGE, destination));
     }

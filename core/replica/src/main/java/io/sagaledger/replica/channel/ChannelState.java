@@ -25,6 +25,7 @@ public final class ChannelState {
     private final Outboxes outboxes;
     private final long[] appliedSequences;
     private final ByteWriter messageBuffer = new ByteWriter();
+    private ChannelSuspensions suspensions;
     private long cutNumber;
 
     public ChannelState(int groupCount) {
@@ -34,10 +35,15 @@ public final class ChannelState {
     private ChannelState(long[] appliedSequences, IntFunction<MessageQueue> outboxFactory) {
         this.appliedSequences = appliedSequences;
         outboxes = new Outboxes(appliedSequences.length, outboxFactory);
+        suspensions = new ChannelSuspensions(appliedSequences.length);
     }
 
     public Outboxes getOutboxes() {
         return outboxes;
+    }
+
+    public ChannelSuspensions getSuspensions() {
+        return suspensions;
     }
 
     public long getAppliedSequence(int source) {
@@ -71,8 +77,59 @@ public final class ChannelState {
         outboxes.trimThrough(source, header.acknowledgedSequence());
     }
 
+    /** Suspends all channels of {@code shard}, whose log may have lost its entries after {@code divergenceMillis}. */
+    public void startGeneration(int shard, long generation, long divergenceMillis) {
+        for (int peer = 0; peer < appliedSequences.length; peer++) {
+            if (peer != shard) {
+                suspendPeer(peer, generation, suspensions.getPosition(peer).peerGeneration(), divergenceMillis);
+            }
+        }
+    }
+
+    public void applySuspension(ChannelControl.Suspend suspension) {
+        ChannelPosition known = suspensions.getPosition(suspension.peerShard());
+        if (suspension.peerGeneration() > known.peerGeneration()) {
+            suspendPeer(
+                    suspension.peerShard(),
+                    known.generation(),
+                    suspension.peerGeneration(),
+                    suspension.divergenceMillis());
+        }
+    }
+
+    private void suspendPeer(int peer, long generation, long peerGeneration, long divergenceMillis) {
+        suspensions.suspendPeer(
+                peer,
+                new ChannelPosition(
+                        generation,
+                        peerGeneration,
+                        outboxes.getLastSequence(peer),
+                        appliedSequences[peer],
+                        divergenceMillis));
+    }
+
+    /** Continues both channels with new sequences. The messages that the peer has not applied are kept unless there was a loss. */
+    public void applyResumption(ChannelControl.Resume resumption) {
+        int peer = resumption.peerShard();
+        MessageQueue unapplied = outboxes.loadQueue(peer).copy();
+        unapplied.trimThrough(
+                resumption.local().showsLoss(resumption.peer())
+                        ? unapplied.getLastSequence()
+                        : resumption.peer().appliedSequence());
+
+        appliedSequences[peer] = resumption.local().selectResumeSequence(resumption.peer());
+        outboxes.trimThrough(peer, appliedSequences[peer]);
+        for (long sequence = unapplied.getTrimmedSequence() + 1; sequence <= unapplied.getLastSequence(); sequence++) {
+            ByteReader message = unapplied.get(sequence);
+            messageBuffer.clear();
+            messageBuffer.writeRaw(message.getArray(), message.getPosition(), message.getRemaining());
+            outboxes.appendMessage(peer, messageBuffer);
+        }
+        suspensions.resumePeer(peer);
+    }
+
     public long computeHash() {
-        long hash = cutNumber;
+        long hash = cutNumber ^ suspensions.computeHash();
         for (int shard = 0; shard < appliedSequences.length; shard++) {
             hash = Hashing.komihash5_0()
                     .hashLongLongLongToLong(hash, appliedSequences[shard], outboxes.getLastSequence(shard));
@@ -84,6 +141,7 @@ public final class ChannelState {
         ChannelState copy = new ChannelState(
                 copyAppliedSequences(), shard -> outboxes.loadQueue(shard).copy());
         copy.cutNumber = cutNumber;
+        copy.suspensions = suspensions.copy();
         return copy::writeChunks;
     }
 
@@ -91,6 +149,7 @@ public final class ChannelState {
         ByteWriter chunk = new ByteWriter();
         chunk.writeVarLong(cutNumber);
         chunk.writeVarLongs(appliedSequences);
+        suspensions.writeTo(chunk);
         chunkSink.accept(chunk);
         for (int destination = 0; destination < appliedSequences.length; destination++) {
             chunk.clear();
@@ -101,7 +160,13 @@ public final class ChannelState {
 
     public static ChannelState restore(ByteReader marks, Supplier<ByteReader> chunks) {
         long cutNumber = marks.readVarLong();
-        ChannelState state = new ChannelState(marks.readVarLongs(), _ -> MessageQueue.readFrom(chunks.get()));
+        long[] appliedSequences = marks.readVarLongs();
+        // A checkpoint of level 1 ends here.
+        ChannelSuspensions suspensions = marks.hasRemaining()
+                ? ChannelSuspensions.readFrom(marks)
+                : new ChannelSuspensions(appliedSequences.length);
+        ChannelState state = new ChannelState(appliedSequences, _ -> MessageQueue.readFrom(chunks.get()));
+        state.suspensions = suspensions;
         state.cutNumber = cutNumber;
         return state;
     }

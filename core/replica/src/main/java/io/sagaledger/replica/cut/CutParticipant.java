@@ -2,6 +2,7 @@ package io.sagaledger.replica.cut;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.replica.channel.ChannelState;
+import io.sagaledger.replica.channel.ChannelSuspensions;
 import io.sagaledger.replica.channel.MessageQueue;
 import io.sagaledger.replica.log.ShardState;
 import io.sagaledger.replica.machine.CutRequest;
@@ -63,6 +64,9 @@ public final class CutParticipant {
                     Refusal.Kind.OVERLOADED,
                     "The shard has %d reads at a consistent cut in progress.".formatted(queries.size()));
         }
+        if (hasSuspendedChannel(call.query())) {
+            return Reply.Failed.NOT_SERVING;
+        }
         long queryId = context.createUniqueId();
         queries.put(queryId, new CutQuery(queryId, call, context.getNowNanos() + QUERY_TIMEOUT_NANOS));
         return new Reply.CutOpened(
@@ -109,6 +113,10 @@ public final class CutParticipant {
         long[] appliedSequences = state.get().getChannels().copyAppliedSequences();
 
         for (CutQuery query : dueQueries) {
+            if (hasSuspendedChannel(query.call.query())) {
+                failQuery(query);
+                continue;
+            }
             query.addCapture(new CutQuery.Capture(
                     firstCutNumber,
                     lastCutNumber,
@@ -118,6 +126,13 @@ public final class CutParticipant {
                     listAffectingMessages(query.call.query())));
             replyIfCaptured(query);
         }
+    }
+
+    /** The two ends of a suspended channel disagree on what is in transit. */
+    private boolean hasSuspendedChannel(CutRequest query) {
+        ChannelSuspensions suspensions = state.get().getChannels().getSuspensions();
+        return suspensions.findSuspendedPeer(0) >= 0
+                && query.getShards(context.getTopology().sharding()).stream().anyMatch(suspensions::isSuspended);
     }
 
     /** An outbox is trimmed only by messages from before the cut, so it has every message that is not applied at the cut. */

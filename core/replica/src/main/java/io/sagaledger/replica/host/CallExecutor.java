@@ -11,6 +11,7 @@ import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
+import io.sagaledger.replica.reconciliation.ChannelInspector;
 import io.sagaledger.replica.result.ReadBarrierQueue;
 import io.sagaledger.replica.result.ResultResolver;
 import io.sagaledger.replica.routing.Call;
@@ -28,6 +29,7 @@ final class CallExecutor {
     private final WriteForwarder writes;
     private final ReadBarrierQueue reads;
     private final CutParticipant cuts;
+    private final ChannelInspector inspector;
 
     CallExecutor(
             MachineProtocol protocol,
@@ -36,7 +38,8 @@ final class CallExecutor {
             ResultResolver results,
             WriteForwarder writes,
             ReadBarrierQueue reads,
-            CutParticipant cuts) {
+            CutParticipant cuts,
+            ChannelInspector inspector) {
         this.protocol = protocol;
         this.replica = replica;
         this.machine = machine;
@@ -44,6 +47,7 @@ final class CallExecutor {
         this.writes = writes;
         this.reads = reads;
         this.cuts = cuts;
+        this.inspector = inspector;
     }
 
     void executeCall(Call call, Consumer<Reply> callback) {
@@ -57,6 +61,7 @@ final class CallExecutor {
             case Call.OpenCut open -> reads.add(() -> callback.accept(cuts.openCut(open)), callback);
             case Call.CaptureCut capture -> cuts.captureCut(capture, callback);
             case Call.AwaitMessages(long[] sequences) -> cuts.awaitMessages(sequences, callback);
+            case Call.InspectChannel inspection -> inspector.inspectChannel(inspection, callback);
             case Call.GetStatus _ ->
                 throw new IllegalArgumentException("call=%s needs no serving replica".formatted(call));
         }

@@ -72,7 +72,7 @@ public final class ShardHost implements ConsensusListener {
 
     /** Starts a replica from the checkpoint in {@code store}. Precedes the consensus calls for {@code shard}. */
     public void addReplica(int shard, ShardStore store) {
-        replicas.add(new ShardReplica(context, shard, store, endpoints, installations));
+        replicas.add(new ShardReplica(context, shard, store, router, endpoints, installations));
     }
 
     /** Stops a replica. Its waiting calls fail over to other replicas. */

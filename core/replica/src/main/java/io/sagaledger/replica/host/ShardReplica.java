@@ -10,6 +10,7 @@ import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.replica.ShardStore;
 import io.sagaledger.replica.admission.ForwardedWrite;
 import io.sagaledger.replica.admission.WriteForwarder;
+import io.sagaledger.replica.channel.ChannelControl;
 import io.sagaledger.replica.channel.ChannelMessage;
 import io.sagaledger.replica.channel.ChannelReceiver;
 import io.sagaledger.replica.channel.ChannelSender;
@@ -34,11 +35,14 @@ import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import io.sagaledger.replica.machine.Sharding;
 import io.sagaledger.replica.ownership.OwnerPorts;
 import io.sagaledger.replica.ownership.Ownership;
+import io.sagaledger.replica.reconciliation.ChannelInspector;
+import io.sagaledger.replica.reconciliation.ReconciliationDriver;
 import io.sagaledger.replica.result.OutcomeWaiters;
 import io.sagaledger.replica.result.ReadBarrierQueue;
 import io.sagaledger.replica.result.ResultResolver;
 import io.sagaledger.replica.routing.Call;
 import io.sagaledger.replica.routing.Reply;
+import io.sagaledger.replica.routing.Router;
 import io.sagaledger.replica.worker.HostContext;
 import io.sagaledger.replica.worker.MessageType;
 import io.sagaledger.replica.worker.PeerLink;
@@ -69,6 +73,7 @@ final class ShardReplica implements ReplicaView {
     private final BackupSource backupSource;
     private final ChannelSender sender;
     private final ChannelReceiver receiver;
+    private final ReconciliationDriver reconciliation;
     private final Checkpointer checkpointer;
     private final StateHashComparator hashes;
     private final ServingPolicy servingPolicy;
@@ -85,6 +90,7 @@ final class ShardReplica implements ReplicaView {
             HostContext context,
             int shard,
             ShardStore store,
+            Router router,
             EndpointScheduler endpoints,
             InstallationPacer installations) {
         this.context = context;
@@ -98,7 +104,17 @@ final class ShardReplica implements ReplicaView {
         writes = new WriteForwarder(context, this, this::getMachine, results, this::admitWrite);
         reads = new ReadBarrierQueue(context, shard, this::getMachine);
         cuts = new CutParticipant(context, this, this::getState, results, this::addCut);
-        calls = new CallExecutor(context.getProtocol(), this, this::getMachine, results, writes, reads, cuts);
+        calls = new CallExecutor(
+                context.getProtocol(),
+                this,
+                this::getMachine,
+                results,
+                writes,
+                reads,
+                cuts,
+                new ChannelInspector(this, this::getState, results, this::addChannelControl));
+        reconciliation =
+                new ReconciliationDriver(context, this, this::getState, router, results, this::addChannelControl);
         backupSource = new BackupSource(context, this, this::getState, store, reads, cuts);
         sender = new ChannelSender(context, this, this::getChannels);
         receiver = new ChannelReceiver(context, this, this::getChannels, this::tryAddMessage);
@@ -204,6 +220,10 @@ final class ShardReplica implements ReplicaView {
         ownership.addCut(cutNumber);
     }
 
+    private void addChannelControl(ChannelControl control) {
+        ownership.addChannelControl(control);
+    }
+
     private boolean tryAddMessage(ChannelMessage message) {
         return ownership.tryAddMessage(message);
     }
@@ -213,6 +233,7 @@ final class ShardReplica implements ReplicaView {
             case FORWARD -> admitWrite(ForwardedWrite.readFrom(link.getNode(), message, context.getProtocol()));
             case REFUSAL -> writes.onRefusal(message);
             case PROPOSE_CUT -> addCut(message.readVarLong());
+            case PROPOSE_SUSPENSION -> addChannelControl(ChannelControl.readFrom(message));
             case STATE_HASH ->
                 hashes.recordHash(NodeIds.getSite(link.getNode()), message.readVarLong(), message.readLong());
             case CHANNEL_MESSAGE -> receiver.onMessage(link, message);
@@ -363,6 +384,7 @@ final class ShardReplica implements ReplicaView {
             sender.onTick();
         }
         receiver.onTick();
+        reconciliation.onTick();
         ownership.onTick();
     }
 
@@ -402,6 +424,12 @@ final class ShardReplica implements ReplicaView {
         @Override
         public void onRetryApplied(long requestId) {
             writes.onRetryApplied(requestId);
+        }
+
+        @Override
+        public void onChannelsResumed(int peerShard) {
+            sender.onChannelResumed(peerShard);
+            receiver.onChannelResumed(peerShard);
         }
 
         @Override

@@ -14,4 +14,7 @@ public interface ApplyObserver {
 
     /** Reports that the state is exactly that of every cut from {@code firstCutNumber} to {@code lastCutNumber}. */
     void onCuts(long firstCutNumber, long lastCutNumber);
+
+    /** Reports that the channels from and to {@code peerShard} continue with new sequences. */
+    void onChannelsResumed(int peerShard);
 }

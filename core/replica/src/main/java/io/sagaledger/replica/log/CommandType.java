@@ -20,7 +20,9 @@ enum CommandType implements Coded {
     /** The epoch and the greatest number of timers to fire. */
     TIMERS(20),
     /** The cut number. */
-    CUT(21);
+    CUT(21),
+    /** One {@link io.sagaledger.replica.channel.ChannelControl}. */
+    CHANNEL_CONTROL(30);
 
     static final int MIN_CODE = 16;
 

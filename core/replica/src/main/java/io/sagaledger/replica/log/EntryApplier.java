@@ -1,8 +1,11 @@
 package io.sagaledger.replica.log;
 
 import io.sagaledger.codec.ByteReader;
+import io.sagaledger.consensus.Generations;
 import io.sagaledger.consensus.LogEntry;
+import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.replica.FeatureLevelConfig;
+import io.sagaledger.replica.channel.ChannelControl;
 import io.sagaledger.replica.channel.ChannelState;
 import io.sagaledger.replica.machine.CommandSink;
 import io.sagaledger.replica.machine.FeatureLevel;
@@ -50,7 +53,11 @@ public final class EntryApplier implements CommandSink {
         if (EntryDecoder.isLevel1(entry.payload())) {
             checkSupported(FeatureLevel.LEVEL_1);
         }
+        LogPosition previous = state.getPosition();
         state.beginEntry(entry);
+        if (Generations.startsGeneration(previous.term(), entry.term())) {
+            channels.startGeneration(shard, entry.term(), previous.timeMillis());
+        }
         EntryDecoder.decodeEntry(entry.payload(), protocol, this);
         applyBatch();
     }
@@ -100,6 +107,12 @@ public final class EntryApplier implements CommandSink {
         addAction(() -> advanceCut(cutNumber));
     }
 
+    @Override
+    public void addChannelControl(ByteReader control) {
+        ChannelControl decoded = ChannelControl.readFrom(control);
+        addAction(() -> new ChannelControlApplier(channels, machine, observer, this::advanceCut).applyControl(decoded));
+    }
+
     private void addAction(Runnable action) {
         batchActions.add(action);
         if (batchActions.size() == PREFETCH_BATCH_SIZE) {
@@ -121,6 +134,10 @@ public final class EntryApplier implements CommandSink {
     }
 
     private void applyMessage(int source, byte sequenceLowByte, ChannelState.Header header, ByteReader message) {
+        if (channels.getSuspensions().isSuspended(source)) {
+            // The owner proposed it before it applied the suspension.
+            return;
+        }
         // The owner logs each message once and in order, so any other sequence would repeat or skip an effect.
         if (sequenceLowByte != (byte) (channels.getAppliedSequence(source) + 1)) {
             throw new IllegalStateException(

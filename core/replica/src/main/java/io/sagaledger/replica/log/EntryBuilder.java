@@ -86,6 +86,12 @@ public final class EntryBuilder implements CommandSink {
         body.writeVarLong(cutNumber);
     }
 
+    @Override
+    public void addChannelControl(ByteReader control) {
+        beginCommand(CommandType.CHANNEL_CONTROL);
+        body.writeRaw(control.getArray(), control.getPosition(), control.getRemaining());
+    }
+
     public byte[] takePayload() {
         endCommand();
         payload.clear();

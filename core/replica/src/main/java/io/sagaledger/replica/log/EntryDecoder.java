@@ -38,6 +38,10 @@ final class EntryDecoder {
             case RETRY -> commands.addRetry(body.readByte(), body.readLong());
             case TIMERS -> commands.addTimers(body.readVarLong(), body.readVarInt());
             case CUT -> commands.addCut(body.readVarLong());
+            case CHANNEL_CONTROL -> {
+                commands.addChannelControl(body.duplicate());
+                body.skipBytes(body.getRemaining());
+            }
         }
         if (body.hasRemaining()) {
             throw new MalformedDataException("command type=%s has excessBytes=%d".formatted(type, body.getRemaining()));

@@ -27,4 +27,7 @@ public interface CommandSink {
     void addTimers(long epoch, int maxCount);
 
     void addCut(long cutNumber);
+
+    /** Adds an encoded step of the reconciliation of channels. */
+    void addChannelControl(ByteReader control);
 }

@@ -12,6 +12,11 @@ public interface HistoryReader {
 
     record IndexedRecord(long keyHash, ByteReader content) {}
 
+    /** Receives the records of {@link #visitRecords}. {@code keyHash} is 0 unless the record is {@code indexed}. */
+    interface RecordVisitor {
+        boolean visitRecord(boolean indexed, long keyHash, ByteReader content);
+    }
+
     /** The result of a scan, which continues at {@code nextOffset}. */
     record Scan(List<IndexedRecord> records, long nextOffset) {}
 
@@ -54,4 +59,13 @@ public interface HistoryReader {
      * deleted. It tells this history from one that reached the same offset with other records.
      */
     int computeChecksumBefore(long offset);
+
+    /** Returns the offset after the last record. */
+    long getEndOffset();
+
+    /**
+     * Passes the retained records to {@code visitor}, in order, until it returns false. {@code minOffset} need not be that of a record, and
+     * a few records before it may be included.
+     */
+    void visitRecords(long minOffset, RecordVisitor visitor);
 }

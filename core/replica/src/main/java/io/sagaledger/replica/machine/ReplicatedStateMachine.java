@@ -36,6 +36,8 @@ public interface ReplicatedStateMachine {
     /** Applies the next message of the channel from {@code sourceShard}. */
     void applyMessage(int sourceShard, ByteReader message);
 
+    ChannelReconciler getChannelReconciler();
+
     /** Fires up to {@code maxCount} due timers in deadline order, unless {@code epoch} is stale. */
     void applyTimers(long epoch, int maxCount);
 

@@ -1,10 +1,13 @@
 package io.sagaledger.replica.ownership;
 
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.admission.ForwardRefusal;
 import io.sagaledger.replica.admission.ForwardedWrite;
+import io.sagaledger.replica.channel.ChannelControl;
 import io.sagaledger.replica.channel.ChannelMessage;
 import io.sagaledger.replica.endpoint.CallOwner;
 import io.sagaledger.replica.log.EntryBuilder;
@@ -145,6 +148,13 @@ final class Owner implements CallOwner {
             proposedCutNumber = cutNumber;
             entry.addCut(cutNumber);
         }
+    }
+
+    void addChannelControl(ChannelControl control) {
+        ByteWriter writer = new ByteWriter();
+        control.writeTo(writer);
+        entry.addChannelControl(new ByteReader(writer.getArray(), 0, writer.size()));
+        proposeIfFull();
     }
 
     void onKeyedWriteApplied() {

@@ -4,6 +4,7 @@ import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.replica.admission.ForwardRefusal;
 import io.sagaledger.replica.admission.ForwardedWrite;
+import io.sagaledger.replica.channel.ChannelControl;
 import io.sagaledger.replica.channel.ChannelMessage;
 import io.sagaledger.replica.endpoint.EndpointScheduler;
 import io.sagaledger.replica.machine.EndpointCall;
@@ -44,6 +45,12 @@ public final class Ownership {
     public void addCut(long cutNumber) {
         if (owner != null) {
             owner.addCut(cutNumber);
+        }
+    }
+
+    public void addChannelControl(ChannelControl control) {
+        if (owner != null) {
+            owner.addChannelControl(control);
         }
     }
 

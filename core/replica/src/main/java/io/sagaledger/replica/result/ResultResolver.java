@@ -2,10 +2,12 @@ package io.sagaledger.replica.result;
 
 import io.sagaledger.replica.ShardStore;
 import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.routing.Reply;
 import io.sagaledger.replica.worker.IdMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Turns the state machine's results into replies, reading the history or waiting for a notification where they need it. */
 public final class ResultResolver {
@@ -35,15 +37,19 @@ public final class ResultResolver {
             case ApplyResult.Ready(MachineResponse response) -> callback.accept(new Reply.Executed(response));
             case ApplyResult.Pending pending -> waiters.addWaiter(pending, isWrite, callback);
             case ApplyResult.Resubmit resubmit -> onResubmit.accept(resubmit);
-            case ApplyResult.Deferred deferred -> {
-                long readId = ++lastReadId;
-                openReads.add(readId, callback);
-                store.readHistory(
-                        deferred.task(),
-                        next -> finishRead(readId, () -> resolveResult(next, isWrite, callback, onResubmit)),
-                        () -> finishRead(readId, () -> callback.accept(Reply.Failed.INTERRUPTED)));
-            }
+            case ApplyResult.Deferred deferred ->
+                readHistory(deferred.task(), next -> resolveResult(next, isWrite, callback, onResubmit), callback);
         }
+    }
+
+    /** Calls exactly one of {@code onResult} and {@code onFailure}, even if the replica closes. */
+    public <T> void readHistory(Function<HistoryReader, T> task, Consumer<T> onResult, Consumer<Reply> onFailure) {
+        long readId = ++lastReadId;
+        openReads.add(readId, onFailure);
+        store.readHistory(
+                task,
+                result -> finishRead(readId, () -> onResult.accept(result)),
+                () -> finishRead(readId, () -> onFailure.accept(Reply.Failed.INTERRUPTED)));
     }
 
     /** Fails the open reads, because a closed store runs no callback. */

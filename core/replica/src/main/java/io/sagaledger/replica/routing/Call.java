@@ -3,6 +3,7 @@ package io.sagaledger.replica.routing;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.replica.channel.ChannelPosition;
 import io.sagaledger.replica.machine.CutRequest;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.MachineProtocol;
@@ -21,6 +22,11 @@ public sealed interface Call {
 
     /** Waits until the shard has applied the channel message {@code sequences[source]} of each source. */
     record AwaitMessages(long[] sequences) implements Call {}
+
+    /** Asks where the shard suspended its channels with the caller, and for its effects from {@code startMillis}. */
+    record InspectChannel(int callerShard, ChannelPosition position, long startMillis) implements Call {
+        public static final long NO_DESCRIPTION = Long.MIN_VALUE;
+    }
 
     record GetStatus() implements Call {}
 
@@ -60,6 +66,12 @@ public sealed interface Call {
                 writer.writeVarLongs(sequences);
             }
             case GetStatus _ -> writer.writeByte(4);
+            case InspectChannel(int callerShard, ChannelPosition position, long startMillis) -> {
+                writer.writeByte(10);
+                writer.writeVarLong(callerShard);
+                position.writeTo(writer);
+                writer.writeLong(startMillis);
+            }
         }
     }
 
@@ -71,6 +83,7 @@ public sealed interface Call {
             case 2 -> new CaptureCut(reader.readLong(), reader.readVarLong());
             case 3 -> new AwaitMessages(reader.readVarLongs());
             case 4 -> new GetStatus();
+            case 10 -> new InspectChannel(reader.readVarInt(), ChannelPosition.readFrom(reader), reader.readLong());
             default -> throw new MalformedDataException("unknown call tag=" + tag);
         };
     }

@@ -4,6 +4,7 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.replica.ShardStatus;
+import io.sagaledger.replica.channel.ChannelPosition;
 import io.sagaledger.replica.machine.MachineProtocol;
 import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Refusal;
@@ -36,6 +37,8 @@ public sealed interface Reply {
             implements Reply {}
 
     record MessagesApplied() implements Reply {}
+
+    record ChannelInspected(ChannelPosition position, long cutNumber, byte[] description) implements Reply {}
 
     /** The payload of the channel message {@code sequence} to {@code destinationShard}. */
     record OutboxMessage(int destinationShard, long sequence, byte[] payload) {
@@ -91,6 +94,12 @@ public sealed interface Reply {
                 writer.writeList(captured.messages(), OutboxMessage::writeTo);
             }
             case MessagesApplied _ -> writer.writeByte(4);
+            case ChannelInspected(ChannelPosition position, long cutNumber, byte[] description) -> {
+                writer.writeByte(10);
+                position.writeTo(writer);
+                writer.writeVarLong(cutNumber);
+                writer.writeBytes(description);
+            }
             case Refused(Refusal refusal) -> {
                 writer.writeByte(5);
                 refusal.writeTo(writer);
@@ -112,6 +121,7 @@ public sealed interface Reply {
                 new CutCaptured(
                         protocol.readResponse(reader), reader.readVarLongs(), reader.readList(OutboxMessage::readFrom));
             case 4 -> new MessagesApplied();
+            case 10 -> new ChannelInspected(ChannelPosition.readFrom(reader), reader.readVarLong(), reader.readBytes());
             case 5 -> new Refused(Refusal.readFrom(reader));
             case 6 -> new Status(ShardStatus.readFrom(reader, protocol::readStatistics));
             default -> throw new MalformedDataException("unknown reply tag=" + tag);

@@ -26,7 +26,9 @@ public enum MessageType implements Coded {
     /** From a destination follower to its leader: a message that it holds is still not in the log. */
     RELAY_OFFER(12),
     RELAY_REQUEST(13),
-    RELAYED_MESSAGE(14);
+    RELAYED_MESSAGE(14),
+    /** Asks the owner to log that a peer shard has started a generation. */
+    PROPOSE_SUSPENSION(20);
 
     private static final CodeTable<MessageType> CODES = CodeTable.of(MessageType.class);
 

@@ -1,0 +1,62 @@
+package io.sagaledger.replica.channel;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.MalformedDataException;
+
+/** A logged step in the reconciliation of the channels with {@code peerShard}. */
+public sealed interface ChannelControl {
+    int SUSPEND_CODE = 1;
+    int FINDINGS_CODE = 2;
+    int RESUME_CODE = 3;
+
+    int peerShard();
+
+    /** The peer has started {@code peerGeneration}. */
+    record Suspend(int peerShard, long peerGeneration, long divergenceMillis) implements ChannelControl {}
+
+    /** The state machine's findings. Like {@link Resume}, it applies only while the channels are suspended at {@code local}. */
+    record Findings(int peerShard, ChannelPosition local, byte[] content) implements ChannelControl {}
+
+    /** Resumes the channels, after the peer reported {@code peer} at {@code peerCutNumber}. */
+    record Resume(int peerShard, ChannelPosition local, ChannelPosition peer, long peerCutNumber)
+            implements ChannelControl {}
+
+    static ChannelControl readFrom(ByteReader reader) {
+        int peerShard = reader.readVarInt();
+        int code = reader.readByte();
+        return switch (code) {
+            case SUSPEND_CODE -> new Suspend(peerShard, reader.readVarLong(), reader.readVarLong());
+            case FINDINGS_CODE -> new Findings(peerShard, ChannelPosition.readFrom(reader), reader.readBytes());
+            case RESUME_CODE ->
+                new Resume(
+                        peerShard,
+                        ChannelPosition.readFrom(reader),
+                        ChannelPosition.readFrom(reader),
+                        reader.readVarLong());
+            default -> throw new MalformedDataException("unknown channel control code=" + code);
+        };
+    }
+
+    default void writeTo(ByteWriter writer) {
+        writer.writeVarLong(peerShard());
+        switch (this) {
+            case Suspend suspend -> {
+                writer.writeByte(SUSPEND_CODE);
+                writer.writeVarLong(suspend.peerGeneration());
+                writer.writeVarLong(suspend.divergenceMillis());
+            }
+            case Findings findings -> {
+                writer.writeByte(FINDINGS_CODE);
+                findings.local().writeTo(writer);
+                writer.writeBytes(findings.content());
+            }
+            case Resume resume -> {
+                writer.writeByte(RESUME_CODE);
+                resume.local().writeTo(writer);
+                resume.peer().writeTo(writer);
+                writer.writeVarLong(resume.peerCutNumber());
+            }
+        }
+    }
+}

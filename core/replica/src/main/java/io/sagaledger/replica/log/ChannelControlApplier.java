@@ -1,0 +1,38 @@
+package io.sagaledger.replica.log;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.replica.channel.ChannelControl;
+import io.sagaledger.replica.channel.ChannelState;
+import io.sagaledger.replica.machine.ReplicatedStateMachine;
+import java.util.function.LongConsumer;
+
+/** Applies the logged steps of a reconciliation to the channels and the state machine. */
+record ChannelControlApplier(
+        ChannelState channels, ReplicatedStateMachine machine, ApplyObserver observer, LongConsumer cutAdvancer) {
+    void applyControl(ChannelControl control) {
+        int peer = control.peerShard();
+        switch (control) {
+            case ChannelControl.Suspend suspension -> channels.applySuspension(suspension);
+            case ChannelControl.Findings findings -> {
+                if (channels.getSuspensions().isSuspendedAt(peer, findings.local())) {
+                    machine.getChannelReconciler().applyFindings(peer, new ByteReader(findings.content()));
+                }
+            }
+            case ChannelControl.Resume resumption -> {
+                if (channels.getSuspensions().isSuspendedAt(peer, resumption.local())) {
+                    applyResumption(resumption);
+                }
+            }
+        }
+    }
+
+    private void applyResumption(ChannelControl.Resume resumption) {
+        // As for a message: no cut may contain this resumption without the peer's suspension.
+        cutAdvancer.accept(resumption.peerCutNumber());
+        channels.applyResumption(resumption);
+        observer.onChannelsResumed(resumption.peerShard());
+        if (resumption.local().showsLoss(resumption.peer())) {
+            machine.getChannelReconciler().applyChannelReset(resumption.peerShard());
+        }
+    }
+}

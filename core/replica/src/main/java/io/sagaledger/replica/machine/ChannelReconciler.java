@@ -1,0 +1,32 @@
+package io.sagaledger.replica.machine;
+
+import io.sagaledger.codec.ByteReader;
+import java.util.function.Function;
+
+/**
+ * Repairs a state machine after the channels between its shard and a peer lost messages. Both shards do this independently, while the
+ * channels are suspended. The owner compares what its shard remembers with what the peer did for it, in consecutive windows of log time,
+ * and logs the findings. The returned tasks run off the apply thread.
+ */
+public interface ChannelReconciler {
+    /** The end of the last window. */
+    long END_OF_TIME = Long.MAX_VALUE;
+
+    /** The findings of one window, which ends before {@code endMillis}. */
+    record Comparison(byte[] findings, long endMillis) {}
+
+    /** Returns where the first window starts if one of the shards may have lost its entries after {@code divergenceMillis}. */
+    long selectStartMillis(int peerShard, long divergenceMillis);
+
+    /** Describes what this shard did for {@code peerShard} in a window of bounded size from {@code startMillis}. */
+    Function<HistoryReader, byte[]> describeEffects(int peerShard, long startMillis);
+
+    /** Compares this shard's history with the peer's {@link #describeEffects description}. */
+    Function<HistoryReader, Comparison> compareEffects(int peerShard, long startMillis, byte[] description);
+
+    /** Applies the logged findings of one window. A new owner can log a window again. */
+    void applyFindings(int peerShard, ByteReader findings);
+
+    /** Sends again whatever needs an answer, because every unapplied message from and to {@code peerShard} has been discarded. */
+    void applyChannelReset(int peerShard);
+}
