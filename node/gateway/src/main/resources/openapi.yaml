@@ -1142,6 +1142,43 @@ components:
       properties:
         currencies: {type: object, additionalProperties: {$ref: '#/components/schemas/CurrencyTotals'}}
         in_flight: {type: integer, format: int64}
+        losses: {$ref: '#/components/schemas/Losses'}
+    Losses:
+      type: object
+      description: Present once a shard has recovered without all sites.
+      additionalProperties: false
+      required: [count, missing_amounts, transfers, gaps]
+      properties:
+        count: {type: integer, format: int64, description: Transfers of which only one side survived.}
+        missing_amounts:
+          type: object
+          description: By currency, the money that those transfers removed from the ledger; negative if they added money.
+          additionalProperties: {type: integer, format: int64}
+        transfers:
+          type: array
+          description: In a deep audit, up to 2,000 of those transfers per shard.
+          items: {$ref: '#/components/schemas/LostTransfer'}
+        gaps: {type: array, items: {$ref: '#/components/schemas/RecoveryGap'}}
+    LostTransfer:
+      type: object
+      additionalProperties: false
+      required: [id, missing, payee, currency, amount, time]
+      properties:
+        id: {type: string}
+        missing: {type: string, enum: [debit, credit]}
+        payee: {$ref: '#/components/schemas/AccountId'}
+        currency: {$ref: '#/components/schemas/Currency'}
+        amount: {$ref: '#/components/schemas/Amount'}
+        time: {type: string, format: date-time, description: The time of the credit.}
+    RecoveryGap:
+      type: object
+      description: The shard has no write from this time. Any that it acknowledged is lost.
+      additionalProperties: false
+      required: [shard, start, end]
+      properties:
+        shard: {type: integer}
+        start: {type: string, format: date-time}
+        end: {type: string, format: date-time}
     CurrencyTotals:
       type: object
       additionalProperties: false

@@ -1,9 +1,24 @@
 package io.sagaledger.client;
 
+import java.time.Instant;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** The totals of each currency at one consistent cut. */
-public record Audit(Map<String, Totals> currencies, long inFlight) {
+/** The totals of each currency at one consistent cut. {@code losses} is present once a shard has recovered without all sites. */
+public record Audit(
+        Map<String, Totals> currencies,
+        long inFlight,
+        @Nullable Losses losses) {
+    /** The {@code count} transfers of which only one side survived, and the money that they removed. A deep audit lists them. */
+    public record Losses(long count, Map<String, Long> missingAmounts, List<LostTransfer> transfers, List<Gap> gaps) {}
+
+    /** A transfer whose {@code missing} side is "debit" or "credit". */
+    public record LostTransfer(String id, String missing, long payee, String currency, long amount, Instant time) {}
+
+    /** A time from which {@code shard} has no write. Any that it acknowledged is lost. */
+    public record Gap(int shard, Instant start, Instant end) {}
+
     public record Totals(long issued, long balances, long openHolds) {
         /** Returns 0 if money is conserved. */
         public long computeDifference() {

@@ -2,6 +2,7 @@ package io.sagaledger.engine;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.Snapshot;
+import io.sagaledger.consensus.Generations;
 import io.sagaledger.engine.handler.Caller;
 import io.sagaledger.engine.handler.KeyLookup;
 import io.sagaledger.engine.handler.OperationHandlers;
@@ -10,6 +11,7 @@ import io.sagaledger.engine.issuance.IssuanceClaim;
 import io.sagaledger.engine.level1.Level1Migration;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.MessageCodec;
+import io.sagaledger.engine.reconciliation.PaymentReconciler;
 import io.sagaledger.engine.runtime.CutCombiner;
 import io.sagaledger.engine.saga.SagaEngine;
 import io.sagaledger.engine.saga.StepDefinition;
@@ -20,6 +22,7 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.Settings;
 import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.ChannelReconciler;
 import io.sagaledger.replica.machine.CutRequest;
 import io.sagaledger.replica.machine.EndpointCall;
 import io.sagaledger.replica.machine.HistoryWriter;
@@ -45,6 +48,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     private final KeyLookup keys;
     private final OperationHandlers handlers;
     private final Prefetcher prefetcher;
+    private final PaymentReconciler reconciler;
 
     public PaymentMachine(MachineState state, HistoryWriter historyWriter) {
         this.state = state;
@@ -54,10 +58,14 @@ public final class PaymentMachine implements ReplicatedStateMachine {
         keys = new KeyLookup(state, history);
         handlers = new OperationHandlers(state, history, engine, keys);
         prefetcher = new Prefetcher(state);
+        reconciler = new PaymentReconciler(state, engine);
     }
 
     @Override
     public void beginEntry(long timeMillis, int ownerSite, long epoch) {
+        if (Generations.startsGeneration(context.getStamp().epoch(), epoch)) {
+            state.losses.addGap(context.getTimeMillis(), timeMillis);
+        }
         if (context.beginEntry(timeMillis, ownerSite, epoch)) {
             state.sagas.onNewEpoch();
         }
@@ -97,8 +105,9 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     public void applyMessage(int sourceShard, ByteReader message) {
         switch (MessageCodec.readMessage(message)) {
             case Message.StepRequest request -> engine.applyRequest(sourceShard, request);
-            case Message.StepReply reply -> engine.applyReply(reply);
+            case Message.StepReply reply -> engine.applyReply(sourceShard, reply);
             case Message.SettingsChange(Request.SettingsWrite write) -> state.settings.applyChange(write);
+            case Message.SettingsSnapshot(Settings snapshot) -> state.settings.applySnapshot(snapshot);
             case Message.SettingsConfirmation(long version) -> state.settings.applyConfirmation(sourceShard, version);
             case Message.AllowanceRequest(IssuanceClaim claim, boolean withSurplus) ->
                 state.getIssuancePool(claim.currency()).applyRequest(sourceShard, claim, withSurplus);
@@ -107,6 +116,11 @@ public final class PaymentMachine implements ReplicatedStateMachine {
             case Message.AllowanceReturn returned ->
                 state.getIssuancePool(returned.currency()).applyReturn(returned);
         }
+    }
+
+    @Override
+    public ChannelReconciler getChannelReconciler() {
+        return reconciler;
     }
 
     @Override

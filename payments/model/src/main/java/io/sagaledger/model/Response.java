@@ -101,7 +101,11 @@ public sealed interface Response extends MachineResponse, View {
 
     record Accounts(List<Account> accounts) implements Response {}
 
-    record Audit(Map<String, Totals> currencies, long inFlight) implements Response {
+    record Audit(Map<String, Totals> currencies, long inFlight, Losses losses) implements Response {
+        public Audit(Map<String, Totals> currencies, long inFlight) {
+            this(currencies, inFlight, Losses.NONE);
+        }
+
         public record Totals(long issued, long balances, long openHolds) {
             public Totals plus(Totals other) {
                 return new Totals(issued + other.issued, balances + other.balances, openHolds + other.openHolds);

@@ -68,6 +68,7 @@ public final class ResponseCodec {
             case Response.Audit value -> {
                 writer.writeMap(value.currencies(), ResponseCodec::writeTotals);
                 writer.writeVarLong(value.inFlight());
+                value.losses().writeTo(writer);
             }
             case Response.SiteStatus value -> writer.writeList(value.shards(), ShardStatus::writeTo);
             case Response.HoldPage value -> {
@@ -99,7 +100,9 @@ public final class ResponseCodec {
                         reader.readList(ResponseCodec::readTransfer), reader.readVarLong(), reader.readInt());
             case CURRENT_SETTINGS -> new Response.CurrentSettings(Settings.readFrom(reader));
             case ACCOUNTS -> new Response.Accounts(reader.readList(ResponseCodec::readAccount));
-            case AUDIT -> new Response.Audit(reader.readMap(ResponseCodec::readTotals), reader.readVarLong());
+            case AUDIT ->
+                new Response.Audit(
+                        reader.readMap(ResponseCodec::readTotals), reader.readVarLong(), Losses.readFrom(reader));
             case SITE_STATUS ->
                 new Response.SiteStatus(
                         reader.readList(source -> ShardStatus.readFrom(source, SagaStatistics::readFrom)));

@@ -82,6 +82,30 @@ public final class ReplicatedSettings {
         outputs.sendConfirmation(settings.version());
     }
 
+    /** Applies the control shard's whole settings on an account shard. */
+    public void applySnapshot(Settings snapshot) {
+        replaceSettings(snapshot);
+        outputs.sendConfirmation(settings.version());
+    }
+
+    /** Adopts, on the control shard and under a new version, an account shard's settings if they have lost changes. Returns whether it did. */
+    public boolean recoverSettings(Settings copy) {
+        if (copy.version() < settings.version() || copy.equals(settings)) {
+            return false;
+        }
+        replaceSettings(copy.withVersion(copy.version() + 1));
+        settings.tokens().values().forEach(token -> issuedTokens.put(token.tokenId(), token.participantId()));
+        return true;
+    }
+
+    private void replaceSettings(Settings replacement) {
+        setSettings(SettingsCache.SHARED.internSettings(replacement));
+        participantIdsByTokenId.clear();
+        approvingParticipantIds.clear();
+        indexSettings(settings);
+        hashSettings();
+    }
+
     public void applyConfirmation(int sourceShard, long version) {
         long previousVersion = getEnforcedVersion();
         confirmedVersions[sourceShard] = version;

@@ -7,6 +7,7 @@ import io.sagaledger.simulator.cluster.ClusterConfig;
 import io.sagaledger.simulator.cluster.SimulatedCluster;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.fault.FaultInjector;
+import io.sagaledger.simulator.fault.ForcedRecoveryPhase;
 import io.sagaledger.simulator.history.HistoryChecker;
 import io.sagaledger.simulator.history.RecordingClient;
 import io.sagaledger.simulator.runtime.Invariant;
@@ -65,6 +66,9 @@ public final class Simulation {
             runFaultPhase(faults);
             runMajorityPhase(faults.getMovingSites());
             runHealedPhase();
+            if (random.nextBoolean() && cluster.getNodes().stream().noneMatch(SimulatedNode::isDamaged)) {
+                runForcedRecoveryPhase();
+            }
         } catch (RuntimeException | AssertionError | StackOverflowError error) {
             failure = error;
         }
@@ -136,6 +140,16 @@ public final class Simulation {
         checkLiveness(cluster.getNodes());
         trace.recordEvent(TraceEvent.PHASE_STARTED, "history check");
         historyChecker.checkHistory();
+    }
+
+    /** Comes last, because the promises do not hold for the entries that it loses. */
+    private void runForcedRecoveryPhase() {
+        trace.recordEvent(TraceEvent.PHASE_STARTED, "forced recovery");
+        workload.setRunning(true);
+        new ForcedRecoveryPhase(cluster, random.split()).loseEntries();
+        cluster.awaitServing();
+        checkLiveness(cluster.getNodes());
+        historyChecker.checkLosses();
     }
 
     private void checkLiveness(List<SimulatedNode> nodes) {

@@ -2,6 +2,7 @@ package io.sagaledger.replica.machine;
 
 import io.sagaledger.codec.ByteReader;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Repairs a state machine after the channels between its shard and a peer lost messages. Both shards do this independently, while the
@@ -18,8 +19,8 @@ public interface ChannelReconciler {
     /** Returns where the first window starts if one of the shards may have lost its entries after {@code divergenceMillis}. */
     long selectStartMillis(int peerShard, long divergenceMillis);
 
-    /** Describes what this shard did for {@code peerShard} in a window of bounded size from {@code startMillis}. */
-    Function<HistoryReader, byte[]> describeEffects(int peerShard, long startMillis);
+    /** Describes what this shard did for {@code peerShard} in a window of bounded size from {@code startMillis}. The supplier runs on the apply thread. */
+    Function<HistoryReader, Supplier<byte[]>> describeEffects(int peerShard, long startMillis);
 
     /** Compares this shard's history with the peer's {@link #describeEffects description}. */
     Function<HistoryReader, Comparison> compareEffects(int peerShard, long startMillis, byte[] description);

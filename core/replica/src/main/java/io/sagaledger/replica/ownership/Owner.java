@@ -33,10 +33,12 @@ final class Owner implements CallOwner {
 
     private static final long MAX_CHANNEL_BACKLOG = 1 << 16;
     private static final int MAX_TIMERS_PER_TICK = 1024;
+    private static final long MAX_TIMER_DELAY_NANOS = 4_000_000_000L;
 
     private final HostContext context;
     private final OwnerPorts ports;
     private final long epoch;
+    private final long startNanos;
     private final EntryBuilder entry = new EntryBuilder();
     private final KeyDeduplicator keys;
     private long unappliedBytes;
@@ -49,6 +51,7 @@ final class Owner implements CallOwner {
         this.context = context;
         this.ports = ports;
         this.epoch = epoch;
+        startNanos = context.getNowNanos();
         this.keys = new KeyDeduplicator(ports, entry);
         activateRequiredFeatureLevel();
     }
@@ -167,9 +170,17 @@ final class Owner implements CallOwner {
     }
 
     void onTick() {
-        if (hasLease() && ports.getMachine().getNextTimerMillis() <= context.getClusterTimeMillis()) {
+        if (hasLease()
+                && !isAwaitingReconciliation()
+                && ports.getMachine().getNextTimerMillis() <= context.getClusterTimeMillis()) {
             entry.addTimers(epoch, MAX_TIMERS_PER_TICK);
         }
+    }
+
+    /** After an outage many timers are due, but a peer may be about to report that their work was done in the lost entries. */
+    private boolean isAwaitingReconciliation() {
+        return context.getNowNanos() - startNanos < MAX_TIMER_DELAY_NANOS
+                && ports.state().get().getChannels().getSuspensions().findSuspendedPeer(0) >= 0;
     }
 
     /** Proposes the next entry if the entry interval has passed, and returns when to call again. */

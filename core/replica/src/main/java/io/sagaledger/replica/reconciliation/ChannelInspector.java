@@ -32,7 +32,7 @@ public record ChannelInspector(
         }
         results.readHistory(
                 state.get().getMachine().getChannelReconciler().describeEffects(call.callerShard(), call.startMillis()),
-                description -> callback.accept(new Reply.ChannelInspected(position, cutNumber, description)),
+                description -> callback.accept(new Reply.ChannelInspected(position, cutNumber, description.get())),
                 callback);
     }
 

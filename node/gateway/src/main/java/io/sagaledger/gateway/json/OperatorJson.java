@@ -1,6 +1,7 @@
 package io.sagaledger.gateway.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.sagaledger.model.Losses;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Retention;
 import io.sagaledger.model.Settings;
@@ -71,6 +72,9 @@ public final class OperatorJson {
         }
         json.writeEndObject();
         json.writeNumberField("in_flight", audit.inFlight());
+        if (!audit.losses().equals(Losses.NONE)) {
+            LossJson.writeLosses(json, audit.losses());
+        }
         json.writeEndObject();
     }
 

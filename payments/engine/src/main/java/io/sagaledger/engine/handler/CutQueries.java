@@ -2,6 +2,7 @@ package io.sagaledger.engine.handler;
 
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.ledger.DeepAudit;
+import io.sagaledger.model.Losses;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.model.operation.account.GetAccounts;
@@ -39,22 +40,26 @@ final class CutQueries {
     ApplyResult captureAudit(Caller caller, GetAudit query) {
         long inFlightCount = state.sagas.getInFlightCount();
         Map<String, Long> collectedFees = state.collectedFees.copyAmounts();
+        Losses losses = state.losses.getLosses(query.deep());
         if (!query.deep()) {
-            return createAudit(state.ledger.getAuditTotals(), collectedFees, inFlightCount);
+            return createAudit(state.ledger.getAuditTotals(), collectedFees, inFlightCount, losses);
         }
         DeepAudit audit = state.ledger.captureDeepAudit();
         Runnable addHolds = state.sagas.captureHolds(audit);
         return new ApplyResult.Deferred(_ -> {
             addHolds.run();
-            return createAudit(audit.computeTotals(), collectedFees, inFlightCount);
+            return createAudit(audit.computeTotals(), collectedFees, inFlightCount, losses);
         });
     }
 
     private static ApplyResult createAudit(
-            Map<String, Response.Audit.Totals> totals, Map<String, Long> collectedFees, long inFlightCount) {
+            Map<String, Response.Audit.Totals> totals,
+            Map<String, Long> collectedFees,
+            long inFlightCount,
+            Losses losses) {
         collectedFees.forEach((currency, amount) ->
                 totals.merge(currency, new Response.Audit.Totals(0, amount, 0), Response.Audit.Totals::plus));
-        return new ApplyResult.Ready(new Response.Audit(totals, inFlightCount));
+        return new ApplyResult.Ready(new Response.Audit(totals, inFlightCount, losses));
     }
 
     ApplyResult captureAccruedFees(Caller caller, GetAccruedFees query) {

@@ -9,6 +9,7 @@ import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.replica.machine.HistoryReader;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,18 +44,26 @@ public record EntryRecord(long account, long previousOffset, AccountEntry entry)
     /** Returns the entry at {@code offset}, or null if retention dropped it. */
     public static @Nullable EntryRecord readFrom(HistoryReader history, int shard, long offset) {
         ByteReader reader = history.readRecord(offset);
-        if (reader == null) {
-            return null;
-        }
+        return reader == null
+                ? null
+                : decodeEntry(reader, offset, distance -> readTransferOrigin(history, shard, offset - distance));
+    }
+
+    /** Decodes an entry that needs no other record, and returns null for a settle entry. {@code previousOffset} is meaningless. */
+    static @Nullable EntryRecord readUnlessSettle(ByteReader reader) {
+        return decodeEntry(reader, 0, _ -> null);
+    }
+
+    private static @Nullable EntryRecord decodeEntry(
+            ByteReader reader, long offset, LongFunction<@Nullable Origin> settleOrigins) {
         AccountEntry.Type type = reader.readCode(AccountEntry.Type.CODES);
         long previousDistance = reader.readVarLong();
         long sequence = reader.readVarLong();
         long amount = reader.readVarLong();
         long balance = reader.readVarLong();
         long held = reader.readVarLong();
-        Origin origin = type == AccountEntry.Type.SETTLE
-                ? readTransferOrigin(history, shard, offset - reader.readVarLong())
-                : readOrigin(reader, type);
+        Origin origin =
+                type == AccountEntry.Type.SETTLE ? settleOrigins.apply(reader.readVarLong()) : readOrigin(reader, type);
         if (origin == null) {
             return null;
         }

@@ -84,6 +84,11 @@ public final class IssuanceAllowance {
         addAllowance(claim.currency(), amount - reservedAmount);
     }
 
+    /** Lets the next submission of each pending write ask again, after the channels with the pool were reset. */
+    public void forgetPendingClaims() {
+        pendingClaims.clear();
+    }
+
     public void applyRecall(String currency) {
         expireDecisions();
         long amount = getAllowance(currency);

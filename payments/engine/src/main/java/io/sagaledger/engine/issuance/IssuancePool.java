@@ -61,10 +61,17 @@ public final class IssuancePool {
     public void applyReturn(Message.AllowanceReturn returned) {
         availableAmount += returned.amount();
         reservedAmount += returned.reservedAmount();
-        if (--missingReturnCount == 0) {
+        if (missingReturnCount > 0 && --missingReturnCount == 0) {
             denyUnsatisfiableClaims();
             serveWaiters();
         }
+    }
+
+    /** Drops the claims of a shard whose channels were reset, and restarts a recall that it may never answer. */
+    public void forgetShard(int shard) {
+        waiters.removeIf(waiter -> waiter.shard() == shard);
+        missingReturnCount = 0;
+        serveWaiters();
     }
 
     private void denyUnsatisfiableClaims() {

@@ -4,6 +4,7 @@ import io.sagaledger.engine.issuance.IssuanceClaim;
 import io.sagaledger.engine.state.Stamp;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
+import io.sagaledger.model.Settings;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,9 @@ public sealed interface Message {
 
     /** Replicates a change that the control shard has applied. */
     record SettingsChange(Request.SettingsWrite write) implements Message {}
+
+    /** Replaces a shard's settings, after it or the control shard lost changes. */
+    record SettingsSnapshot(Settings settings) implements Message {}
 
     record SettingsConfirmation(long version) implements Message {}
 

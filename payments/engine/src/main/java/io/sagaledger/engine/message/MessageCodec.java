@@ -8,6 +8,7 @@ import io.sagaledger.engine.level1.Level1Requests;
 import io.sagaledger.engine.state.Stamp;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
+import io.sagaledger.model.Settings;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.api.Operations;
@@ -27,6 +28,7 @@ public final class MessageCodec {
     private static final int SETTINGS_CHANGE = 9;
     private static final int STEP_REQUEST = 10;
     private static final int STEP_REPLY = 11;
+    private static final int SETTINGS_SNAPSHOT = 20;
 
     private MessageCodec() {}
 
@@ -37,6 +39,10 @@ public final class MessageCodec {
             case Message.SettingsChange(Request.SettingsWrite write) -> {
                 writer.writeByte(SETTINGS_CHANGE);
                 write.writeTo(writer);
+            }
+            case Message.SettingsSnapshot(Settings settings) -> {
+                writer.writeByte(SETTINGS_SNAPSHOT);
+                settings.writeTo(writer);
             }
             case Message.SettingsConfirmation(long version) -> {
                 writer.writeByte(SETTINGS_CONFIRMATION);
@@ -78,6 +84,7 @@ public final class MessageCodec {
             case ALLOWANCE_REQUEST ->
                 new Message.AllowanceRequest(IssuanceClaim.readFrom(reader), reader.readBoolean());
             case ALLOWANCE_GRANT -> new Message.AllowanceGrant(IssuanceClaim.readFrom(reader), reader.readVarLong());
+            case SETTINGS_SNAPSHOT -> new Message.SettingsSnapshot(Settings.readFrom(reader));
             case ALLOWANCE_RECALL -> new Message.AllowanceRecall(reader.readString());
             case ALLOWANCE_RETURN ->
                 new Message.AllowanceReturn(reader.readString(), reader.readVarLong(), reader.readVarLong());

@@ -3,6 +3,7 @@ package io.sagaledger.engine.runtime;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.MessageCodec;
+import io.sagaledger.model.Losses;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.operation.account.GetAccounts;
@@ -90,11 +91,13 @@ public final class CutCombiner {
     private Response buildAudit() {
         Map<String, Response.Audit.Totals> currencies = new TreeMap<>();
         long inFlight = 0;
+        Losses losses = Losses.NONE;
         for (MachineResponse part : parts) {
             Response.Audit audit = (Response.Audit) part;
             audit.currencies()
                     .forEach((currency, totals) -> currencies.merge(currency, totals, Response.Audit.Totals::plus));
             inFlight += audit.inFlight();
+            losses = losses.plus(audit.losses());
         }
         for (Message.StepReply reply : repliesInTransit) {
             var correction = reply.step() == Step.Name.CREDIT
@@ -102,6 +105,6 @@ public final class CutCombiner {
                     : new Response.Audit.Totals(0, reply.amount(), 0);
             currencies.merge(reply.currency(), correction, Response.Audit.Totals::plus);
         }
-        return new Response.Audit(currencies, inFlight);
+        return new Response.Audit(currencies, inFlight, losses);
     }
 }

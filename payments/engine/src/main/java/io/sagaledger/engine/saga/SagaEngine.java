@@ -13,6 +13,7 @@ import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.replica.machine.Effect;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
@@ -106,7 +107,26 @@ public final class SagaEngine {
         context.sendMessage(sourceShard, action.executeRequest(request, stepContext));
     }
 
-    public void applyReply(Message.StepReply reply) {
+    /** Sends again the requests that {@code shard} has not answered, after its channels were reset. */
+    public void repeatRequests(int shard) {
+        sagas.forEachActiveSaga((step, _) -> step.kind() == StepKind.REMOTE, saga -> {
+            int[] shards = ((RemoteAction) saga.getCurrentStep().action()).selectShards(saga, context.getSharding());
+            if (Arrays.stream(shards).anyMatch(selected -> selected == shard)
+                    && !stepContext.state().partialReplies.hasReplied(saga.id.sequence(), shard)) {
+                context.sendMessage(shard, createRequest(saga));
+            }
+        });
+    }
+
+    /** Continues {@code saga} at the step {@code name}. No reply to its current step may be on its way. */
+    public void skipToStep(Saga saga, Step.Name name) {
+        for (int index = saga.definition.getStepIndex(name); saga.stepIndex < index; saga.stepIndex++) {
+            recordStep(saga);
+        }
+        runSaga(saga);
+    }
+
+    public void applyReply(int sourceShard, Message.StepReply reply) {
         Saga saga = sagas.findBySlot(reply.slot());
         if (saga == null || saga.id.sequence() != reply.sequence()) {
             checkSagaCanEndWithout(reply);
@@ -114,6 +134,7 @@ public final class SagaEngine {
             throw new IllegalStateException("%s does not match the step=%s of the saga with id=%s"
                     .formatted(reply, saga.getCurrentStep().name(), saga.id.toApiString()));
         } else if (!expireIfOverdue(saga)) {
+            stepContext.state().partialReplies.recordReply(reply.sequence(), sourceShard, saga.pendingReplyCount == 1);
             StepResult result = countReply(saga, reply);
             if (result == StepResult.Progress.WAITING) {
                 storeWaitingSaga(saga);

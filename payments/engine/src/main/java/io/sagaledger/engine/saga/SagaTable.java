@@ -119,6 +119,15 @@ public final class SagaTable {
         return slot;
     }
 
+    /** Returns any saga whose key has {@code keyHash}. */
+    public @Nullable Saga findByKeyHash(long keyHash) {
+        int slot = keyIndex.getFirstSlot(keyHash);
+        while (slot != SlotTable.NO_SLOT && rows.get(slot).get(SagaRow.KEY_HASH) != keyHash) {
+            slot = keyIndex.getNextSlot(slot);
+        }
+        return slot == SlotTable.NO_SLOT ? null : loadSaga(slot);
+    }
+
     public @Nullable Saga findByKey(long keyHash, long account, String key) {
         for (int slot = keyIndex.getFirstSlot(keyHash); slot != SlotTable.NO_SLOT; slot = keyIndex.getNextSlot(slot)) {
             Saga saga = loadSaga(slot);

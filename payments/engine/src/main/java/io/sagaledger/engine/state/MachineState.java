@@ -20,9 +20,11 @@ import io.sagaledger.model.Retention;
 import io.sagaledger.model.Settings;
 import io.sagaledger.replica.machine.Effect;
 import io.sagaledger.settings.ReplicatedSettings;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** All replicated state of one shard, and the order of its parts in a snapshot. */
@@ -37,6 +39,8 @@ public final class MachineState {
     public final CancelNotices cancelNotices;
     public final IssuanceAllowance allowance;
     public final CollectedFees collectedFees;
+    public final LossTable losses;
+    public final PartialReplies partialReplies = new PartialReplies();
     public final Level1Keys level1Keys = new Level1Keys();
     private final Retention defaultRetention;
     private final Map<String, IssuancePool> poolsByCurrency = new HashMap<>();
@@ -54,6 +58,12 @@ public final class MachineState {
         cancelNotices = new CancelNotices(context);
         allowance = new IssuanceAllowance(context);
         collectedFees = new CollectedFees(context);
+        losses = new LossTable(context);
+    }
+
+    /** Returns the pools in the order of their currencies. */
+    public Collection<IssuancePool> getIssuancePools() {
+        return new TreeMap<>(poolsByCurrency).values();
     }
 
     public IssuancePool getIssuancePool(String currency) {
@@ -93,6 +103,8 @@ public final class MachineState {
         writer.writeMap(poolsByCurrency, IssuancePool::writeTo);
         writer.writeVarLong(context.getFeatureLevel());
         collectedFees.writeTo(writer);
+        losses.writeTo(writer);
+        partialReplies.writeTo(writer);
         level1Keys.writeTo(writer);
     }
 
@@ -136,6 +148,8 @@ public final class MachineState {
         public void readHeaderTail(ByteReader reader, MachineState state) {
             state.context.restoreFeatureLevel(reader.readVarInt());
             state.collectedFees.restore(reader);
+            state.losses.restore(reader);
+            state.partialReplies.restore(reader);
             state.level1Keys.restore(reader);
         }
 

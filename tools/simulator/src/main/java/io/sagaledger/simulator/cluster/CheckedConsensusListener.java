@@ -33,7 +33,7 @@ final class CheckedConsensusListener implements ConsensusListener {
         context.checker().checkCommittedEntry(node, group, entry);
         workersByShard.apply(group).enqueueInput(host -> {
             host.onCommitted(group, entry);
-            context.checker().checkStateHash(node, group, host.getAppliedIndex(group), host.getStateHash(group));
+            context.checker().checkStateHash(node, group, entry, host.getStateHash(group));
         });
     }
 

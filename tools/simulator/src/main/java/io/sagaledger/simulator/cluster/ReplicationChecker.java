@@ -2,8 +2,10 @@ package io.sagaledger.simulator.cluster;
 
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 
+import io.sagaledger.consensus.Generations;
 import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.LogEntry;
+import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.simulator.network.SimulatedNetwork;
@@ -13,8 +15,10 @@ import io.sagaledger.simulator.runtime.Trace;
 import io.sagaledger.simulator.runtime.TraceEvent;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -26,6 +30,9 @@ final class ReplicationChecker {
     private static final class Group {
         final Map<Long, LogEntry> entriesByIndex = new HashMap<>();
         final Map<Long, Long> stateHashesByIndex = new HashMap<>();
+        /** Entries that a generation has replaced. A replica may apply them until it is fenced. */
+        final Set<LogPosition> abandonedEntries = new HashSet<>();
+
         final TreeMap<Long, Integer> leadersByTerm = new TreeMap<>();
         final Map<Long, Long> maxLeaseExpiriesByTerm = new HashMap<>();
         final Map<Integer, Long> leaseExpiriesByNode = new TreeMap<>();
@@ -38,6 +45,8 @@ final class ReplicationChecker {
     private final Map<Integer, Map<Long, byte[]>> unsyncedPayloadsByNode = new HashMap<>();
     /** Equal payloads share a mask, which can hide a violation but never reports a false one. */
     private final Map<Integer, Integer> siteMasksByPayloadHash = new HashMap<>();
+
+    private boolean allowsLostEntries;
 
     ReplicationChecker(Scheduler scheduler, Trace trace, SimulatedNetwork network, int groupCount) {
         this.scheduler = scheduler;
@@ -60,7 +69,35 @@ final class ReplicationChecker {
         siteMasksByPayloadHash.merge(Arrays.hashCode(payload), 1 << site, (left, right) -> left | right);
     }
 
+    void allowLostEntries() {
+        allowsLostEntries = true;
+    }
+
+    private boolean isAbandoned(int shard, LogEntry entry) {
+        return groups.get(shard)
+                .abandonedEntries
+                .contains(new LogPosition(entry.index(), entry.term(), entry.timeMillis()));
+    }
+
+    private static void abandonReplacedEntries(Group group, LogEntry entry) {
+        LogEntry replaced = group.entriesByIndex.get(entry.index());
+        if (replaced == null || !Generations.startsGeneration(replaced.term(), entry.term())) {
+            return;
+        }
+        for (long index = entry.index(); group.entriesByIndex.containsKey(index); index++) {
+            LogEntry abandoned = group.entriesByIndex.remove(index);
+            group.abandonedEntries.add(new LogPosition(index, abandoned.term(), abandoned.timeMillis()));
+            group.stateHashesByIndex.remove(index);
+        }
+    }
+
     void checkCommittedEntry(SimulatedNode node, int shard, LogEntry entry) {
+        if (isAbandoned(shard, entry)) {
+            return;
+        }
+        if (allowsLostEntries) {
+            abandonReplacedEntries(groups.get(shard), entry);
+        }
         Map<Long, LogEntry> entries = groups.get(shard).entriesByIndex;
         LogEntry first = entries.putIfAbsent(entry.index(), entry);
         if (first != null) {
@@ -104,7 +141,11 @@ final class ReplicationChecker {
                 shard);
     }
 
-    void checkStateHash(SimulatedNode node, int shard, long index, long hash) {
+    void checkStateHash(SimulatedNode node, int shard, LogEntry entry, long hash) {
+        if (isAbandoned(shard, entry)) {
+            return;
+        }
+        long index = entry.index();
         Long first = groups.get(shard).stateHashesByIndex.putIfAbsent(index, hash);
         Invariant.EQUAL_STATE_HASHES.checkCondition(
                 first == null || first == hash,

@@ -108,6 +108,11 @@ public final class SimulatedCluster {
         return nodes.stream().map(SimulatedNode::getId).toList();
     }
 
+    /** Lets the first entry of a generation replace committed entries. */
+    public void allowLostEntries() {
+        context.checker().allowLostEntries();
+    }
+
     /** Starts, resumes and connects {@code nodes}. */
     public void healNodes(List<SimulatedNode> nodes) {
         getNetwork().connectNodes(getIds(nodes));

@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
 final class FinalLedgerReader {
     private static final int PAGE_SIZE = 64;
 
-    private record SiteLedger(List<Response.Transfer> transfers, Map<Long, List<AccountEntry>> entriesByAccount) {}
+    record SiteLedger(List<Response.Transfer> transfers, Map<Long, List<AccountEntry>> entriesByAccount) {}
 
     private final SimulatedCluster cluster;
     private final RecordingClient client;
@@ -39,6 +39,11 @@ final class FinalLedgerReader {
     }
 
     FinalLedger readLedger() {
+        SiteLedger ledger = readAllSites();
+        return new FinalLedger(ledger.transfers(), ledger.entriesByAccount());
+    }
+
+    SiteLedger readAllSites() {
         SiteLedger first = readSite(cluster.getNodes().getFirst());
         for (SimulatedNode node : cluster.getNodes().subList(1, NodeIds.SITE_COUNT)) {
             SiteLedger other = readSite(node);
@@ -59,7 +64,7 @@ final class FinalLedgerReader {
                         expected);
             });
         }
-        return new FinalLedger(first.transfers(), first.entriesByAccount());
+        return first;
     }
 
     private SiteLedger readSite(SimulatedNode node) {

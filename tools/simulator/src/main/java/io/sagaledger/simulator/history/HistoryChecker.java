@@ -16,6 +16,7 @@ import io.sagaledger.simulator.runtime.TraceEvent;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Checks the promises against what clients and the approval endpoint saw. It uses only the request interface. */
 public final class HistoryChecker {
@@ -45,11 +46,7 @@ public final class HistoryChecker {
     /** Checks a healed cluster whose clients have stopped. */
     public void checkHistory() {
         SimulatedNode node = cluster.getNodes().getFirst();
-        List<Long> accounts = listAccounts(client.awaitAllResponses());
-        // A write that was answered with OUTCOME_UNKNOWN may still take effect when its delayed frame arrives.
-        Scheduler scheduler = cluster.getScheduler();
-        scheduler.runFor(cluster.getNetwork().getLastReorderedArrivalNanos() + SECOND - scheduler.getNowNanos());
-        awaitAllOutcomes(node);
+        List<Long> accounts = awaitFinalState(node);
         FinalLedger ledger = new FinalLedgerReader(cluster, client, accounts).readLedger();
         List<Response.Account> finalAccounts = client.executeAll(
                 node,
@@ -71,6 +68,34 @@ public final class HistoryChecker {
             cluster.getTrace()
                     .recordEvent(completed ? TraceEvent.TRANSFER_COMPLETED : TraceEvent.TRANSFER_COMPENSATED, transfer);
         }
+    }
+
+    /** Checks a healed cluster that has lost entries, and whose clients have stopped. */
+    public void checkLosses() {
+        SimulatedNode node = cluster.getNodes().getFirst();
+        List<GetAccount> reads = awaitFinalState(node).stream()
+                .map(account -> new GetAccount(account, true))
+                .toList();
+        List<Long> survivingAccounts = client.executeAll(node, reads, Response.class).stream()
+                .flatMap(response ->
+                        response instanceof Response.Account account ? Stream.of(account.id()) : Stream.empty())
+                .toList();
+        Response.Audit audit = readAudit(node);
+        LossChecker.checkLosses(new FinalLedgerReader(cluster, client, survivingAccounts).readAllSites(), audit);
+        audit.losses()
+                .transfers()
+                .forEach(loss -> cluster.getTrace()
+                        .recordEvent(loss.debitMissing() ? TraceEvent.DEBIT_LOST : TraceEvent.CREDIT_LOST, loss));
+    }
+
+    /** Runs until every request is answered and every saga has ended, and returns the accounts that were created. */
+    private List<Long> awaitFinalState(SimulatedNode node) {
+        List<Long> accounts = listAccounts(client.awaitAllResponses());
+        // A write that was answered with OUTCOME_UNKNOWN may still take effect when its delayed frame arrives.
+        Scheduler scheduler = cluster.getScheduler();
+        scheduler.runFor(cluster.getNetwork().getLastReorderedArrivalNanos() + SECOND - scheduler.getNowNanos());
+        awaitAllOutcomes(node);
+        return accounts;
     }
 
     private Response.Audit readAudit(SimulatedNode node) {

@@ -1,0 +1,131 @@
+package io.sagaledger.engine.history;
+
+import io.sagaledger.engine.state.Stamp;
+import io.sagaledger.model.AccountEntry;
+import io.sagaledger.model.Step;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.replica.machine.ChannelReconciler;
+import io.sagaledger.replica.machine.HistoryReader;
+import io.sagaledger.replica.machine.Sharding;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The credits between two shards in a window of time, as the history of one of them records them. Both record the same time for a credit.
+ * The window ends early if it would have too many. Used by one task, off the apply thread.
+ */
+public final class CreditWindow {
+    /** Exceeds the difference between the log times of two shards. */
+    public static final long TIME_MARGIN_MILLIS = 60_000;
+
+    private static final int MAX_CREDIT_COUNT = 10_000;
+    private static final long SEARCH_PRECISION_BYTES = 16_384;
+
+    /** A credit entry has no {@code currency}. */
+    public record Credit(
+            TransferId id, long payee, @Nullable String currency, long amount, long timeMillis) {}
+
+    private final HistoryReader history;
+    private final long startMillis;
+    private final List<Credit> credits = new ArrayList<>();
+    private long endMillis;
+
+    private CreditWindow(HistoryReader history, long startMillis, long endMillis) {
+        this.history = history;
+        this.startMillis = startMillis;
+        this.endMillis = endMillis;
+    }
+
+    /** Reads the credit entries of transfers from {@code payerShard}. */
+    public static CreditWindow readReceivedCredits(HistoryReader history, int payerShard, long startMillis) {
+        var window = new CreditWindow(history, startMillis, ChannelReconciler.END_OF_TIME);
+        history.visitRecords(window.findOffsetBefore(startMillis), (indexed, _, content) -> {
+            EntryRecord record = indexed ? null : EntryRecord.readUnlessSettle(content);
+            if (record == null) {
+                return true;
+            }
+            AccountEntry entry = record.entry();
+            if (entry.type() == AccountEntry.Type.CREDIT
+                    && Objects.requireNonNull(entry.transferId()).shard() == payerShard) {
+                window.addCredit(
+                        new Credit(entry.transferId(), record.account(), null, entry.amount(), entry.timeMillis()));
+            }
+            return entry.timeMillis() < window.endMillis;
+        });
+        return window;
+    }
+
+    /** Reads the completed transfers of {@code shard} to {@code payeeShard}. One can settle long after its credit, so this reads to the end. */
+    public static CreditWindow readSettledCredits(
+            HistoryReader history, Sharding sharding, int shard, int payeeShard, long startMillis, long endMillis) {
+        var window = new CreditWindow(history, startMillis, endMillis);
+        history.visitRecords(window.findOffsetBefore(startMillis - TIME_MARGIN_MILLIS), (indexed, keyHash, content) -> {
+            if (indexed) {
+                TransferRecord transfer =
+                        TransferRecords.readTransfer(shard, new HistoryReader.IndexedRecord(keyHash, content));
+                Stamp credit = transfer.findStep(Step.Name.CREDIT);
+                if (credit != null && transfer.reason == null && sharding.getShard(transfer.payee) == payeeShard) {
+                    window.addCredit(new Credit(
+                            transfer.id,
+                            transfer.payee,
+                            transfer.currency,
+                            transfer.capturedAmount,
+                            credit.timeMillis()));
+                }
+            }
+            return true;
+        });
+        return window;
+    }
+
+    public List<Credit> getCredits() {
+        return credits;
+    }
+
+    /** Returns the time before which the window is complete. */
+    public long getEndMillis() {
+        return endMillis;
+    }
+
+    private void addCredit(Credit credit) {
+        if (credit.timeMillis() < startMillis || credit.timeMillis() >= endMillis) {
+            return;
+        }
+        credits.add(credit);
+        if (credits.size() % MAX_CREDIT_COUNT == 0) {
+            credits.sort(Comparator.comparingLong(Credit::timeMillis));
+            endMillis = credits.get(MAX_CREDIT_COUNT / 2).timeMillis() + 1;
+            credits.removeIf(later -> later.timeMillis() >= endMillis);
+        }
+    }
+
+    /** Bisects the history, whose entries are ordered by time. */
+    private long findOffsetBefore(long timeMillis) {
+        long low = 0;
+        long high = history.getEndOffset();
+        while (high - low > SEARCH_PRECISION_BYTES) {
+            long middle = (low + high) >>> 1;
+            if (readFirstEntryMillis(middle) < timeMillis) {
+                low = middle;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    private long readFirstEntryMillis(long minOffset) {
+        long[] timeMillis = {Long.MAX_VALUE};
+        history.visitRecords(minOffset, (indexed, _, content) -> {
+            EntryRecord record = indexed ? null : EntryRecord.readUnlessSettle(content);
+            if (record != null) {
+                timeMillis[0] = record.entry().timeMillis();
+            }
+            return record == null;
+        });
+        return timeMillis[0];
+    }
+}

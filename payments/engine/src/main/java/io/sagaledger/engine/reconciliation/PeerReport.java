@@ -1,0 +1,33 @@
+package io.sagaledger.engine.reconciliation;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.engine.state.UnmatchedCredit;
+import io.sagaledger.model.Settings;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's description of one window for a peer, and also that peer's findings, from which it has removed the credits that it knows.
+ *
+ * @param settings present in a report for the control shard, which may have lost changes
+ */
+record PeerReport(
+        long endMillis,
+        List<UnmatchedCredit> credits,
+        @Nullable Settings settings) {
+    static PeerReport readFrom(ByteReader reader) {
+        return new PeerReport(
+                reader.readVarLong(),
+                reader.readList(UnmatchedCredit::readFrom),
+                reader.readNullable(Settings::readFrom));
+    }
+
+    byte[] toBytes() {
+        ByteWriter writer = new ByteWriter();
+        writer.writeVarLong(endMillis);
+        writer.writeList(credits, UnmatchedCredit::writeTo);
+        writer.writeNullable(settings, Settings::writeTo);
+        return writer.toByteArray();
+    }
+}

@@ -1,0 +1,72 @@
+package io.sagaledger.simulator.history;
+
+import io.sagaledger.model.AccountEntry;
+import io.sagaledger.model.Losses;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferKind;
+import io.sagaledger.simulator.runtime.Invariant;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/** Checks a ledger that has lost entries: nothing is credited twice, and the audit lists exactly the transfers that lost one side. */
+final class LossChecker {
+    private static final int LISTED_PER_SHARD = 2_000;
+
+    private record Credit(long keyHash, long payee, long amount) {
+        Credit(TransferId id, long payee, long amount) {
+            this(id.keyHash(), payee, amount);
+        }
+    }
+
+    private LossChecker() {}
+
+    static void checkLosses(FinalLedgerReader.SiteLedger ledger, Response.Audit audit) {
+        Set<Credit> credited = new HashSet<>();
+        ledger.entriesByAccount()
+                .forEach((account, entries) -> entries.stream()
+                        .filter(entry -> entry.type() == AccountEntry.Type.CREDIT)
+                        .forEach(entry -> Invariant.P3_EFFECT_AT_MOST_ONCE.checkCondition(
+                                credited.add(new Credit(
+                                        Objects.requireNonNull(entry.transferId()), account, entry.amount())),
+                                "account=%s got a second credit %s",
+                                account,
+                                entry)));
+
+        Map<Credit, Boolean> expected = new HashMap<>();
+        for (Response.Transfer transfer : ledger.transfers()) {
+            var credit = new Credit(transfer.id(), transfer.payee(), transfer.capturedAmount());
+            if (transfer.kind() != TransferKind.DEPOSIT
+                    && transfer.kind() != TransferKind.WITHDRAWAL
+                    && credit.amount() > 0
+                    && !credited.remove(credit)) {
+                expected.put(credit, false);
+            }
+        }
+        credited.forEach(credit -> expected.put(credit, true));
+
+        Losses losses = audit.losses();
+        Map<Credit, Boolean> listed = new HashMap<>();
+        losses.transfers()
+                .forEach(loss -> listed.put(new Credit(loss.id(), loss.payee(), loss.amount()), loss.debitMissing()));
+        Invariant.P5_CONSERVATION.checkCondition(
+                losses.count() == expected.size()
+                        && expected.entrySet().containsAll(listed.entrySet())
+                        && listed.size() >= Math.min(expected.size(), LISTED_PER_SHARD),
+                "the audit lists %s, expected %s",
+                losses,
+                expected);
+        audit.currencies()
+                .forEach((currency, totals) -> Invariant.P5_CONSERVATION.checkCondition(
+                        totals.openHolds() == 0
+                                && totals.issued() - totals.balances()
+                                        == losses.missingAmounts().getOrDefault(currency, 0L),
+                        "%s does not explain currency=%s with %s",
+                        losses,
+                        currency,
+                        totals));
+    }
+}

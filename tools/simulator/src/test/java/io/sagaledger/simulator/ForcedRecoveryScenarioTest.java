@@ -1,0 +1,183 @@
+package io.sagaledger.simulator;
+
+import static io.sagaledger.simulator.runtime.Nanos.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.sagaledger.model.Losses;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.SagaStatistics;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.cluster.GetAudit;
+import io.sagaledger.model.operation.fee.SweepFees;
+import io.sagaledger.model.operation.settings.PutFee;
+import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.FindTransfer;
+import io.sagaledger.simulator.cluster.SimulatedNode;
+import io.sagaledger.simulator.history.HistoryChecker;
+import io.sagaledger.simulator.history.Operation;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The first node of each site, with shards 0 to 4 and the control shard, loses entries. The shards of the second nodes lose none. */
+class ForcedRecoveryScenarioTest {
+    private final Scenario scenario = new Scenario(3, Scenario.TWO_NODES_PER_SITE);
+    private final long rolledBack = scenario.createAccount(0);
+    private final long intact = scenario.createAccount(5);
+
+    @AfterEach
+    void checkLedger() {
+        scenario.healCluster();
+        new HistoryChecker(scenario.cluster, scenario.client).checkLosses();
+    }
+
+    @Test
+    void listsCreditWhoseDebitWasLostUntilTheClientRetries() {
+        CreateTransfer request = scenario.createTransfer(rolledBack, intact, 30);
+        Runnable reconnect = isolateSurvivors();
+        Response.Transfer lost = scenario.executeTransfer("s1n2", request);
+        forceRecovery(reconnect);
+
+        Losses losses = readLosses();
+        assertThat(losses.transfers())
+                .extracting(Losses.Transfer::id, Losses.Transfer::debitMissing)
+                .containsExactly(tuple(lost.id(), true));
+        assertThat(losses.missingAmounts()).isEqualTo(Map.of("EUR", -30L));
+        assertThat(losses.gaps()).extracting(Losses.Gap::shard).containsExactly(0, 1, 2, 3, 4);
+
+        assertThat(scenario.executeTransfer("s3n2", request).state()).isEqualTo(TransferState.COMPLETED);
+        assertBalanceChanges(-30, 30);
+        assertThat(readLosses().count()).isZero();
+    }
+
+    @Test
+    void listsDebitWhoseCreditWasLost() {
+        Runnable reconnect = isolateSurvivors();
+        Response.Transfer lost = scenario.executeTransfer("s1n2", scenario.createTransfer(intact, rolledBack, 30));
+        forceRecovery(reconnect);
+
+        assertThat(readLosses().transfers())
+                .extracting(Losses.Transfer::id, Losses.Transfer::debitMissing)
+                .containsExactly(tuple(lost.id(), false));
+        scenario.executeTransfer("s3n2", scenario.createTransfer(intact, rolledBack, 7));
+        assertBalanceChanges(7, -37);
+    }
+
+    @Test
+    void settlesSagaWhoseCreditReplyWasAppliedTrimmedAndLost() {
+        CreateTransfer request = scenario.createTransfer(rolledBack, intact, 30);
+        Operation attempt = scenario.submitRequest("s1n1", request);
+        scenario.runUntil(() -> SagaStatistics.of(scenario.getStatus("s3n1", 0)).inFlight() == 1, SECOND);
+        Runnable reconnect = scenario.isolateNodes("s3n1", "s4n1");
+        scenario.awaitResponse(attempt);
+        // Its request acknowledges the first reply, which the payee's shard then trims.
+        scenario.executeTransfer("s1n2", scenario.createTransfer(rolledBack, intact, 5));
+        forceRecovery(reconnect);
+
+        assertThat(readLosses().transfers()).extracting(Losses.Transfer::amount).containsExactly(5L);
+        assertThat(findTransfer(request).state()).isEqualTo(TransferState.COMPLETED);
+        assertBalanceChanges(-30, 35);
+    }
+
+    @Test
+    void completesOverdueHoldWhoseAcceptanceWasLost() {
+        CreateTransfer request = scenario.createHold(rolledBack, intact, 400, 5_000);
+        Response.Transfer hold = scenario.executeTransfer("s1n2", request);
+        Runnable reconnect = isolateSurvivors();
+        scenario.executeTransfer("s1n2", new AcceptHold(hold.id(), 300));
+        forceRecovery(reconnect);
+
+        assertThat(readLosses().count()).isZero();
+        assertThat(findTransfer(request).capturedAmount()).isEqualTo(300);
+        assertBalanceChanges(-300, 300);
+    }
+
+    @Test
+    void finishesSagasThatWaitedForTheLostShard() {
+        Runnable reconnect = isolateSurvivors();
+        scenario.executeTransfer("s1n2", scenario.createTransfer(intact, rolledBack, 1));
+        CreateTransfer request = scenario.createTransfer(intact, rolledBack, 30);
+        SweepFees sweep = new SweepFees(intact, "sweep", "EUR");
+        List<Operation> attempts =
+                List.of(scenario.submitRequest("s1n2", request), scenario.submitRequest("s1n2", sweep));
+        forceRecovery(reconnect);
+
+        scenario.runUntil(() -> attempts.stream().allMatch(Operation::isDone), Scenario.TIMEOUT_NANOS);
+        assertThat(scenario.executeTransfer("s3n2", request).state()).isEqualTo(TransferState.COMPLETED);
+        assertThat(scenario.executeTransfer("s3n2", sweep).state()).isEqualTo(TransferState.COMPLETED);
+        assertBalanceChanges(30, -31);
+    }
+
+    @Test
+    void restoresSettingsThatTheControlShardLostFromAnotherShard() {
+        Runnable reconnect = isolateSurvivors();
+        scenario.executeRequest("s1n2", new PutFee("EUR", new Settings.FeeSchedule(2, 0)));
+        forceRecovery(reconnect);
+        readLosses();
+        scenario.runFor(2 * SECOND);
+
+        scenario.executeRequest("s3n2", new PutFee("USD", new Settings.FeeSchedule(9, 0)));
+
+        assertThat(scenario.executeTransfer("s3n2", scenario.createTransfer(rolledBack, intact, 30))
+                        .fee())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void reconcilesMoreCreditsThanOneWindowHolds() {
+        long secondPayer = scenario.createAccount(0);
+        Runnable reconnect = isolateSurvivors();
+        for (int round = 0; round < 12; round++) {
+            long payer = round % 2 == 0 ? rolledBack : secondPayer;
+            scenario.client.executeAll(
+                    scenario.getNode("s1n1"),
+                    Stream.generate(() -> scenario.createTransfer(payer, intact, 1))
+                            .limit(1_000)
+                            .toList(),
+                    Response.Transfer.class);
+        }
+        forceRecovery(reconnect);
+
+        Losses losses = readLosses();
+        assertThat(losses.count()).isEqualTo(12_000);
+        assertThat(losses.missingAmounts()).isEqualTo(Map.of("EUR", -12_000L));
+    }
+
+    private Runnable isolateSurvivors() {
+        scenario.runFor(SECOND);
+        return scenario.isolateNodes("s3n1", "s4n1");
+    }
+
+    private void forceRecovery(Runnable reconnect) {
+        scenario.getNodes("s1n1", "s2n1").forEach(SimulatedNode::crashProcess);
+        SimulatedNode wiped = scenario.getNode("s5n1");
+        wiped.wipeDisk();
+        scenario.cluster.allowLostEntries();
+        scenario.runFor(SECOND);
+        reconnect.run();
+        wiped.startProcess();
+        scenario.runFor(6 * SECOND);
+        assertThat(wiped.findProcess().listBlockedRecoveries()).hasSize(6);
+        wiped.findProcess().forceRecovery();
+    }
+
+    private Losses readLosses() {
+        return ((Response.Audit) scenario.executeRequest("s3n2", new GetAudit(true))).losses();
+    }
+
+    private Response.Transfer findTransfer(CreateTransfer request) {
+        return scenario.executeTransfer("s3n2", new FindTransfer(request.account(), request.key(), true));
+    }
+
+    private void assertBalanceChanges(long expectedOnRolledBackShard, long expectedOnIntactShard) {
+        assertThat(List.of(scenario.getBalance("s3n2", rolledBack), scenario.getBalance("s3n2", intact)))
+                .containsExactly(
+                        Scenario.OPENING_BALANCE + expectedOnRolledBackShard,
+                        Scenario.OPENING_BALANCE + expectedOnIntactShard);
+    }
+}
