@@ -233,6 +233,9 @@ class Level1ReplayTest {
         public void onRetryApplied(long requestId) {}
 
         @Override
-        public void onCuts(long firstCutNumber, long lastCutNumber) {}
+public void onChannelsResumed(int peerShard) {}
+
+@Override
+public void onCuts(long firstCutNumber, long lastCutNumber) {}
     }
 }
