@@ -2,12 +2,14 @@ package io.sagaledger.replica.channel;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.consensus.Generations;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.worker.HostContext;
 import io.sagaledger.replica.worker.MessageType;
 import io.sagaledger.replica.worker.ReplicaView;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -21,16 +23,19 @@ public final class ChannelSender {
     private final HostContext context;
     private final ReplicaView replica;
     private final Supplier<ChannelState> channels;
+    private final LongSupplier appliedTerm;
     /** By destination, the high-water mark that a probe reported. */
     private final long[] reportedSequences;
 
     private final StallTimer[] stallTimers;
     private final BitSet unconfirmedDestinations = new BitSet();
 
-    public ChannelSender(HostContext context, ReplicaView replica, Supplier<ChannelState> channels) {
+    public ChannelSender(
+            HostContext context, ReplicaView replica, Supplier<ChannelState> channels, LongSupplier appliedTerm) {
         this.context = context;
         this.replica = replica;
         this.channels = channels;
+        this.appliedTerm = appliedTerm;
         int groupCount = context.getTopology().sharding().getGroupCount();
         reportedSequences = new long[groupCount];
         stallTimers = new StallTimer[groupCount];
@@ -110,7 +115,10 @@ public final class ChannelSender {
     }
 
     private void sendToNode(int node, int destination, long sequence, ByteReader content) {
-        if (channels.get().getSuspensions().isSuspended(destination)) {
+        // Entries that only a new generation has committed may reuse the sequences of lost messages.
+        if (channels.get().getSuspensions().isSuspended(destination)
+                || Generations.startsGeneration(
+                        appliedTerm.getAsLong(), replica.getGroupStatus().term())) {
             return;
         }
         new ChannelMessage(replica.getShard(), sequence, content)

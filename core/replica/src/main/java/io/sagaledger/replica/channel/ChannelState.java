@@ -7,11 +7,13 @@ import io.sagaledger.codec.Snapshot;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The replicated ends of a shard's channels: an outbox per destination, a high-water mark per source, and the cut number. */
 public final class ChannelState {
     /**
-     * Precedes the payload of every channel message.
+     * Precedes the payload of every channel message. A message without a payload is an epoch marker, which has its epoch in place of
+     * {@code acknowledgedSequence}.
      *
      * @param acknowledgedSequence the sender's committed high-water mark of the reverse channel
      * @param cutNumber the sender's cut number
@@ -26,6 +28,7 @@ public final class ChannelState {
     private final long[] appliedSequences;
     private final ByteWriter messageBuffer = new ByteWriter();
     private ChannelSuspensions suspensions;
+    private EpochMarks epochs;
     private long cutNumber;
 
     public ChannelState(int groupCount) {
@@ -36,6 +39,7 @@ public final class ChannelState {
         this.appliedSequences = appliedSequences;
         outboxes = new Outboxes(appliedSequences.length, outboxFactory);
         suspensions = new ChannelSuspensions(appliedSequences.length);
+        epochs = EpochMarks.createInitial(appliedSequences.length);
     }
 
     public Outboxes getOutboxes() {
@@ -72,6 +76,24 @@ public final class ChannelState {
         return messageBuffer;
     }
 
+    /** Like {@link #appendMessage}, for the marker that precedes the first message of {@code epoch}. Returns null if there is one already. */
+    public @Nullable ByteWriter appendEpochMarker(int destination, long epoch) {
+        if (epochs.sent()[destination] == epoch) {
+            return null;
+        }
+        epochs.sent()[destination] = epoch;
+        messageBuffer.clear();
+        messageBuffer.writeVarLong(epoch);
+        messageBuffer.writeVarLong(cutNumber);
+        outboxes.appendMessage(destination, messageBuffer);
+        return messageBuffer;
+    }
+
+    public void recordEpochMarker(int source, Header header) {
+        appliedSequences[source]++;
+        epochs.applied()[source] = header.acknowledgedSequence();
+    }
+
     public void recordApplied(int source, Header header) {
         appliedSequences[source]++;
         outboxes.trimThrough(source, header.acknowledgedSequence());
@@ -103,8 +125,8 @@ public final class ChannelState {
                 new ChannelPosition(
                         generation,
                         peerGeneration,
-                        outboxes.getLastSequence(peer),
-                        appliedSequences[peer],
+                        new ChannelPosition.Mark(outboxes.getLastSequence(peer), epochs.sent()[peer]),
+                        new ChannelPosition.Mark(appliedSequences[peer], epochs.applied()[peer]),
                         divergenceMillis));
     }
 
@@ -115,7 +137,7 @@ public final class ChannelState {
         unapplied.trimThrough(
                 resumption.local().showsLoss(resumption.peer())
                         ? unapplied.getLastSequence()
-                        : resumption.peer().appliedSequence());
+                        : resumption.peer().applied().sequence());
 
         appliedSequences[peer] = resumption.local().selectResumeSequence(resumption.peer());
         outboxes.trimThrough(peer, appliedSequences[peer]);
@@ -125,6 +147,7 @@ public final class ChannelState {
             messageBuffer.writeRaw(message.getArray(), message.getPosition(), message.getRemaining());
             outboxes.appendMessage(peer, messageBuffer);
         }
+        epochs.applied()[peer] = 0;
         suspensions.resumePeer(peer);
     }
 
@@ -142,6 +165,7 @@ public final class ChannelState {
                 copyAppliedSequences(), shard -> outboxes.loadQueue(shard).copy());
         copy.cutNumber = cutNumber;
         copy.suspensions = suspensions.copy();
+        copy.epochs = epochs.copy();
         return copy::writeChunks;
     }
 
@@ -150,6 +174,7 @@ public final class ChannelState {
         chunk.writeVarLong(cutNumber);
         chunk.writeVarLongs(appliedSequences);
         suspensions.writeTo(chunk);
+        epochs.writeTo(chunk);
         chunkSink.accept(chunk);
         for (int destination = 0; destination < appliedSequences.length; destination++) {
             chunk.clear();
@@ -165,8 +190,11 @@ public final class ChannelState {
         ChannelSuspensions suspensions = marks.hasRemaining()
                 ? ChannelSuspensions.readFrom(marks)
                 : new ChannelSuspensions(appliedSequences.length);
+        EpochMarks epochs =
+                marks.hasRemaining() ? EpochMarks.readFrom(marks) : EpochMarks.createInitial(appliedSequences.length);
         ChannelState state = new ChannelState(appliedSequences, _ -> MessageQueue.readFrom(chunks.get()));
         state.suspensions = suspensions;
+        state.epochs = epochs;
         state.cutNumber = cutNumber;
         return state;
     }

@@ -63,8 +63,8 @@ public final class ChannelSuspensions {
                 ? new ChannelPosition(
                         current.generation(),
                         current.peerGeneration(),
-                        previous.sentSequence(),
-                        previous.appliedSequence(),
+                        previous.sent(),
+                        previous.applied(),
                         Math.min(previous.divergenceMillis(), current.divergenceMillis()))
                 : current;
         suspendedPeers.set(peer);

@@ -143,7 +143,7 @@ public final class CutParticipant {
             for (long sequence = outbox.getTrimmedSequence() + 1; sequence <= outbox.getLastSequence(); sequence++) {
                 ByteReader message = outbox.get(sequence);
                 var _ = ChannelState.Header.readFrom(message);
-                if (state.get().getMachine().affectsCut(query, message.duplicate())) {
+                if (message.hasRemaining() && state.get().getMachine().affectsCut(query, message.duplicate())) {
                     int start = message.getPosition();
                     byte[] payload = Arrays.copyOfRange(message.getArray(), start, start + message.getRemaining());
                     messages.add(new Reply.OutboxMessage(shard, sequence, payload));

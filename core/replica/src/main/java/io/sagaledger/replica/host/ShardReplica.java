@@ -28,6 +28,7 @@ import io.sagaledger.replica.log.StateHashComparator;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Effect;
 import io.sagaledger.replica.machine.EndpointCall;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.MachineConfig;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.MachineSettings;
@@ -116,7 +117,8 @@ final class ShardReplica implements ReplicaView {
         reconciliation =
                 new ReconciliationDriver(context, this, this::getState, router, results, this::addChannelControl);
         backupSource = new BackupSource(context, this, this::getState, store, reads, cuts);
-        sender = new ChannelSender(context, this, this::getChannels);
+        sender = new ChannelSender(
+                context, this, this::getChannels, () -> state.getPosition().term());
         receiver = new ChannelReceiver(context, this, this::getChannels, this::tryAddMessage);
         ownership = new Ownership(
                 context, new OwnerPorts(this, this::getState, store, sender, receiver, writes::sendRefusal), endpoints);
@@ -405,11 +407,22 @@ final class ShardReplica implements ReplicaView {
 
     private void handleEffect(Effect effect) {
         switch (effect) {
-            case Effect.SendMessage(int destination, ByteWriter message) ->
-                sender.sendMessage(destination, getChannels().appendMessage(destination, message));
+            case Effect.SendMessage(int destination, ByteWriter message) -> sendMessage(destination, message);
             case Effect.CallEndpoint(EndpointCall call) -> ownership.addEndpointCall(call);
             case Effect.NotifyWaiter notification -> waiters.notifyWaiters(notification);
         }
+    }
+
+    private void sendMessage(int destination, ByteWriter message) {
+        // A log of level 1 must produce the sequences that it did when it was written.
+        ByteWriter marker = getMachine().getFeatureLevel() == FeatureLevel.LEVEL_1
+                ? null
+                : getChannels()
+                        .appendEpochMarker(destination, state.getPosition().term());
+        if (marker != null) {
+            sender.sendMessage(destination, marker);
+        }
+        sender.sendMessage(destination, getChannels().appendMessage(destination, message));
     }
 
     private final class Observer implements ApplyObserver {

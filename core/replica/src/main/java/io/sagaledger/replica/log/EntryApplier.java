@@ -93,7 +93,9 @@ public final class EntryApplier implements CommandSink {
     @Override
     public void addMessage(int sourceShard, long sequence, ByteReader content) {
         ChannelState.Header header = ChannelState.Header.readFrom(content);
-        batchMessages.add(content);
+        if (content.hasRemaining()) {
+            batchMessages.add(content);
+        }
         addAction(() -> applyMessage(sourceShard, (byte) sequence, header, content));
     }
 
@@ -147,8 +149,12 @@ public final class EntryApplier implements CommandSink {
         }
         // A cut is consistent only if it includes no message that was sent after it.
         advanceCut(header.cutNumber());
-        channels.recordApplied(source, header);
-        machine.applyMessage(source, message);
+        if (message.hasRemaining()) {
+            channels.recordApplied(source, header);
+            machine.applyMessage(source, message);
+        } else {
+            channels.recordEpochMarker(source, header);
+        }
     }
 
     private void advanceCut(long cutNumber) {

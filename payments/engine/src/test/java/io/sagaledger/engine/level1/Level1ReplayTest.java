@@ -233,9 +233,9 @@ class Level1ReplayTest {
         public void onRetryApplied(long requestId) {}
 
         @Override
-public void onChannelsResumed(int peerShard) {}
+        public void onChannelsResumed(int peerShard) {}
 
-@Override
-public void onCuts(long firstCutNumber, long lastCutNumber) {}
+        @Override
+        public void onCuts(long firstCutNumber, long lastCutNumber) {}
     }
 }

@@ -79,9 +79,12 @@ final class ReplicationChecker {
                 .contains(new LogPosition(entry.index(), entry.term(), entry.timeMillis()));
     }
 
+    /** A new generation replaces entries with its own, or with uncommitted ones of an earlier term that a lost leader had overwritten. */
     private static void abandonReplacedEntries(Group group, LogEntry entry) {
         LogEntry replaced = group.entriesByIndex.get(entry.index());
-        if (replaced == null || !Generations.startsGeneration(replaced.term(), entry.term())) {
+        if (replaced == null
+                || replaced.term() == entry.term()
+                || !Generations.startsGeneration(replaced.term(), group.leadersByTerm.lastKey())) {
             return;
         }
         for (long index = entry.index(); group.entriesByIndex.containsKey(index); index++) {
