@@ -1152,7 +1152,7 @@ components:
         count: {type: integer, format: int64, description: Transfers of which only one side survived.}
         missing_amounts:
           type: object
-          description: By currency, the money that those transfers removed from the ledger; negative if they added money.
+          description: By currency, the money that those transfers and fee sweeps removed from the ledger; negative if they added money.
           additionalProperties: {type: integer, format: int64}
         transfers:
           type: array

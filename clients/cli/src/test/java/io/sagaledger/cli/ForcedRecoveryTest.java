@@ -78,6 +78,7 @@ class ForcedRecoveryTest {
             assertThat(cluster.getLogFile(node)).content().contains("holds committed entries that generation=");
         }
         waitUntil(() -> runCommand("status") == 0);
+        assertThat(createCaller("s1").readJson("/v1/audit").at("/losses/gaps")).hasSize(SHARD_COUNT);
     }
 
     private void depositIntoAllAccounts(String site, long amount) throws Exception {

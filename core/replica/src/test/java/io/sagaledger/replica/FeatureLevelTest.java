@@ -77,13 +77,18 @@ class FeatureLevelTest {
     @Test
     void opensChannelsOfLevel1CheckpointAndWritesThemAfterLevelChunk() {
         String[] channelChunks = {"00" + "02" + "0506", "0000", "0401" + "03aabbcc"};
+        String initialSuspensions = "02" + "00".repeat(14) + "00";
+        String initialEpochs = "020000" + "020000";
         List<String> written = new ArrayList<>();
 
         restoreChunks(channelChunks)
                 .takeSnapshot(_ -> {})
                 .writeChunks(chunk -> written.add(HexFormat.of().formatHex(chunk.toByteArray())));
 
-        assertThat(written).startsWith("000001").endsWith(channelChunks).hasSize(4);
+        assertThat(written)
+                .startsWith("000001")
+                .endsWith(channelChunks[0] + initialSuspensions + initialEpochs, channelChunks[1], channelChunks[2])
+                .hasSize(4);
     }
 
     @Test

@@ -94,6 +94,11 @@ public final class Ledger {
         return amount;
     }
 
+    /** Adds fees that another shard withdrew and that no sweep delivered. */
+    public void restoreAccruedFees(String currency, long amount) {
+        getTotals(currency).feeAccountBalance += amount;
+    }
+
     /** Returns the running totals by currency. */
     public Map<String, Response.Audit.Totals> getAuditTotals() {
         Map<String, Response.Audit.Totals> totals = new TreeMap<>();

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
  * What recoveries without all sites have lost, as far as the shards can tell.
  *
  * @param count the transfers of which only one side survived
- * @param missingAmounts by currency, the money that those transfers removed from the ledger; negative if they added money
+ * @param missingAmounts by currency, the money that those transfers and fee sweeps removed from the ledger; negative if they added money
  * @param transfers some or all of those transfers
  */
 public record Losses(long count, Map<String, Long> missingAmounts, List<Transfer> transfers, List<Gap> gaps) {

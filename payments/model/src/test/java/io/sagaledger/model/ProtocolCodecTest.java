@@ -86,7 +86,7 @@ class ProtocolCodecTest {
                     : TreePMap.singleton((String) first, second);
         }
         return switch (type.getTypeName()) {
-            case "long" -> random.nextLong() >>> random.nextInt(64);
+            case "long", "java.lang.Long" -> random.nextLong() >>> random.nextInt(64);
             case "int", "java.lang.Integer" -> random.nextInt(100_000);
             case "boolean" -> random.nextBoolean();
             case "long[]" -> random.longs(3).toArray();

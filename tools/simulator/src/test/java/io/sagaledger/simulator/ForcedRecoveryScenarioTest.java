@@ -23,6 +23,8 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The first node of each site, with shards 0 to 4 and the control shard, loses entries. The shards of the second nodes lose none. */
 class ForcedRecoveryScenarioTest {
@@ -111,6 +113,23 @@ class ForcedRecoveryScenarioTest {
         assertThat(scenario.executeTransfer("s3n2", request).state()).isEqualTo(TransferState.COMPLETED);
         assertThat(scenario.executeTransfer("s3n2", sweep).state()).isEqualTo(TransferState.COMPLETED);
         assertBalanceChanges(30, -31);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,0", "false,-2"})
+    void accountsForFeesOfASweepThatOneShardLost(boolean sweepIsLost, long expectedMissingAmount) {
+        long payer = sweepIsLost ? intact : rolledBack;
+        long collector = sweepIsLost ? rolledBack : intact;
+        scenario.executeRequest("s1n2", new PutFee("EUR", new Settings.FeeSchedule(2, 0)));
+        scenario.executeTransfer("s1n2", scenario.createTransfer(payer, collector, 30));
+        Runnable reconnect = isolateSurvivors();
+        scenario.executeTransfer("s1n2", new SweepFees(collector, "first", "EUR"));
+        forceRecovery(reconnect);
+
+        assertThat(readLosses().missingAmounts().getOrDefault("EUR", 0L)).isEqualTo(expectedMissingAmount);
+        assertThat(scenario.executeTransfer("s3n2", new SweepFees(collector, "second", "EUR"))
+                        .amount())
+                .isEqualTo(2);
     }
 
     @Test

@@ -83,7 +83,7 @@ public final class Level1Definitions {
     /** Ends only a hold without a payee, which whoever creates that id could capture. The credit still makes the other checks. */
     private static final class FindPayeeStep extends ResolvePayeeStep {
         @Override
-        public StepResult applyReply(Saga saga, Message.StepReply reply, StepContext context) {
+        public StepResult applyReply(Saga saga, int sourceShard, Message.StepReply reply, StepContext context) {
             saga.payeeParticipantId = reply.payeeParticipantId();
             return reply.refusal() == Reason.PAYEE_NOT_FOUND
                     ? new StepResult.Refused(Reason.PAYEE_NOT_FOUND, false)

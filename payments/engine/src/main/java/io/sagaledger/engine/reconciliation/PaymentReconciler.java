@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -55,7 +56,7 @@ public final class PaymentReconciler implements ChannelReconciler {
     public Function<HistoryReader, Supplier<byte[]>> describeEffects(int peerShard, long startMillis) {
         if (involvesControlShard(peerShard)) {
             Settings settings = isControlShard(peerShard) ? state.settings.getSettings() : null;
-            return _ -> new PeerReport(END_OF_TIME, List.of(), settings)::toBytes;
+            return _ -> new PeerReport(END_OF_TIME, List.of(), Map.of(), settings)::toBytes;
         }
         return history -> {
             CreditWindow window = CreditWindow.readReceivedCredits(history, peerShard, startMillis);
@@ -64,6 +65,7 @@ public final class PaymentReconciler implements ChannelReconciler {
                             window.getCredits().stream()
                                     .map(this::describeCredit)
                                     .toList(),
+                            state.sentFees.copyTotals(peerShard),
                             null)
                     .toBytes();
         };
@@ -87,7 +89,12 @@ public final class PaymentReconciler implements ChannelReconciler {
             CreditWindow settled = CreditWindow.readSettledCredits(
                     history, context.getSharding(), context.getShard(), peerShard, startMillis, report.endMillis());
             return new Comparison(
-                    new PeerReport(settled.getEndMillis(), findUnmatchedCredits(report, settled), null).toBytes(),
+                    new PeerReport(
+                                    settled.getEndMillis(),
+                                    findUnmatchedCredits(report, settled),
+                                    report.sentFees(),
+                                    null)
+                            .toBytes(),
                     settled.getEndMillis());
         };
     }
@@ -129,11 +136,28 @@ public final class PaymentReconciler implements ChannelReconciler {
         if (report.settings() != null && state.settings.recoverSettings(report.settings())) {
             context.broadcastMessage(new Message.SettingsSnapshot(state.settings.getSettings()));
         }
+        reconcileFees(peerShard, report.sentFees());
         state.losses.setReconciling(peerShard, true);
         for (UnmatchedCredit credit : report.credits()) {
             state.losses.addCredit(
                     credit, state.sagas.findCurrentStep(credit.transfer().id()) != null);
         }
+    }
+
+    /** Fees that never arrived go to this shard's fee account. Those that the peer no longer knows to have sent now exist twice. */
+    private void reconcileFees(int peerShard, Map<String, Long> sentFees) {
+        Map<String, Long> differences = new TreeMap<>(sentFees);
+        state.receivedFees
+                .copyTotals(peerShard)
+                .forEach((currency, total) -> differences.merge(currency, -total, Long::sum));
+        differences.forEach((currency, difference) -> {
+            state.receivedFees.addAmount(peerShard, currency, difference);
+            if (difference > 0) {
+                state.ledger.restoreAccruedFees(currency, difference);
+            } else {
+                state.losses.addMissingAmount(currency, difference);
+            }
+        });
     }
 
     @Override

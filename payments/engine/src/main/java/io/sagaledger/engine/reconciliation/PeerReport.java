@@ -5,21 +5,25 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.state.UnmatchedCredit;
 import io.sagaledger.model.Settings;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's description of one window for a peer, and also that peer's findings, from which it has removed the credits that it knows.
  *
+ * @param sentFees by currency, all fees that the describing shard has sent to the peer's sweeps
  * @param settings present in a report for the control shard, which may have lost changes
  */
 record PeerReport(
         long endMillis,
         List<UnmatchedCredit> credits,
+        Map<String, Long> sentFees,
         @Nullable Settings settings) {
     static PeerReport readFrom(ByteReader reader) {
         return new PeerReport(
                 reader.readVarLong(),
                 reader.readList(UnmatchedCredit::readFrom),
+                reader.readMap(ByteReader::readVarLong),
                 reader.readNullable(Settings::readFrom));
     }
 
@@ -27,6 +31,7 @@ record PeerReport(
         ByteWriter writer = new ByteWriter();
         writer.writeVarLong(endMillis);
         writer.writeList(credits, UnmatchedCredit::writeTo);
+        writer.writeMap(sentFees, (total, target) -> target.writeVarLong(total));
         writer.writeNullable(settings, Settings::writeTo);
         return writer.toByteArray();
     }

@@ -19,5 +19,5 @@ public interface RemoteAction extends StepAction {
     Message.StepReply executeRequest(Message.StepRequest request, StepContext context);
 
     /** Runs on the saga's shard for each reply. The result of the last one is that of the step. */
-    StepResult applyReply(Saga saga, Message.StepReply reply, StepContext context);
+    StepResult applyReply(Saga saga, int sourceShard, Message.StepReply reply, StepContext context);
 }

@@ -134,8 +134,7 @@ public final class SagaEngine {
             throw new IllegalStateException("%s does not match the step=%s of the saga with id=%s"
                     .formatted(reply, saga.getCurrentStep().name(), saga.id.toApiString()));
         } else if (!expireIfOverdue(saga)) {
-            stepContext.state().partialReplies.recordReply(reply.sequence(), sourceShard, saga.pendingReplyCount == 1);
-            StepResult result = countReply(saga, reply);
+            StepResult result = countReply(saga, sourceShard, reply);
             if (result == StepResult.Progress.WAITING) {
                 storeWaitingSaga(saga);
             }
@@ -188,7 +187,7 @@ public final class SagaEngine {
         saga.pendingReplyCount = shards.length;
         for (int shard : shards) {
             if (shard == context.getShard()) {
-                StepResult result = countReply(saga, action.executeRequest(createRequest(saga), stepContext));
+                StepResult result = countReply(saga, shard, action.executeRequest(createRequest(saga), stepContext));
                 if (result != StepResult.Progress.WAITING) {
                     return result;
                 }
@@ -203,8 +202,10 @@ public final class SagaEngine {
         return StepResult.Progress.WAITING;
     }
 
-    private StepResult countReply(Saga saga, Message.StepReply reply) {
-        StepResult result = ((RemoteAction) saga.getCurrentStep().action()).applyReply(saga, reply, stepContext);
+    private StepResult countReply(Saga saga, int sourceShard, Message.StepReply reply) {
+        stepContext.state().partialReplies.recordReply(saga.id.sequence(), sourceShard, saga.pendingReplyCount == 1);
+        StepResult result =
+                ((RemoteAction) saga.getCurrentStep().action()).applyReply(saga, sourceShard, reply, stepContext);
         return --saga.pendingReplyCount > 0 ? StepResult.Progress.WAITING : result;
     }
 

@@ -93,9 +93,13 @@ public final class LossTable {
 
     private void changeTotals(Losses.Transfer transfer, int sign) {
         count += sign;
-        missingAmounts.merge(transfer.currency(), sign * transfer.getMissingAmount(), Long::sum);
-        missingAmounts.remove(transfer.currency(), 0L);
-        context.getStateHash().add(transfer.id().keyHash(), sign * transfer.getMissingAmount());
+        addMissingAmount(transfer.currency(), sign * transfer.getMissingAmount());
+    }
+
+    public void addMissingAmount(String currency, long amount) {
+        missingAmounts.merge(currency, amount, Long::sum);
+        missingAmounts.remove(currency, 0L);
+        context.getStateHash().add(currency.hashCode(), amount);
     }
 
     public Losses getLosses(boolean listsTransfers) {

@@ -39,6 +39,8 @@ public final class MachineState {
     public final CancelNotices cancelNotices;
     public final IssuanceAllowance allowance;
     public final CollectedFees collectedFees;
+    public final FeeFlows sentFees = new FeeFlows();
+    public final FeeFlows receivedFees = new FeeFlows();
     public final LossTable losses;
     public final PartialReplies partialReplies = new PartialReplies();
     public final Level1Keys level1Keys = new Level1Keys();
@@ -103,6 +105,8 @@ public final class MachineState {
         writer.writeMap(poolsByCurrency, IssuancePool::writeTo);
         writer.writeVarLong(context.getFeatureLevel());
         collectedFees.writeTo(writer);
+        sentFees.writeTo(writer);
+        receivedFees.writeTo(writer);
         losses.writeTo(writer);
         partialReplies.writeTo(writer);
         level1Keys.writeTo(writer);
@@ -148,6 +152,8 @@ public final class MachineState {
         public void readHeaderTail(ByteReader reader, MachineState state) {
             state.context.restoreFeatureLevel(reader.readVarInt());
             state.collectedFees.restore(reader);
+            state.sentFees.restore(reader);
+            state.receivedFees.restore(reader);
             state.losses.restore(reader);
             state.partialReplies.restore(reader);
             state.level1Keys.restore(reader);

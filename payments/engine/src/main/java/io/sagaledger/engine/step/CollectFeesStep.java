@@ -29,11 +29,13 @@ public final class CollectFeesStep implements RemoteAction {
     @Override
     public Message.StepReply executeRequest(Message.StepRequest request, StepContext context) {
         long amount = context.state().ledger.withdrawAccruedFees(request.currency());
+        context.state().sentFees.addAmount(request.id().shard(), request.currency(), amount);
         return request.createReply(amount, null, Response.Transfer.UNKNOWN_PARTICIPANT, context.getStamp());
     }
 
     @Override
-    public StepResult applyReply(Saga saga, Message.StepReply reply, StepContext context) {
+    public StepResult applyReply(Saga saga, int sourceShard, Message.StepReply reply, StepContext context) {
+        context.state().receivedFees.addAmount(sourceShard, saga.currency, reply.amount());
         saga.amount += reply.amount();
         saga.capturedAmount = saga.amount;
         context.state().collectedFees.addAmount(saga.currency, reply.amount());

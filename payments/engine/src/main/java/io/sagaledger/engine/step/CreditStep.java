@@ -74,7 +74,7 @@ public final class CreditStep implements RemoteAction {
     }
 
     @Override
-    public StepResult applyReply(Saga saga, Message.StepReply reply, StepContext context) {
+    public StepResult applyReply(Saga saga, int sourceShard, Message.StepReply reply, StepContext context) {
         saga.payeeParticipantId = reply.payeeParticipantId();
         Reason refusal = reply.refusal();
         if (refusal != null) {

@@ -47,7 +47,7 @@ public class ResolvePayeeStep implements RemoteAction {
     }
 
     @Override
-    public StepResult applyReply(Saga saga, Message.StepReply reply, StepContext context) {
+    public StepResult applyReply(Saga saga, int sourceShard, Message.StepReply reply, StepContext context) {
         Reason refusal = reply.refusal();
         if (refusal != null) {
             return new StepResult.Refused(refusal, false);

@@ -1,0 +1,110 @@
+package io.sagaledger.replica.channel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Shard 0 starts a generation, and compares its channels with those of shard 1. */
+class ChannelControlTest {
+    private static final long GENERATION = 50_000;
+
+    private final ChannelState sender = new ChannelState(2);
+    private final ChannelState receiver = new ChannelState(2);
+
+    @Test
+    void keepsUnappliedMessagesUnderNewSequencesIfNothingWasLost() {
+        sendMessages(sender, 1, 10, 11, 12);
+        applyMessages(sender, 3);
+
+        ChannelControl.Resume resumption = suspendBoth();
+        sendMessages(sender, 1, 13);
+        sender.applyResumption(resumption);
+        receiver.applyResumption(new ChannelControl.Resume(0, resumption.peer(), resumption.local(), 0));
+
+        assertThat(resumption.local().showsLoss(resumption.peer())).isFalse();
+        MessageQueue outbox = sender.getOutboxes().loadQueue(1);
+        assertThat(outbox.getTrimmedSequence())
+                .isEqualTo(receiver.getAppliedSequence(0))
+                .isGreaterThan(1L << 32);
+        assertThat(LongStream.rangeClosed(1, outbox.size())
+                        .mapToObj(offset -> readPayload(outbox.get(outbox.getTrimmedSequence() + offset))))
+                .containsExactly(12, 13);
+    }
+
+    @Test
+    void detectsLossWhenALostEpochUsedTheSameSequences() {
+        var lostSender = new ChannelState(2);
+        sendMessages(lostSender, 1, 10);
+        sendMessages(lostSender, 2, 20);
+        applyMessages(lostSender, 4);
+        sendMessages(sender, 1, 10, 11, 12, 13);
+
+        ChannelControl.Resume resumption = suspendBoth();
+        sender.applyResumption(resumption);
+
+        assertThat(resumption.local().showsLoss(resumption.peer())).isTrue();
+        assertThat(resumption.peer().showsLoss(resumption.local())).isTrue();
+        assertThat(sender.getOutboxes().loadQueue(1).size()).isZero();
+    }
+
+    @Test
+    void pinsTheLoggedBytes() {
+        var position = new ChannelPosition(1, 2, new ChannelPosition.Mark(3, 4), new ChannelPosition.Mark(5, 6), 7);
+        String golden =
+                "09010203" + "0902" + "01020304050607" + "01aa" + "0903" + "01020304050607" + "00000000000000" + "08";
+        var writer = new ByteWriter();
+        List.of(
+                        new ChannelControl.Suspend(9, 2, 3),
+                        new ChannelControl.Findings(9, position, new byte[] {(byte) 0xAA}),
+                        new ChannelControl.Resume(9, position, ChannelPosition.INITIAL, 8))
+                .forEach(control -> control.writeTo(writer));
+        assertThat(HexFormat.of().formatHex(writer.toByteArray())).isEqualTo(golden);
+
+        writer.clear();
+        for (var reader = new ByteReader(HexFormat.of().parseHex(golden)); reader.hasRemaining(); ) {
+            ChannelControl.readFrom(reader).writeTo(writer);
+        }
+        assertThat(HexFormat.of().formatHex(writer.toByteArray())).isEqualTo(golden);
+    }
+
+    private ChannelControl.Resume suspendBoth() {
+        sender.startGeneration(0, GENERATION, 0);
+        receiver.applySuspension(new ChannelControl.Suspend(0, GENERATION, 0));
+        return new ChannelControl.Resume(
+                1,
+                sender.getSuspensions().getPosition(1),
+                receiver.getSuspensions().getPosition(0),
+                0);
+    }
+
+    private static void sendMessages(ChannelState source, long epoch, int... payloads) {
+        for (int payload : payloads) {
+            var message = new ByteWriter();
+            message.writeByte(payload);
+            source.appendEpochMarker(1, epoch);
+            source.appendMessage(1, message);
+        }
+    }
+
+    private void applyMessages(ChannelState source, int count) {
+        for (int sequence = 1; sequence <= count; sequence++) {
+            ByteReader message = source.getOutboxes().loadQueue(1).get(sequence);
+            ChannelState.Header header = ChannelState.Header.readFrom(message);
+            if (message.hasRemaining()) {
+                receiver.recordApplied(0, header);
+            } else {
+                receiver.recordEpochMarker(0, header);
+            }
+        }
+    }
+
+    private static int readPayload(ByteReader message) {
+        var _ = ChannelState.Header.readFrom(message);
+        return message.readByte();
+    }
+}
