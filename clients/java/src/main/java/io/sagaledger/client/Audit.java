@@ -1,6 +1,5 @@
 package io.sagaledger.client;
 
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -14,10 +13,10 @@ public record Audit(
     public record Losses(long count, Map<String, Long> missingAmounts, List<LostTransfer> transfers, List<Gap> gaps) {}
 
     /** A transfer whose {@code missing} side is "debit" or "credit". */
-    public record LostTransfer(String id, String missing, long payee, String currency, long amount, Instant time) {}
+    public record LostTransfer(String id, String missing, long payee, String currency, long amount, String time) {}
 
     /** A time from which {@code shard} has no write. Any that it acknowledged is lost. */
-    public record Gap(int shard, Instant start, Instant end) {}
+    public record Gap(int shard, String start, String end) {}
 
     public record Totals(long issued, long balances, long openHolds) {
         /** Returns 0 if money is conserved. */
