@@ -34,3 +34,14 @@ The outage is shorter than the pause because a connection counts as reachable un
 The flooding participant is an ordinary worker with its own metrics, so its transfers and holds get every check. The others send
 `transfers`: in `peak`, the flooding bank would decide their holds, and its refusals would count as theirs. It does not share the
 clients' view of node health, or its own timeouts would steer them away from healthy nodes.
+
+First runs, one each: 5 x 1, 10 shards, `wan`, 5,000 transfers/s from the others, 6 s of flood at the default rate, before quotas and
+fair admission existed. The host was shared with other builds (load average 22 to 37), so these only show that the floods have an effect.
+
+| Flood | The others' p99, ms | Their misses |
+|---|---|---|
+| `writes` | 2,158 | 0 |
+| `holds` | 369; 719 in a second run on a later build | 0 |
+| `accounts` | 375 | 0 |
+| `entries`, before the gateway's memory budget | The cluster stopped answering 4 s after the flood | Not finished |
+| `entries`, with it | 1,027 | 0 |
