@@ -1,5 +1,6 @@
 package io.sagaledger.bench.cluster;
 
+import java.util.Collections;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
@@ -47,7 +48,7 @@ public final class OperatorApi implements AutoCloseable {
 
     /** Creates the participant, or removes its approval endpoint if it exists, and issues a token. */
     public Credentials createParticipant(String name) throws IOException, InterruptedException {
-        String signingSecret = callAnyNode("PUT", "/v1/participants/" + name, Map.of())
+        String signingSecret = callAnyNode("PUT", "/v1/participants/" + name, createApprovalBody(null))
                 .path("signing_secret")
                 .asText();
         return new Credentials(
@@ -59,7 +60,12 @@ public final class OperatorApi implements AutoCloseable {
 
     /** A null {@code url} removes the approval endpoint. */
     public void setApprovalUrl(String participant, @Nullable String url) throws IOException, InterruptedException {
-        callAnyNode("PUT", "/v1/participants/" + participant, url == null ? Map.of() : Map.of("approval_url", url));
+        callAnyNode("PUT", "/v1/participants/" + participant, createApprovalBody(url));
+    }
+
+    /** Sends a null {@code url} explicitly, because an omitted field does not say that the endpoint is to be removed. */
+    private static Map<String, @Nullable String> createApprovalBody(@Nullable String url) {
+        return Collections.singletonMap("approval_url", url);
     }
 
     public void setFees(String currency, long fixed, long basisPoints) throws IOException, InterruptedException {
