@@ -55,12 +55,12 @@ class BenchProcessTest {
     @ValueSource(strings = {"holds", "accounts", "entries"})
     void nodesServeTheRequestsOfEachFlood(String kind) throws IOException, InterruptedException {
         Path reportFile = directory.resolve("report.json");
-        String command = ("bench --workload noisy-neighbor --flood %s --flood-rate 20 --currency BEN --first-account 910000001 --accounts 100"
-                        + " --participants 2 --rate 20 --warmup-s 0 --duration-s 1 --cluster %s --output %s").formatted(kind, SharedCluster.getReadyCluster().getDirectory(), reportFile);
+        String command =
+                ("bench --workload noisy-neighbor --flood %s --flood-rate 20 --currency BEN --first-account 910000001 --accounts 100"
+                                + " --participants 2 --rate 20 --warmup-s 0 --duration-s 1 --cluster %s --output %s")
+                        .formatted(kind, SharedCluster.getReadyCluster().getDirectory(), reportFile);
 
-        assertThat(Main.executeCommand(
-                        command.split(" ")))
-                .isZero();
+        assertThat(Main.executeCommand(command.split(" "))).isZero();
 
         assertThat(new ObjectMapper()
                         .readTree(reportFile.toFile())
