@@ -25,3 +25,13 @@ oldest record also raced with the deletion of the file that it was reading.
 The first limit was two files. A test reader at 1.5 times the writer's rate, which started slowly, was cut off by uneven record
 sizes, so it is four. New streams start after the expired files, or a series of them would keep those files for ever. A client that
 resumes the same cursor every minute without progress still keeps them, up to the limit.
+
+## Measurement
+
+Five local nodes with two shards took 60,000 transfers/s. After 87 s all clocks moved ahead so that the first 256 MiB file of each
+shard expired 6 s later, and a client started a replay without a cursor, at up to 130,000 transfers/s. One run each:
+
+| Version | Replay | Its first cursor, used afterwards |
+|---|---|---|
+| `f2ea448` | 410 after 10 s and 603,136 transfers | 200 |
+| With leases | Caught up after 90 s: 10,636,000 transfers, no gap and no duplicate. The file was deleted between 75 and 90 s. | 410 |

@@ -12,7 +12,11 @@ Carrying the key is not enough: a backup that is older than the period would sti
 |---|---|
 | Never expire what the backup holds | A cluster with a history period could never delete those files |
 | Shift every record's age by the backup's age | Deletion starts at once with the oldest file, before the operator has looked at it |
-| Count everything as written at the restore (chosen) | One number in the setting. The disks hold up to two periods, once. |
+| Count everything as written at the restore (chosen) | The disks hold up to two periods, once. |
+
+The first version of that also revived every key that had expired before the backup. With history kept for ever, a client that
+reuses keys would have got a months-old result, and the owners would have probed the filters of the whole history. The setting now
+has the backup's time too, and the key cutoff stays where it was then.
 
 ## A backup that does not record the period
 

@@ -119,7 +119,7 @@ class KeyTest {
                 .isEqualTo(cluster.getTimeMillis() - 4 * DAY_MILLIS);
         assertThat(cluster.changeSettings(new PutRetention(0, 0, Patch.of(null)))
                         .retention())
-                .isEqualTo(new Retention(72, Retention.DEFAULT.localHistoryHours(), Retention.FOREVER, 0, true));
+                .isEqualTo(new Retention(72, Retention.DEFAULT.localHistoryHours(), Retention.FOREVER, 0, 0, true));
     }
 
     @Test

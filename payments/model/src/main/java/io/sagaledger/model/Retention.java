@@ -10,20 +10,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param localHistoryHours how long history stays on the nodes once an archive holds it
  * @param historyHours how long history exists, or {@link #FOREVER}
- * @param startMillis the log time from which older records count their age, so that a restore expires nothing at once
+ * @param restoreMillis the time of the restore that created the cluster, or 0. Older records count their age from it, so that
+ *     nothing expires at once.
+ * @param backupMillis the time of that backup. Keys that had expired by then stay expired.
  * @param setByOperator whether the periods come from the API, after which no node's configuration changes them
  */
 public record Retention(
-        int keyHours, int localHistoryHours, int historyHours, long startMillis, boolean setByOperator) {
+        int keyHours, int localHistoryHours, int historyHours, long restoreMillis, long backupMillis, boolean setByOperator) {
     public static final int FOREVER = 0;
     public static final int HOURS_PER_DAY = 24;
-    public static final Retention DEFAULT = new Retention(HOURS_PER_DAY, 90 * HOURS_PER_DAY, FOREVER, 0, false);
+    public static final Retention DEFAULT = new Retention(HOURS_PER_DAY, 90 * HOURS_PER_DAY, FOREVER, 0, 0, false);
 
     /** Returns the retention of a node whose configuration has {@code retentionHours}, or lacks that key if it is null. */
     public static Retention createDefault(@Nullable Integer retentionHours) {
         return retentionHours == null
                 ? DEFAULT
-                : new Retention(retentionHours, retentionHours, retentionHours, 0, false);
+                : new Retention(retentionHours, retentionHours, retentionHours, 0, 0, false);
     }
 
     /** Returns this retention with every period at least {@code minHours}. */
@@ -32,34 +34,35 @@ public record Retention(
                 Math.max(keyHours, minHours),
                 Math.max(localHistoryHours, minHours),
                 historyHours == FOREVER ? FOREVER : Math.max(historyHours, minHours),
-                startMillis,
+                restoreMillis, backupMillis,
                 setByOperator);
     }
 
-    public Retention withStartMillis(long newStartMillis) {
-        return new Retention(keyHours, localHistoryHours, historyHours, newStartMillis, setByOperator);
+    /** Returns the retention of a cluster that is restored at {@code nowMillis} from a backup of this one at {@code cutMillis}. */
+    public Retention continueAfterRestore(long cutMillis, long nowMillis) {
+        // The source may itself have been restored, and still remember the keys of its backup.
+        long keyTimeMillis = getKeyCutoffMillis(cutMillis) + TimeUnit.HOURS.toMillis(keyHours);
+        return new Retention(keyHours, localHistoryHours, historyHours, nowMillis, keyTimeMillis, setByOperator);
     }
 
-    /** Returns the log time before which keys are forgotten at {@code timeMillis}, or {@link Long#MIN_VALUE}. */
+    /** Returns the log time before which keys are forgotten at {@code timeMillis}. */
     public long getKeyCutoffMillis(long timeMillis) {
-        return getCutoffMillis(timeMillis, keyHours);
+        long periodMillis = TimeUnit.HOURS.toMillis(keyHours);
+        return (timeMillis - periodMillis > restoreMillis ? timeMillis : backupMillis) - periodMillis;
     }
 
     /** Returns the log time before which history may be deleted at {@code timeMillis}, or {@link Long#MIN_VALUE}. */
     public long getHistoryCutoffMillis(long timeMillis) {
-        return historyHours == FOREVER ? Long.MIN_VALUE : getCutoffMillis(timeMillis, historyHours);
-    }
-
-    private long getCutoffMillis(long timeMillis, int periodHours) {
-        long cutoffMillis = timeMillis - TimeUnit.HOURS.toMillis(periodHours);
-        return cutoffMillis > startMillis ? cutoffMillis : Long.MIN_VALUE;
+        long cutoffMillis = timeMillis - TimeUnit.HOURS.toMillis(historyHours);
+        return historyHours != FOREVER && cutoffMillis > restoreMillis ? cutoffMillis : Long.MIN_VALUE;
     }
 
     public void writeTo(ByteWriter writer) {
         writer.writeVarLong(keyHours);
         writer.writeVarLong(localHistoryHours);
         writer.writeVarLong(historyHours);
-        writer.writeVarLong(startMillis);
+        writer.writeVarLong(restoreMillis);
+        writer.writeVarLong(backupMillis);
         writer.writeBoolean(setByOperator);
     }
 
@@ -68,7 +71,7 @@ public record Retention(
                 reader.readVarInt(),
                 reader.readVarInt(),
                 reader.readVarInt(),
-                reader.readVarLong(),
+                reader.readVarLong(), reader.readVarLong(),
                 reader.readBoolean());
     }
 }

@@ -49,11 +49,13 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
         // or by earlier restores. No epoch grows as fast as this function of time.
         epoch = Duration.between(EPOCH_ORIGIN, now).dividedBy(EPOCH_INTERVAL);
         long oldestFileAgeMillis = 0;
+        long earliestCutMillis = Long.MAX_VALUE;
         for (int shard = 0; shard < sharding.getGroupCount(); shard++) {
             try (ShardArchive archive = openArchive(shard)) {
                 checkClock(now, archive.getPosition());
                 historyEndOffsets.add(archive.getHistoryEndOffset());
                 oldestFileAgeMillis = Math.max(oldestFileAgeMillis, archive.getOldestFileAgeMillis());
+                earliestCutMillis = Math.min(earliestCutMillis, archive.getPosition().timeMillis());
             }
         }
         try (ShardArchive archive = openArchive(sharding.getControlShard())) {
@@ -61,10 +63,9 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
                     .getMachine()
                     .getSettings();
             settingsVersion = settings.version();
-            // Everything in the backup counts as written now, so its age deletes no record and frees no key.
             retention = RestoredRetention.findSourceRetention(
                             manifest, settings.retention(), Duration.ofMillis(oldestFileAgeMillis))
-                    .withStartMillis(now.toEpochMilli());
+                    .continueAfterRestore(earliestCutMillis, now.toEpochMilli());
         }
     }
 

@@ -27,6 +27,6 @@ final class RestoredRetention {
         }
         int keyHours = Math.toIntExact(Math.max(
                 UNKNOWN_KEY_PERIOD.toHours(), oldestFileAge.plusHours(1).toHours()));
-        return new Retention(keyHours, keyHours, Retention.FOREVER, 0, false);
+        return new Retention(keyHours, keyHours, Retention.FOREVER, 0, 0, false);
     }
 }
