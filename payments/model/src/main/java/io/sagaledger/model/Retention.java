@@ -16,7 +16,12 @@ import org.jspecify.annotations.Nullable;
  * @param setByOperator whether the periods come from the API, after which no node's configuration changes them
  */
 public record Retention(
-        int keyHours, int localHistoryHours, int historyHours, long restoreMillis, long backupMillis, boolean setByOperator) {
+        int keyHours,
+        int localHistoryHours,
+        int historyHours,
+        long restoreMillis,
+        long backupMillis,
+        boolean setByOperator) {
     public static final int FOREVER = 0;
     public static final int HOURS_PER_DAY = 24;
     public static final Retention DEFAULT = new Retention(HOURS_PER_DAY, 90 * HOURS_PER_DAY, FOREVER, 0, 0, false);
@@ -34,7 +39,8 @@ public record Retention(
                 Math.max(keyHours, minHours),
                 Math.max(localHistoryHours, minHours),
                 historyHours == FOREVER ? FOREVER : Math.max(historyHours, minHours),
-                restoreMillis, backupMillis,
+                restoreMillis,
+                backupMillis,
                 setByOperator);
     }
 
@@ -71,7 +77,8 @@ public record Retention(
                 reader.readVarInt(),
                 reader.readVarInt(),
                 reader.readVarInt(),
-                reader.readVarLong(), reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong(),
                 reader.readBoolean());
     }
 }

@@ -21,8 +21,10 @@ class RetentionTest {
 
     @Test
     void deletesNoHistoryForOnePeriod() {
-        assertThat(restored.getHistoryCutoffMillis(RESTORE_MILLIS + 2 * DAY_MILLIS)).isEqualTo(Long.MIN_VALUE);
-        assertThat(restored.getHistoryCutoffMillis(RESTORE_MILLIS + 3 * DAY_MILLIS)).isEqualTo(RESTORE_MILLIS + DAY_MILLIS);
+        assertThat(restored.getHistoryCutoffMillis(RESTORE_MILLIS + 2 * DAY_MILLIS))
+                .isEqualTo(Long.MIN_VALUE);
+        assertThat(restored.getHistoryCutoffMillis(RESTORE_MILLIS + 3 * DAY_MILLIS))
+                .isEqualTo(RESTORE_MILLIS + DAY_MILLIS);
     }
 
     @Test

@@ -55,7 +55,8 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
                 checkClock(now, archive.getPosition());
                 historyEndOffsets.add(archive.getHistoryEndOffset());
                 oldestFileAgeMillis = Math.max(oldestFileAgeMillis, archive.getOldestFileAgeMillis());
-                earliestCutMillis = Math.min(earliestCutMillis, archive.getPosition().timeMillis());
+                earliestCutMillis =
+                        Math.min(earliestCutMillis, archive.getPosition().timeMillis());
             }
         }
         try (ShardArchive archive = openArchive(sharding.getControlShard())) {

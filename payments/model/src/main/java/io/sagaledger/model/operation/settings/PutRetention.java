@@ -111,7 +111,8 @@ public record PutRetention(int keyHours, int localHistoryHours, Patch<Integer> h
                 keyHours == 0 ? current.keyHours() : keyHours,
                 localHistoryHours == 0 ? current.localHistoryHours() : localHistoryHours,
                 Objects.requireNonNullElse(historyHours.applyTo(current.historyHours()), Retention.FOREVER),
-                current.restoreMillis(), current.backupMillis(),
+                current.restoreMillis(),
+                current.backupMillis(),
                 true);
     }
 
