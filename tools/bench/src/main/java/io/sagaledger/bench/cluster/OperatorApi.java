@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.sagaledger.client.ClientConfig;
 import io.sagaledger.client.admin.AdminClient;
 import io.sagaledger.client.admin.AdminRequest;
@@ -11,7 +12,6 @@ import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -48,9 +48,7 @@ public final class OperatorApi implements AutoCloseable {
 
     /** Creates the participant, or removes its approval endpoint if it exists, and issues a token. */
     public Credentials createParticipant(String name) throws IOException, InterruptedException {
-        String signingSecret = callAnyNode("PUT", "/v1/participants/" + name, createApprovalBody(null))
-                .path("signing_secret")
-                .asText();
+        String signingSecret = putParticipant(name, null).path("signing_secret").asText();
         return new Credentials(
                 callAnyNode("POST", "/v1/participants/" + name + "/tokens", null)
                         .path("token")
@@ -60,12 +58,16 @@ public final class OperatorApi implements AutoCloseable {
 
     /** A null {@code url} removes the approval endpoint. */
     public void setApprovalUrl(String participant, @Nullable String url) throws IOException, InterruptedException {
-        callAnyNode("PUT", "/v1/participants/" + participant, createApprovalBody(url));
+        putParticipant(participant, url);
     }
 
-    /** Sends a null {@code url} explicitly, because an omitted field does not say that the endpoint is to be removed. */
-    private static Map<String, @Nullable String> createApprovalBody(@Nullable String url) {
-        return Collections.singletonMap("approval_url", url);
+    /** Sends a tree, because the serializer omits a null value of a map, and an omitted URL is unchanged. */
+    private JsonNode putParticipant(String name, @Nullable String approvalUrl)
+            throws IOException, InterruptedException {
+        return callAnyNode(
+                "PUT",
+                "/v1/participants/" + name,
+                JsonNodeFactory.instance.objectNode().put("approval_url", approvalUrl));
     }
 
     public void setFees(String currency, long fixed, long basisPoints) throws IOException, InterruptedException {
@@ -126,7 +128,7 @@ public final class OperatorApi implements AutoCloseable {
         admin.close();
     }
 
-    private JsonNode callAnyNode(String method, String path, @Nullable Map<String, ?> body)
+    private JsonNode callAnyNode(String method, String path, @Nullable Object body)
             throws IOException, InterruptedException {
         return admin.callReadyNode(new AdminRequest(method, path, body, ATTEMPT_TIMEOUT), JsonNode.class);
     }
