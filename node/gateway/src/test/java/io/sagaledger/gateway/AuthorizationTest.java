@@ -56,7 +56,7 @@ class AuthorizationTest extends GatewayTestBase {
                 }
             }
         }
-        assertThat(backend.requests).containsOnly(new GetSettings(true));
+        assertThat(backend.requests).containsOnly(new GetSettings(true, FakeBackend.INITIAL_SETTINGS.version()));
     }
 
     @Test

@@ -13,6 +13,7 @@ import io.sagaledger.model.Limits;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.GetAccount;
@@ -64,6 +65,17 @@ class AccessTest {
                 new GetSettings(true))) {
             assertProblem(cluster.submitRequest(bank, request), ErrorCode.FORBIDDEN);
         }
+    }
+
+    @Test
+    void sendsTheSettingsOnlyToAReaderWithAnOlderVersion() {
+        Settings settings = ((Response.CurrentSettings) cluster.submitRequest(new GetSettings(true))).settings();
+
+        assertThat(settings.getParticipant(other.participantId()).name()).isEqualTo("other");
+        assertThat(cluster.submitRequest(new GetSettings(true, settings.version() - 1)))
+                .isEqualTo(new Response.CurrentSettings(settings));
+        assertThat(cluster.submitRequest(new GetSettings(true, settings.version())))
+                .isEqualTo(new Response.CurrentSettings(Settings.EMPTY));
     }
 
     @Test

@@ -15,6 +15,7 @@ import org.pcollections.TreePMap;
  * sorted, so they iterate in the same order in every process.
  *
  * @param participants by name
+ * @param participantsById an index of {@code participants}
  * @param tokens by the hexadecimal SHA-256 hash of the secret
  * @param fees by currency
  * @param properties values that the ledger does not interpret, such as shard placement
@@ -24,14 +25,15 @@ import org.pcollections.TreePMap;
 public record Settings(
         long version,
         PSortedMap<String, Participant> participants,
+        PSortedMap<Integer, Participant> participantsById,
         PSortedMap<String, Principal> tokens,
         PSortedMap<String, FeeSchedule> fees,
         PSortedMap<String, String> properties,
         @Nullable Retention retention,
         int featureLevel)
         implements MachineSettings {
-    public static final Settings EMPTY =
-            new Settings(0, TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), null, 0);
+    public static final Settings EMPTY = new Settings(
+            0, TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), null, 0);
 
     /** A member bank. Ids start at 1. */
     public record Participant(int id, String name, @Nullable String approvalUrl, String signingSecret) {
@@ -73,41 +75,85 @@ public record Settings(
         return Objects.requireNonNull(participants.get(name), () -> "participant=" + name + " does not exist");
     }
 
+    public Participant getParticipant(int id) {
+        return Objects.requireNonNull(participantsById.get(id), () -> "participantId=" + id + " does not exist");
+    }
+
     /** Returns settings of this version without content, to which an excerpt adds its part. */
     public Settings createEmptyExcerpt() {
         return EMPTY.withVersion(version);
     }
 
     public Settings withVersion(long newVersion) {
-        return new Settings(newVersion, participants, tokens, fees, properties, retention, featureLevel);
+        return new Settings(
+                newVersion, participants, participantsById, tokens, fees, properties, retention, featureLevel);
     }
 
     public Settings withParticipant(Participant participant) {
-        return withParticipants(participants.plus(participant.name(), participant));
+        return new Settings(
+                version,
+                participants.plus(participant.name(), participant),
+                participantsById.plus(participant.id(), participant),
+                tokens,
+                fees,
+                properties,
+                retention,
+                featureLevel);
     }
 
+    /** Adds or replaces each of {@code newParticipants}. */
     public Settings withParticipants(Map<String, Participant> newParticipants) {
-        return new Settings(version, toSorted(newParticipants), tokens, fees, properties, retention, featureLevel);
+        Settings result = this;
+        for (Participant participant : newParticipants.values()) {
+            result = result.withParticipant(participant);
+        }
+        return result;
     }
 
     public Settings withTokens(Map<String, Principal> newTokens) {
-        return new Settings(version, participants, toSorted(newTokens), fees, properties, retention, featureLevel);
+        return new Settings(
+                version,
+                participants,
+                participantsById,
+                toSorted(newTokens),
+                fees,
+                properties,
+                retention,
+                featureLevel);
     }
 
     public Settings withFees(Map<String, FeeSchedule> newFees) {
-        return new Settings(version, participants, tokens, toSorted(newFees), properties, retention, featureLevel);
+        return new Settings(
+                version,
+                participants,
+                participantsById,
+                tokens,
+                toSorted(newFees),
+                properties,
+                retention,
+                featureLevel);
     }
 
     public Settings withProperties(Map<String, String> newProperties) {
-        return new Settings(version, participants, tokens, fees, toSorted(newProperties), retention, featureLevel);
+        return new Settings(
+                version,
+                participants,
+                participantsById,
+                tokens,
+                fees,
+                toSorted(newProperties),
+                retention,
+                featureLevel);
     }
 
     public Settings withRetention(@Nullable Retention newRetention) {
-        return new Settings(version, participants, tokens, fees, properties, newRetention, featureLevel);
+        return new Settings(
+                version, participants, participantsById, tokens, fees, properties, newRetention, featureLevel);
     }
 
     public Settings withFeatureLevel(int newFeatureLevel) {
-        return new Settings(version, participants, tokens, fees, properties, retention, newFeatureLevel);
+        return new Settings(
+                version, participants, participantsById, tokens, fees, properties, retention, newFeatureLevel);
     }
 
     private static <V> PSortedMap<String, V> toSorted(Map<String, V> map) {

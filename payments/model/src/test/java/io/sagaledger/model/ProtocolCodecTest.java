@@ -83,7 +83,7 @@ class ProtocolCodecTest {
             }
             return generic.getRawType().equals(List.class)
                     ? List.of(first, second)
-                    : TreePMap.singleton((String) first, second);
+                    : arguments[0] == String.class ? TreePMap.singleton((String) first, second) : TreePMap.empty();
         }
         return switch (type.getTypeName()) {
             case "long", "java.lang.Long" -> random.nextLong() >>> random.nextInt(64);
@@ -121,6 +121,19 @@ class ProtocolCodecTest {
         Class<?>[] componentTypes = Arrays.stream(type.getRecordComponents())
                 .map(RecordComponent::getType)
                 .toArray(Class<?>[]::new);
-        return type.getConstructor(componentTypes).newInstance(arguments.toArray());
+        Object instance = type.getConstructor(componentTypes).newInstance(arguments.toArray());
+        return instance instanceof Settings settings ? rebuildParticipantIndexes(settings) : instance;
+    }
+
+    /** The keys of both participant maps derive from their values. */
+    private static Settings rebuildParticipantIndexes(Settings settings) {
+        return Settings.EMPTY
+                .withVersion(settings.version())
+                .withParticipants(settings.participants())
+                .withTokens(settings.tokens())
+                .withFees(settings.fees())
+                .withProperties(settings.properties())
+                .withRetention(settings.retention())
+                .withFeatureLevel(settings.featureLevel());
     }
 }

@@ -9,6 +9,7 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Retention;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.operation.settings.RevokeToken;
 import io.sagaledger.replica.machine.Principal;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -130,14 +131,12 @@ public final class ReplicatedSettings {
     }
 
     private void changeSettings(Request.SettingsWrite write) {
-        Settings previous = settings;
-        setSettings(SettingsCache.SHARED.applyWrite(previous, write));
+        setSettings(SettingsCache.SHARED.applyWrite(settings, write));
         hashValue(settings.version(), write::writeTo);
-        // An excerpt has what the write added, so only a removal needs a pass over all tokens.
-        if (settings.tokens().size() < previous.tokens().size()) {
-            participantIdsByTokenId.clear();
-            indexSettings(settings);
+        if (write instanceof RevokeToken revocation) {
+            participantIdsByTokenId.remove(revocation.tokenId());
         } else {
+            // The excerpt has what the write added.
             indexSettings(write.selectExcerpt(settings));
         }
     }

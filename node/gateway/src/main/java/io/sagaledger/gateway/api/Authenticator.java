@@ -7,7 +7,6 @@ import io.sagaledger.gateway.operation.SettingsCache;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Tokens;
-import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.replica.machine.Principal;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -91,7 +90,7 @@ final class Authenticator {
         Set<WaitingRequest> requests = waitingRequests;
         waitingRequests = new LinkedHashSet<>();
         readInFlight = true;
-        client.submitRequest(Principal.OPERATOR, new GetSettings(true), response -> {
+        client.submitRequest(Principal.OPERATOR, settings.createRefreshRequest(), response -> {
             readInFlight = false;
             readSettings();
             if (response instanceof Response.CurrentSettings current) {

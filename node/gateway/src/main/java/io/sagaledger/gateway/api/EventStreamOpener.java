@@ -6,7 +6,6 @@ import io.sagaledger.gateway.operation.Admission;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.api.Field;
-import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.replica.machine.Principal;
 import java.util.Arrays;
@@ -63,7 +62,7 @@ final class EventStreamOpener {
         // Events are read as the operator, so no shard would refuse a token whose revocation this node has yet to
         // apply.
         sendProbe(
-                new GetSettings(true),
+                context.gateway().settings().createRefreshRequest(),
                 response ->
                         context.gateway().settings().recordSettings(((Response.CurrentSettings) response).settings()));
         IntStream.range(0, endOffsets.length).forEach(shard -> {

@@ -2,6 +2,7 @@ package io.sagaledger.gateway.operation;
 
 import io.sagaledger.gateway.Backend;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.operation.settings.GetSettings;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -16,6 +17,11 @@ public final class SettingsCache {
 
     public Settings getNewest() {
         return selectNewer(backend.getSettings(), Objects.requireNonNull(newestResponse.get()));
+    }
+
+    /** Returns a confirmed read, which transfers the settings only if they are newer than these. */
+    public GetSettings createRefreshRequest() {
+        return new GetSettings(true, getNewest().version());
     }
 
     public void recordSettings(Settings settings) {

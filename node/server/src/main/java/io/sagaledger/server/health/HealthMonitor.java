@@ -156,12 +156,14 @@ public final class HealthMonitor {
     private CompletableFuture<Boolean> refreshSettings() {
         // One confirmed read after each outage keeps a restarted node from rejecting recent tokens once it is ready.
         boolean confirmed = !settingsCurrent.getLatestResult();
-        return requests.executeRequest(new GetSettings(confirmed)).thenApply(response -> {
-            if (response instanceof Response.CurrentSettings(Settings settings)) {
-                requests.updateSettings(settings);
-            }
-            return ShardAvailability.isAnswered(response);
-        });
+        return requests.executeRequest(
+                        new GetSettings(confirmed, requests.getSettings().version()))
+                .thenApply(response -> {
+                    if (response instanceof Response.CurrentSettings(Settings settings)) {
+                        requests.updateSettings(settings);
+                    }
+                    return ShardAvailability.isAnswered(response);
+                });
     }
 
     private static <T> CompletableFuture<Stream<T>> collectResults(Stream<CompletableFuture<T>> queries) {

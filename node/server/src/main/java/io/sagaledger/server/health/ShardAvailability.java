@@ -96,7 +96,8 @@ final class ShardAvailability {
 
     /** Sends an empty confirmed read, which the nearest serving replica answers. */
     private CompletableFuture<Boolean> probeShard(int shard) {
-        Request probe = shard == controlShard ? new GetSettings(true) : ListEvents.createEndQuery(shard);
+        Request probe =
+                shard == controlShard ? new GetSettings(true, Long.MAX_VALUE) : ListEvents.createEndQuery(shard);
         return requests.executeRequest(probe).thenApply(response -> {
             boolean answered = isAnswered(response);
             if (answered) {

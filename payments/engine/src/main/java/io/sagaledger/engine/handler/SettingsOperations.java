@@ -27,7 +27,9 @@ final class SettingsOperations {
     }
 
     ApplyResult getSettings(Caller caller, GetSettings request) {
-        return new ApplyResult.Ready(new Response.CurrentSettings(state.settings.getSettings()));
+        Settings settings = state.settings.getSettings();
+        return new ApplyResult.Ready(
+                new Response.CurrentSettings(settings.version() > request.knownVersion() ? settings : Settings.EMPTY));
     }
 
     ApplyResult listFees(Caller caller, ListFees request) {

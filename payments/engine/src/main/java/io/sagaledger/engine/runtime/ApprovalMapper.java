@@ -14,11 +14,7 @@ final class ApprovalMapper {
     private ApprovalMapper() {}
 
     static ApprovalBatch createBatch(EndpointBatch calls) {
-        Settings.Participant participant = ((Settings) calls.settings())
-                .participants().values().stream()
-                        .filter(candidate -> candidate.id() == calls.participantId())
-                        .findFirst()
-                        .orElseThrow();
+        Settings.Participant participant = ((Settings) calls.settings()).getParticipant(calls.participantId());
         List<ApprovalBatch.Line> lines = calls.lines().stream()
                 .map(line -> new ApprovalBatch.Line((ApprovalTask) line.call(), line.epoch()))
                 .toList();

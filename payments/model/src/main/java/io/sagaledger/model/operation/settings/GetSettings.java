@@ -19,8 +19,12 @@ import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
 
-/** Reads all of the control shard's settings. */
-public record GetSettings(boolean confirmed) implements Request {
+/**
+ * Reads all of the control shard's settings, whose size grows with the number of participants.
+ *
+ * @param knownVersion unless the settings are newer than this, the response has {@link Settings#EMPTY} instead
+ */
+public record GetSettings(boolean confirmed, long knownVersion) implements Request {
     public static final OperationSpec<GetSettings> SPEC = new OperationSpec<>(
             20,
             GetSettings.class,
@@ -36,6 +40,10 @@ public record GetSettings(boolean confirmed) implements Request {
                     Field.toMask(),
                     ResultShape.REPORT,
                     GetSettings::executeRoute)));
+
+    public GetSettings(boolean confirmed) {
+        this(confirmed, Settings.EMPTY.version());
+    }
 
     private static void executeRoute(RequestFields fields, RouteCall call) {
         call.submitRequest(
@@ -55,9 +63,10 @@ public record GetSettings(boolean confirmed) implements Request {
     @Override
     public void writeFields(ByteWriter writer) {
         writer.writeBoolean(confirmed);
+        writer.writeVarLong(knownVersion);
     }
 
     private static GetSettings readFields(ByteReader reader) {
-        return new GetSettings(reader.readBoolean());
+        return new GetSettings(reader.readBoolean(), reader.readVarLong());
     }
 }

@@ -17,11 +17,14 @@ import org.jspecify.annotations.Nullable;
  * Builds one page of open holds. A hold lives on its payer's shard, so those of a payee or a participant can be on any. An open hold
  * keeps its slot, so a sequence of pages lists it exactly once.
  *
- * <p>One round asks each remaining shard for a part of a page, so only the few shards that have more are read again, one after another.
+ * <p>A page starts with the cursor's shard, which often fills it. Then one round asks each later shard for a part of a page, so only the
+ * few shards that have more are read again, one after another.
  */
 final class HoldListCall {
     private static final int MAX_PAGE_SIZE = 200;
     private static final int PARTS_PER_PAGE = 4;
+    /** Slots start at 1, so no cursor is 0. */
+    private static final int FIRST_SLOT = 1;
 
     private final RouteCall call;
     private final long account;
@@ -32,6 +35,7 @@ final class HoldListCall {
     private final int shardCount;
     private final TreeMap<Integer, Response> firstPagesByShard = new TreeMap<>();
     private final List<Response.Transfer> holds = new ArrayList<>();
+    private int firstUnqueriedShard;
 
     HoldListCall(RequestFields fields, RouteCall call) {
         this.call = call;
@@ -41,21 +45,22 @@ final class HoldListCall {
         confirmed = FieldParsers.parseConfirmed(fields);
         cursor = FieldParsers.parsePageCursor(fields);
         shardCount = fields.getShardCount();
-        if (getShard(cursor) >= shardCount || getSlot(cursor) < 0) {
+        if (getShard(cursor) >= shardCount || (cursor != 0 && getSlot(cursor) < FIRST_SLOT)) {
             throw fields.createRefusal(Problems.createInvalidCursor(cursor));
         }
     }
 
-    void queryShards() {
-        int firstShard = getShard(cursor);
+    void buildPage() {
+        firstUnqueriedShard = cursor == 0 ? 0 : getShard(cursor) + 1;
+        continueAt(cursor);
+    }
+
+    private void queryRemainingShards() {
+        int firstShard = firstUnqueriedShard;
+        firstUnqueriedShard = shardCount;
         IntStream.range(firstShard, shardCount).forEach(shard -> {
             var request = new ListHolds(
-                    shard,
-                    getFirstSlot(shard),
-                    Math.ceilDiv(pageSize, PARTS_PER_PAGE),
-                    account,
-                    participant,
-                    confirmed);
+                    shard, FIRST_SLOT, Math.ceilDiv(pageSize, PARTS_PER_PAGE), account, participant, confirmed);
             call.submitRequest(call.getPrincipal(), request, response -> {
                 firstPagesByShard.put(shard, response);
                 if (firstPagesByShard.size() == shardCount - firstShard) {
@@ -78,10 +83,12 @@ final class HoldListCall {
                 holds.addAll(page.holds());
                 position = page.nextCursor();
             } else {
-                position = ListHolds.encodeCursor(first.getKey(), getFirstSlot(first.getKey()));
+                position = ListHolds.encodeCursor(first.getKey(), FIRST_SLOT);
             }
         }
-        if (position == 0 || holds.size() == pageSize) {
+        if (position == 0 && firstUnqueriedShard < shardCount) {
+            queryRemainingShards();
+        } else if (position == 0 || holds.size() == pageSize) {
             call.sendView(new Response.HoldPage(holds, position));
         } else {
             readShard(position);
@@ -99,11 +106,6 @@ final class HoldListCall {
                 call.sendView(response);
             }
         });
-    }
-
-    /** Slots start at 1, so no cursor is 0. */
-    private int getFirstSlot(int shard) {
-        return Math.max(1, shard == getShard(cursor) ? getSlot(cursor) : 0);
     }
 
     private static int getShard(long cursor) {

@@ -41,7 +41,7 @@ public record ListHolds(
                     Field.toMask(Field.ACCOUNT, Field.PARTICIPANT, Field.LIMIT, Field.CURSOR, Field.CONSISTENCY),
                     Field.toMask(),
                     ResultShape.HOLD_PAGE,
-                    (fields, call) -> new HoldListCall(fields, call).queryShards())));
+                    (fields, call) -> new HoldListCall(fields, call).buildPage())));
 
     /** Returns the cursor of the page that starts at {@code slot} of {@code shard}. */
     public static long encodeCursor(int shard, int slot) {
