@@ -1,5 +1,7 @@
 package io.sagaledger.simulator;
 
+import io.sagaledger.simulator.fault.RollingUpgrade;
+
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 
 import io.sagaledger.consensus.NodeIds;
@@ -30,7 +32,9 @@ public final class Simulation {
     private static final long MAX_LOADED_RECOVERY_NANOS = 2 * SECOND;
     private static final int MIN_COMPLETED_TRANSFERS = 3;
 
-    private final long seed;
+    private static final int RUNS_PER_UPGRADE = 3;
+
+private final long seed;
     private final SplittableRandom random;
     private final ClusterConfig config;
     private final SimulatedCluster cluster;
@@ -39,6 +43,8 @@ public final class Simulation {
     private final RandomWorkload workload;
     private final LivenessProbe probe;
     private final HistoryChecker historyChecker;
+private final RollingUpgrade upgrade;
+private final boolean upgrades;
 
     private Simulation(long seed, @Nullable Consumer<String> traceOutput) {
         this.seed = seed;
@@ -51,6 +57,9 @@ public final class Simulation {
         workload = new RandomWorkload(cluster, client, random.split());
         probe = new LivenessProbe(cluster.getTopology().sharding(), client);
         historyChecker = new HistoryChecker(cluster, client);
+SplittableRandom upgradeRandom = new SplittableRandom(~seed);
+upgrades = upgradeRandom.nextInt(RUNS_PER_UPGRADE) == 0;
+upgrade = new RollingUpgrade(cluster, client, upgradeRandom);
     }
 
     /** Runs {@code seed} on the calling thread. {@code traceOutput} receives one line per event, unless it is null. */
@@ -95,8 +104,10 @@ public final class Simulation {
     private void runFaultPhase(FaultInjector faults) {
         trace.recordEvent(TraceEvent.PHASE_STARTED, "faults");
         faults.startFaults();
+if (upgrades) { upgrade.startUpgrade(); }
         scheduler.runFor(Randoms.generateLogUniform(random, MIN_FAULT_PHASE_NANOS, MAX_FAULT_PHASE_NANOS));
         faults.stopFaults();
+upgrade.stopUpgrade();
         cluster.getApprovalEndpoint().setFailureProbability(0);
     }
 
@@ -140,6 +151,7 @@ public final class Simulation {
         checkLiveness(cluster.getNodes());
         trace.recordEvent(TraceEvent.PHASE_STARTED, "history check");
         historyChecker.checkHistory();
+if (upgrades) { upgrade.checkFeatureLevels(); }
     }
 
     /** Comes last, because the promises do not hold for the entries that it loses. */
