@@ -115,6 +115,11 @@
         <artifactId>json-schema-validator</artifactId>
         <version>2.0.8</version>
       </dependency>
+      <dependency>
+        <groupId>io.github.classgraph</groupId>
+        <artifactId>classgraph</artifactId>
+        <version>4.8.181</version>
+      </dependency>
     </dependencies>
   </dependencyManagement>
 

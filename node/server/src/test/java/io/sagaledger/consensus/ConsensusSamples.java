@@ -1,0 +1,51 @@
+package io.sagaledger.consensus;
+
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import io.sagaledger.server.format.GoldenFile;
+import java.util.List;
+import io.sagaledger.server.format.SampleGenerator;
+import java.util.stream.Stream;
+import io.sagaledger.server.adapter.SystemClock;
+
+/** Gives {@code GoldenBytesTest} the package-private formats of consensus. */
+public final class ConsensusSamples {
+    private ConsensusSamples() {}
+
+    public static void addMessages(GoldenFile golden) {
+        golden.addSamples(SampleGenerator.streamVariants(Message.class), MessageCodec::writeMessage, MessageCodec::readMessage);
+        golden.addSamples(Stream.of(ReplicaSummary.class), ReplicaSummary::writeTo, ReplicaSummary::readFrom);
+    }
+
+    public static void addWalRecords(GoldenFile golden) {
+        for (WalRecordType type : WalRecordType.values()) {
+            WalAppender appender = new WalAppender(new GoldenWalWriter(golden, type), new NodeTime(new SystemClock()));
+            getAppendAction(type).accept(appender);
+        }
+    }
+
+    private static Consumer<WalAppender> getAppendAction(WalRecordType type) {
+        SampleGenerator samples = SampleGenerator.FULL;
+        return switch (type) {
+            case ENTRY -> wal -> wal.appendEntry(7, new EntryId(2, 40), new LogEntry(3, 41, 1_700_000_000_000L, 4, new byte[] {5, 6}));
+            case HARD_STATES -> wal -> wal.appendHardStates(List.of(samples.createSample(HardState.class)));
+            case LOG_RESET -> wal -> wal.appendLogReset(7, new EntryId(2, 40));
+            case GROUP_REMOVAL -> wal -> wal.appendGroupRemoval(7);
+            case COMMIT_RECORDS -> wal -> wal.appendCommitRecords(List.of(samples.createSample(CommitRecord.class)));
+        };
+    }
+
+    private record GoldenWalWriter(GoldenFile golden, WalRecordType type) implements WalWriter {
+        @Override
+        public long appendRecord(byte[] header, byte[] payload) {
+            golden.addBytes(type.name(), ByteBuffer.allocate(header.length + payload.length).put(header).put(payload).array());
+            return 1;
+        }
+
+        @Override
+        public void requestSync() {}
+
+        @Override
+        public void releaseBefore(long position) {}
+    }
+}

@@ -1,0 +1,122 @@
+package io.sagaledger.server.format;
+
+import io.sagaledger.codec.Coded;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.LongStream;
+import io.sagaledger.replica.machine.MachineStatistics;
+import java.util.Map;
+import io.sagaledger.consensus.NodeIds;
+import org.jspecify.annotations.Nullable;
+import java.lang.reflect.ParameterizedType;
+import io.sagaledger.model.Patch;
+import io.sagaledger.model.operation.settings.PutFee;
+import java.lang.reflect.RecordComponent;
+import io.sagaledger.model.SagaStatistics;
+import java.util.stream.Stream;
+import org.pcollections.TreePMap;
+
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.Type;
+import java.util.UUID;
+import java.lang.reflect.AnnotatedType;
+import io.sagaledger.model.Request;
+
+/**
+ * Creates values by reflection, so that a new type or component changes the golden bytes. A value depends only on the names of the
+ * components that lead to it: reordering a declaration changes no byte, and reordering an encoding does.
+ */
+public enum SampleGenerator {
+    /** Every optional value is present, and every collection has an element. */
+    FULL,
+    /** Every optional value is absent, every collection is empty, and every boolean is the inverse of that in {@link #FULL}. */
+    MINIMAL;
+
+    private static final Map<Class<?>, Class<?>> IMPLEMENTATIONS =
+            Map.of(MachineStatistics.class, SagaStatistics.class, Request.SettingsWrite.class, PutFee.class);
+
+    public <T> T createSample(Class<T> type) {
+        return type.cast(createValue(type, ""));
+    }
+
+    /** Returns the records that implement the sealed {@code type}. */
+    public static <T> Stream<Class<? extends T>> streamVariants(Class<T> type) {
+        return Stream.of(type.getPermittedSubclasses()).map(variant -> variant.asSubclass(type));
+    }
+
+    public String formatName(Object subject) {
+        return subject + "/" + name().toLowerCase(Locale.ROOT);
+    }
+
+    void assignPublicFields(Object target) throws IllegalAccessException {
+        for (Field field : target.getClass().getFields()) {
+            if (!Modifier.isFinal(field.getModifiers())) {
+                field.set(target, createComponent(field.getAnnotatedType(), field.getName()));
+            }
+        }
+    }
+
+    private @Nullable Object createComponent(AnnotatedType type, String path) {
+        return this == MINIMAL && type.isAnnotationPresent(Nullable.class) ? null : createValue(type.getType(), path);
+    }
+
+    private Object createValue(Type type, String path) {
+        if (type instanceof ParameterizedType generic) {
+            return createContainer(generic, path);
+        }
+        int number = 1 + Math.floorMod(path.hashCode(), 9_973);
+        return switch (type.getTypeName()) {
+            // A term of a log never decreases.
+case "long", "java.lang.Long" -> Long.valueOf(path.endsWith("previous.term") ? 1 : 1_000L * number);
+            case "int", "java.lang.Integer" -> Integer.valueOf(path.endsWith("ite") ? number % NodeIds.SITE_COUNT : number);
+            case "boolean", "java.lang.Boolean" -> Boolean.valueOf((number % 2 == 0) == (this == FULL));
+            case "byte[]" -> new byte[] {(byte) number, 1};
+            case "int[]" -> IntStream.range(number, number + NodeIds.SITE_COUNT).toArray();
+            case "long[]" -> LongStream.range(number, number + NodeIds.SITE_COUNT).toArray();
+            // Keys have a compact encoding for UUIDs.
+            case "java.lang.String" -> this == MINIMAL && path.endsWith("key") ? new UUID(number, 1).toString() : "s" + number;
+            default -> createInstance(IMPLEMENTATIONS.getOrDefault((Class<?>) type, (Class<?>) type), path);
+        };
+    }
+
+    private Object createContainer(ParameterizedType type, String path) {
+        Type[] arguments = type.getActualTypeArguments();
+        Object first = createValue(arguments[0], path);
+        if (type.getRawType().equals(Patch.class)) {
+            return this == FULL ? Patch.of(first) : Patch.ofAbsent();
+        }
+        if (type.getRawType().equals(List.class)) {
+            return this == FULL ? List.of(first) : List.of();
+        }
+        return this == FULL
+                ? TreePMap.singleton((String) first, createValue(arguments[1], path + ".value"))
+                : TreePMap.<String, Object>empty();
+    }
+
+    private Object createInstance(Class<?> type, String path) {
+        if (type.isEnum()) {
+            // A new constant has a higher code, so it changes no sample.
+            return Stream.of(type.getEnumConstants())
+                    .map(Coded.class::cast)
+                    .sorted(Comparator.comparingInt(Coded::getCode))
+                    .toList()
+                    .get(this == FULL ? 1 : 0);
+        }
+        try {
+            Constructor<?> constructor = type.isRecord()
+                    ? type.getDeclaredConstructor(Stream.of(type.getRecordComponents()).map(RecordComponent::getType).toArray(Class<?>[]::new))
+                    : type.getDeclaredConstructors()[0];
+            constructor.setAccessible(true);
+            Stream<?> arguments = type.isRecord()
+                    ? Stream.of(type.getRecordComponents()).map(component -> createComponent(component.getAnnotatedType(), path + "." + component.getName()))
+                    : Stream.of(constructor.getGenericParameterTypes()).map(parameter -> createValue(parameter, path));
+            return constructor.newInstance(arguments.toArray());
+        } catch (ReflectiveOperationException exception) {
+            throw new IllegalStateException("cannot create a sample of " + type, exception);
+        }
+    }
+}
