@@ -1,19 +1,20 @@
 package io.sagaledger.consensus;
 
-import java.nio.ByteBuffer;
-import java.util.function.Consumer;
-import io.sagaledger.server.format.GoldenFile;
-import java.util.List;
-import io.sagaledger.server.format.SampleGenerator;
-import java.util.stream.Stream;
 import io.sagaledger.server.adapter.SystemClock;
+import io.sagaledger.server.format.GoldenFile;
+import io.sagaledger.server.format.SampleGenerator;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Gives {@code GoldenBytesTest} the package-private formats of consensus. */
 public final class ConsensusSamples {
     private ConsensusSamples() {}
 
     public static void addMessages(GoldenFile golden) {
-        golden.addSamples(SampleGenerator.streamVariants(Message.class), MessageCodec::writeMessage, MessageCodec::readMessage);
+        golden.addSamples(
+                SampleGenerator.streamVariants(Message.class), MessageCodec::writeMessage, MessageCodec::readMessage);
         golden.addSamples(Stream.of(ReplicaSummary.class), ReplicaSummary::writeTo, ReplicaSummary::readFrom);
     }
 
@@ -27,7 +28,9 @@ public final class ConsensusSamples {
     private static Consumer<WalAppender> getAppendAction(WalRecordType type) {
         SampleGenerator samples = SampleGenerator.FULL;
         return switch (type) {
-            case ENTRY -> wal -> wal.appendEntry(7, new EntryId(2, 40), new LogEntry(3, 41, 1_700_000_000_000L, 4, new byte[] {5, 6}));
+            case ENTRY ->
+                wal -> wal.appendEntry(
+                        7, new EntryId(2, 40), new LogEntry(3, 41, 1_700_000_000_000L, 4, new byte[] {5, 6}));
             case HARD_STATES -> wal -> wal.appendHardStates(List.of(samples.createSample(HardState.class)));
             case LOG_RESET -> wal -> wal.appendLogReset(7, new EntryId(2, 40));
             case GROUP_REMOVAL -> wal -> wal.appendGroupRemoval(7);
@@ -38,7 +41,12 @@ public final class ConsensusSamples {
     private record GoldenWalWriter(GoldenFile golden, WalRecordType type) implements WalWriter {
         @Override
         public long appendRecord(byte[] header, byte[] payload) {
-            golden.addBytes(type.name(), ByteBuffer.allocate(header.length + payload.length).put(header).put(payload).array());
+            golden.addBytes(
+                    type.name(),
+                    ByteBuffer.allocate(header.length + payload.length)
+                            .put(header)
+                            .put(payload)
+                            .array());
             return 1;
         }
 

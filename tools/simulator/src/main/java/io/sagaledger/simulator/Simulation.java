@@ -1,7 +1,5 @@
 package io.sagaledger.simulator;
 
-import io.sagaledger.simulator.fault.RollingUpgrade;
-
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 
 import io.sagaledger.consensus.NodeIds;
@@ -10,6 +8,7 @@ import io.sagaledger.simulator.cluster.SimulatedCluster;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.fault.FaultInjector;
 import io.sagaledger.simulator.fault.ForcedRecoveryPhase;
+import io.sagaledger.simulator.fault.RollingUpgrade;
 import io.sagaledger.simulator.history.HistoryChecker;
 import io.sagaledger.simulator.history.RecordingClient;
 import io.sagaledger.simulator.runtime.Invariant;
@@ -34,7 +33,7 @@ public final class Simulation {
 
     private static final int RUNS_PER_UPGRADE = 3;
 
-private final long seed;
+    private final long seed;
     private final SplittableRandom random;
     private final ClusterConfig config;
     private final SimulatedCluster cluster;
@@ -43,8 +42,8 @@ private final long seed;
     private final RandomWorkload workload;
     private final LivenessProbe probe;
     private final HistoryChecker historyChecker;
-private final RollingUpgrade upgrade;
-private final boolean upgrades;
+    private final RollingUpgrade upgrade;
+    private final boolean upgrades;
 
     private Simulation(long seed, @Nullable Consumer<String> traceOutput) {
         this.seed = seed;
@@ -57,9 +56,9 @@ private final boolean upgrades;
         workload = new RandomWorkload(cluster, client, random.split());
         probe = new LivenessProbe(cluster.getTopology().sharding(), client);
         historyChecker = new HistoryChecker(cluster, client);
-SplittableRandom upgradeRandom = new SplittableRandom(~seed);
-upgrades = upgradeRandom.nextInt(RUNS_PER_UPGRADE) == 0;
-upgrade = new RollingUpgrade(cluster, client, upgradeRandom);
+        SplittableRandom upgradeRandom = new SplittableRandom(~seed);
+        upgrades = upgradeRandom.nextInt(RUNS_PER_UPGRADE) == 0;
+        upgrade = new RollingUpgrade(cluster, client, upgradeRandom);
     }
 
     /** Runs {@code seed} on the calling thread. {@code traceOutput} receives one line per event, unless it is null. */
@@ -104,10 +103,12 @@ upgrade = new RollingUpgrade(cluster, client, upgradeRandom);
     private void runFaultPhase(FaultInjector faults) {
         trace.recordEvent(TraceEvent.PHASE_STARTED, "faults");
         faults.startFaults();
-if (upgrades) { upgrade.startUpgrade(); }
+        if (upgrades) {
+            upgrade.startUpgrade();
+        }
         scheduler.runFor(Randoms.generateLogUniform(random, MIN_FAULT_PHASE_NANOS, MAX_FAULT_PHASE_NANOS));
         faults.stopFaults();
-upgrade.stopUpgrade();
+        upgrade.stopUpgrade();
         cluster.getApprovalEndpoint().setFailureProbability(0);
     }
 
@@ -151,7 +152,9 @@ upgrade.stopUpgrade();
         checkLiveness(cluster.getNodes());
         trace.recordEvent(TraceEvent.PHASE_STARTED, "history check");
         historyChecker.checkHistory();
-if (upgrades) { upgrade.checkFeatureLevels(); }
+        if (upgrades) {
+            upgrade.checkFeatureLevels();
+        }
     }
 
     /** Comes last, because the promises do not hold for the entries that it loses. */

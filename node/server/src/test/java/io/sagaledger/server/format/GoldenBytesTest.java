@@ -1,36 +1,35 @@
 package io.sagaledger.server.format;
 
-import io.sagaledger.model.AccountEntry;
+import io.github.classgraph.ClassGraph;
+import io.github.classgraph.ScanResult;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.Coded;
 import io.sagaledger.consensus.ConsensusSamples;
-import io.sagaledger.engine.history.HistoryAppender;
-import io.sagaledger.replica.machine.HistoryWriter;
-import java.io.IOException;
-import io.sagaledger.engine.state.KeyHasher;
-import io.sagaledger.model.Limits;
-import java.util.List;
-import io.sagaledger.engine.state.MachineContext;
-import io.sagaledger.model.api.Operations;
-import io.sagaledger.model.ResponseCodec;
 import io.sagaledger.engine.SagaConfig;
+import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.history.SagaDetails;
-import io.sagaledger.replica.machine.Sharding;
-import io.sagaledger.engine.state.Stamp;
-import org.junit.jupiter.api.Test;
-import io.sagaledger.model.TransferId;
-import io.sagaledger.model.TransferKind;
 import io.sagaledger.engine.history.TransferRecord;
-
-import io.github.classgraph.ClassGraph;
-import io.github.classgraph.ScanResult;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.MessageCodec;
+import io.sagaledger.engine.state.KeyHasher;
+import io.sagaledger.engine.state.MachineContext;
+import io.sagaledger.engine.state.Stamp;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.Ledger;
-import io.sagaledger.model.Step;
-import io.sagaledger.model.Response;
+import io.sagaledger.model.AccountEntry;
+import io.sagaledger.model.Limits;
 import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.ResponseCodec;
+import io.sagaledger.model.Step;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferKind;
+import io.sagaledger.model.api.Operations;
+import io.sagaledger.replica.machine.HistoryWriter;
+import io.sagaledger.replica.machine.Sharding;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** Pins the bytes that nodes store or exchange. Each list of types comes from the product, so an addition fails until it has golden bytes. */
 class GoldenBytesTest {
@@ -39,11 +38,17 @@ class GoldenBytesTest {
     @Test
     void pinsEveryEnumCode() throws IOException {
         GoldenFile golden = new GoldenFile("enum-codes");
-        try (ScanResult classes = new ClassGraph().acceptPackages("io.sagaledger").enableClassInfo().ignoreClassVisibility().scan()) {
-            for (Class<?> type : classes.getClassesImplementing(Coded.class).getEnums().loadClasses()) {
+        try (ScanResult classes = new ClassGraph()
+                .acceptPackages("io.sagaledger")
+                .enableClassInfo()
+                .ignoreClassVisibility()
+                .scan()) {
+            for (Class<?> type :
+                    classes.getClassesImplementing(Coded.class).getEnums().loadClasses()) {
                 // The body of a constant is a subclass without constants.
                 for (Object constant : type.isEnum() ? type.getEnumConstants() : new Object[0]) {
-                    String name = type.getName().substring(type.getPackageName().length() + 1) + "." + ((Enum<?>) constant).name();
+                    String name = type.getName().substring(type.getPackageName().length() + 1) + "."
+                            + ((Enum<?>) constant).name();
                     golden.addBytes(name, new byte[] {(byte) ((Coded) constant).getCode()});
                 }
             }
@@ -54,26 +59,37 @@ class GoldenBytesTest {
     @Test
     void pinsEveryOperation() throws IOException {
         GoldenFile golden = new GoldenFile("operations");
-        golden.<Request>addSamples(Operations.ALL.stream().map(spec -> spec.type().asSubclass(Request.class)), Request::writeTo, Operations::readRequest);
+        golden.<Request>addSamples(
+                Operations.ALL.stream().map(spec -> spec.type().asSubclass(Request.class)),
+                Request::writeTo,
+                Operations::readRequest);
         golden.assertUnchanged();
     }
 
     @Test
     void pinsEveryResponse() throws IOException {
         GoldenFile golden = new GoldenFile("responses");
-        golden.addSamples(SampleGenerator.streamVariants(Response.class), ResponseCodec::writeResponse, ResponseCodec::readResponse);
+        golden.addSamples(
+                SampleGenerator.streamVariants(Response.class),
+                ResponseCodec::writeResponse,
+                ResponseCodec::readResponse);
         golden.assertUnchanged();
     }
 
     @Test
     void pinsEveryChannelMessage() throws IOException {
         GoldenFile golden = new GoldenFile("channel-messages");
-        golden.addSamples(SampleGenerator.streamVariants(Message.class), MessageCodec::writeMessage, MessageCodec::readMessage);
+        golden.addSamples(
+                SampleGenerator.streamVariants(Message.class), MessageCodec::writeMessage, MessageCodec::readMessage);
         // The messages of a credit have their own, shorter layout.
         var request = new Message.StepRequest(Step.Name.CREDIT, 11, 12, new TransferId(1, 13, 14), 15, "EUR", 16);
         Stamp stamp = SampleGenerator.FULL.createSample(Stamp.class);
         golden.<Message>addValue("StepRequest/credit", request, MessageCodec::writeMessage, MessageCodec::readMessage);
-        golden.<Message>addValue("StepReply/credit", request.createReply(16, null, 17, stamp), MessageCodec::writeMessage, MessageCodec::readMessage);
+        golden.<Message>addValue(
+                "StepReply/credit",
+                request.createReply(16, null, 17, stamp),
+                MessageCodec::writeMessage,
+                MessageCodec::readMessage);
         golden.assertUnchanged();
     }
 
@@ -82,7 +98,8 @@ class GoldenBytesTest {
         GoldenFile golden = new GoldenFile("history-records");
         for (SampleGenerator generator : SampleGenerator.values()) {
             for (TransferKind kind : TransferKind.values()) {
-                createAppender(golden, generator.formatName("Transfer." + kind)).appendTransfer(createTransfer(generator, kind));
+                createAppender(golden, generator.formatName("Transfer." + kind))
+                        .appendTransfer(createTransfer(generator, kind));
             }
         }
         for (AccountEntry.Type type : AccountEntry.Type.values()) {
@@ -110,11 +127,13 @@ class GoldenBytesTest {
         golden.assertUnchanged();
     }
 
-    private static TransferRecord createTransfer(SampleGenerator generator, TransferKind kind) throws IllegalAccessException {
+    private static TransferRecord createTransfer(SampleGenerator generator, TransferKind kind)
+            throws IllegalAccessException {
         byte[] details = generator.createSample(SagaDetails.class).encode();
         var transfer = new TransferRecord(generator.createSample(TransferId.class), kind, "EUR", 20_000_000, details);
         generator.assignPublicFields(transfer);
-        for (Step.Name step : generator == SampleGenerator.FULL ? List.of(Step.Name.values()) : List.of(Step.Name.HOLD)) {
+        for (Step.Name step :
+                generator == SampleGenerator.FULL ? List.of(Step.Name.values()) : List.of(Step.Name.HOLD)) {
             transfer.setStep(step, new Stamp(2, 3 + step.getCode(), 1_000 + step.getCode()));
         }
         return transfer;

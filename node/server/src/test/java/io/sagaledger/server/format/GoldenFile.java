@@ -1,18 +1,18 @@
 package io.sagaledger.server.format;
 
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
-import java.nio.file.Files;
-import java.util.function.Function;
-import java.util.HexFormat;
 import java.io.IOException;
-import java.util.List;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Collects named encodings, and compares them with a file that has one line of name and hexadecimal bytes for each. */
 public final class GoldenFile {
@@ -31,7 +31,8 @@ public final class GoldenFile {
     }
 
     /** Adds both samples of each of {@code types}, and requires that {@code decoder} consumes and preserves all their bytes. */
-    public <T> void addSamples(Stream<Class<? extends T>> types, BiConsumer<T, ByteWriter> encoder, Function<ByteReader, T> decoder) {
+    public <T> void addSamples(
+            Stream<Class<? extends T>> types, BiConsumer<T, ByteWriter> encoder, Function<ByteReader, T> decoder) {
         types.forEach(type -> {
             for (SampleGenerator generator : SampleGenerator.values()) {
                 addValue(generator.formatName(type.getSimpleName()), generator.createSample(type), encoder, decoder);
@@ -42,8 +43,12 @@ public final class GoldenFile {
     <T> void addValue(String name, T value, BiConsumer<T, ByteWriter> encoder, Function<ByteReader, T> decoder) {
         byte[] bytes = encodeValue(value, encoder);
         ByteReader reader = new ByteReader(bytes);
-        assertThat(encodeValue(decoder.apply(reader), encoder)).as("%s after decoding", name).isEqualTo(bytes);
-        assertThat(reader.hasRemaining()).as("%s has bytes left after decoding", name).isFalse();
+        assertThat(encodeValue(decoder.apply(reader), encoder))
+                .as("%s after decoding", name)
+                .isEqualTo(bytes);
+        assertThat(reader.hasRemaining())
+                .as("%s has bytes left after decoding", name)
+                .isFalse();
         addBytes(name, bytes);
     }
 
@@ -54,7 +59,9 @@ public final class GoldenFile {
             Files.write(file, lines.stream().sorted().toList());
         }
         assertThat(lines)
-                .as("the encodings in %s; if the change is intended, see 'Golden bytes' in docs/storage-format.md and run bin/update-golden-bytes", file)
+                .as(
+                        "the encodings in %s; if the change is intended, see 'Golden bytes' in docs/storage-format.md and run bin/update-golden-bytes",
+                        file)
                 .containsExactlyInAnyOrderElementsOf(Files.readAllLines(file));
     }
 

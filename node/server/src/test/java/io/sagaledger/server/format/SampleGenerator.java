@@ -1,30 +1,29 @@
 package io.sagaledger.server.format;
 
 import io.sagaledger.codec.Coded;
-import java.util.Comparator;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Locale;
-import java.util.stream.LongStream;
-import io.sagaledger.replica.machine.MachineStatistics;
-import java.util.Map;
 import io.sagaledger.consensus.NodeIds;
-import org.jspecify.annotations.Nullable;
-import java.lang.reflect.ParameterizedType;
 import io.sagaledger.model.Patch;
-import io.sagaledger.model.operation.settings.PutFee;
-import java.lang.reflect.RecordComponent;
+import io.sagaledger.model.Request;
 import io.sagaledger.model.SagaStatistics;
-import java.util.stream.Stream;
-import org.pcollections.TreePMap;
-
+import io.sagaledger.model.operation.settings.PutFee;
+import io.sagaledger.replica.machine.MachineStatistics;
+import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.UUID;
-import java.lang.reflect.AnnotatedType;
-import io.sagaledger.model.Request;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
 
 /**
  * Creates values by reflection, so that a new type or component changes the golden bytes. A value depends only on the names of the
@@ -71,14 +70,17 @@ public enum SampleGenerator {
         int number = 1 + Math.floorMod(path.hashCode(), 9_973);
         return switch (type.getTypeName()) {
             // A term of a log never decreases.
-case "long", "java.lang.Long" -> Long.valueOf(path.endsWith("previous.term") ? 1 : 1_000L * number);
-            case "int", "java.lang.Integer" -> Integer.valueOf(path.endsWith("ite") ? number % NodeIds.SITE_COUNT : number);
+            case "long", "java.lang.Long" -> Long.valueOf(path.endsWith("previous.term") ? 1 : 1_000L * number);
+            case "int", "java.lang.Integer" ->
+                Integer.valueOf(path.endsWith("ite") ? number % NodeIds.SITE_COUNT : number);
             case "boolean", "java.lang.Boolean" -> Boolean.valueOf((number % 2 == 0) == (this == FULL));
             case "byte[]" -> new byte[] {(byte) number, 1};
             case "int[]" -> IntStream.range(number, number + NodeIds.SITE_COUNT).toArray();
-            case "long[]" -> LongStream.range(number, number + NodeIds.SITE_COUNT).toArray();
+            case "long[]" ->
+                LongStream.range(number, number + NodeIds.SITE_COUNT).toArray();
             // Keys have a compact encoding for UUIDs.
-            case "java.lang.String" -> this == MINIMAL && path.endsWith("key") ? new UUID(number, 1).toString() : "s" + number;
+            case "java.lang.String" ->
+                this == MINIMAL && path.endsWith("key") ? new UUID(number, 1).toString() : "s" + number;
             default -> createInstance(IMPLEMENTATIONS.getOrDefault((Class<?>) type, (Class<?>) type), path);
         };
     }
@@ -108,11 +110,15 @@ case "long", "java.lang.Long" -> Long.valueOf(path.endsWith("previous.term") ? 1
         }
         try {
             Constructor<?> constructor = type.isRecord()
-                    ? type.getDeclaredConstructor(Stream.of(type.getRecordComponents()).map(RecordComponent::getType).toArray(Class<?>[]::new))
+                    ? type.getDeclaredConstructor(Stream.of(type.getRecordComponents())
+                            .map(RecordComponent::getType)
+                            .toArray(Class<?>[]::new))
                     : type.getDeclaredConstructors()[0];
             constructor.setAccessible(true);
             Stream<?> arguments = type.isRecord()
-                    ? Stream.of(type.getRecordComponents()).map(component -> createComponent(component.getAnnotatedType(), path + "." + component.getName()))
+                    ? Stream.of(type.getRecordComponents())
+                            .map(component ->
+                                    createComponent(component.getAnnotatedType(), path + "." + component.getName()))
                     : Stream.of(constructor.getGenericParameterTypes()).map(parameter -> createValue(parameter, path));
             return constructor.newInstance(arguments.toArray());
         } catch (ReflectiveOperationException exception) {

@@ -1,25 +1,25 @@
 package io.sagaledger.simulator.fault;
 
-import io.sagaledger.replica.machine.FeatureLevel;
-import io.sagaledger.replica.FeatureLevelConfig;
-import io.sagaledger.model.operation.cluster.FinalizeFeatureLevel;
-import io.sagaledger.model.operation.settings.GetSettings;
-import io.sagaledger.simulator.runtime.Invariant;
-import java.util.List;
-import io.sagaledger.replica.machine.Principal;
-import io.sagaledger.simulator.runtime.Randoms;
-import io.sagaledger.simulator.history.RecordingClient;
-import io.sagaledger.model.Response;
-import io.sagaledger.replica.ShardStatus;
-import io.sagaledger.simulator.cluster.SimulatedCluster;
-import io.sagaledger.simulator.cluster.SimulatedNode;
-import java.util.SplittableRandom;
-import java.util.stream.Stream;
-import io.sagaledger.simulator.runtime.TaskGroup;
-import io.sagaledger.simulator.runtime.TraceEvent;
-
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
+
+import io.sagaledger.model.Response;
+import io.sagaledger.model.operation.cluster.FinalizeFeatureLevel;
+import io.sagaledger.model.operation.settings.GetSettings;
+import io.sagaledger.replica.FeatureLevelConfig;
+import io.sagaledger.replica.ShardStatus;
+import io.sagaledger.replica.machine.FeatureLevel;
+import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.simulator.cluster.SimulatedCluster;
+import io.sagaledger.simulator.cluster.SimulatedNode;
+import io.sagaledger.simulator.history.RecordingClient;
+import io.sagaledger.simulator.runtime.Invariant;
+import io.sagaledger.simulator.runtime.Randoms;
+import io.sagaledger.simulator.runtime.TaskGroup;
+import io.sagaledger.simulator.runtime.TraceEvent;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * An operator who, while the faults run, restarts node after node with a release that supports the next feature level, rolls some
@@ -49,7 +49,8 @@ public final class RollingUpgrade {
         this.client = client;
         this.random = random;
         timers = new TaskGroup(cluster.getScheduler(), random.split(), "upgrade");
-        intervalNanos = Randoms.generateLogUniform(random, MIN_DURATION_NANOS, MAX_DURATION_NANOS) / cluster.getNodes().size();
+        intervalNanos = Randoms.generateLogUniform(random, MIN_DURATION_NANOS, MAX_DURATION_NANOS)
+                / cluster.getNodes().size();
     }
 
     public void startUpgrade() {
@@ -63,17 +64,24 @@ public final class RollingUpgrade {
 
     /** Requires of a healed cluster that all replicas reach the level in the control shard's settings, and that only finalization set it. */
     public void checkFeatureLevels() {
-        int storedLevel = client.executeRequest(cluster.getNodes().getFirst(), new GetSettings(true), Response.CurrentSettings.class)
+        int storedLevel = client.executeRequest(
+                        cluster.getNodes().getFirst(), new GetSettings(true), Response.CurrentSettings.class)
                 .settings()
                 .featureLevel();
         int expectedLevel = Math.max(OLD_LEVEL, storedLevel);
         Invariant.FEATURE_LEVEL.checkCondition(
                 expectedLevel == NEW_LEVEL ? finalizationSubmitted : !finalizationAcknowledged,
                 "the settings have featureLevel=%s, with finalizationSubmitted=%s and finalizationAcknowledged=%s",
-                storedLevel, finalizationSubmitted, finalizationAcknowledged);
-        cluster.getScheduler().runUntil(() -> listReplicasAtOtherLevel(expectedLevel).isEmpty(), SimulatedCluster.LIVENESS_TIMEOUT_NANOS);
+                storedLevel,
+                finalizationSubmitted,
+                finalizationAcknowledged);
+        cluster.getScheduler()
+                .runUntil(
+                        () -> listReplicasAtOtherLevel(expectedLevel).isEmpty(),
+                        SimulatedCluster.LIVENESS_TIMEOUT_NANOS);
         List<ShardStatus> replicas = listReplicasAtOtherLevel(expectedLevel);
-        Invariant.FEATURE_LEVEL.checkCondition(replicas.isEmpty(), "expected featureLevel=%s at %s", expectedLevel, replicas);
+        Invariant.FEATURE_LEVEL.checkCondition(
+                replicas.isEmpty(), "expected featureLevel=%s at %s", expectedLevel, replicas);
     }
 
     private void runStep() {
@@ -113,7 +121,9 @@ public final class RollingUpgrade {
     }
 
     private List<SimulatedNode> listNodes(FeatureLevelConfig release) {
-        return cluster.getNodes().stream().filter(node -> node.getFeatureLevels().equals(release)).toList();
+        return cluster.getNodes().stream()
+                .filter(node -> node.getFeatureLevels().equals(release))
+                .toList();
     }
 
     private List<ShardStatus> listReplicasAtOtherLevel(int level) {
