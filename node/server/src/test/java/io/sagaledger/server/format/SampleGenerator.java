@@ -1,5 +1,9 @@
 package io.sagaledger.server.format;
 
+import io.sagaledger.model.Settings;
+
+import java.util.TreeMap;
+
 import io.sagaledger.codec.Coded;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.Patch;
@@ -94,9 +98,10 @@ public enum SampleGenerator {
         if (type.getRawType().equals(List.class)) {
             return this == FULL ? List.of(first) : List.of();
         }
-        return this == FULL
-                ? TreePMap.singleton((String) first, createValue(arguments[1], path + ".value"))
-                : TreePMap.<String, Object>empty();
+        Object value = createValue(arguments[1], path + ".value");
+// The decoder of settings derives the key of a participant from its name.
+Object key = value instanceof Settings.Participant participant && first instanceof String ? participant.name() : first;
+return TreePMap.fromSortedMap(new TreeMap<>(this == FULL ? Map.of(key, value) : Map.of()));
     }
 
     private Object createInstance(Class<?> type, String path) {
