@@ -1,14 +1,11 @@
 package io.sagaledger.server.format;
 
-import io.sagaledger.model.Settings;
-
-import java.util.TreeMap;
-
 import io.sagaledger.codec.Coded;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.SagaStatistics;
+import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.settings.PutFee;
 import io.sagaledger.replica.machine.MachineStatistics;
 import java.lang.reflect.AnnotatedType;
@@ -22,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -99,9 +97,11 @@ public enum SampleGenerator {
             return this == FULL ? List.of(first) : List.of();
         }
         Object value = createValue(arguments[1], path + ".value");
-// The decoder of settings derives the key of a participant from its name.
-Object key = value instanceof Settings.Participant participant && first instanceof String ? participant.name() : first;
-return TreePMap.fromSortedMap(new TreeMap<>(this == FULL ? Map.of(key, value) : Map.of()));
+        // The decoder of settings derives the key of a participant from its name.
+        Object key = value instanceof Settings.Participant participant && first instanceof String
+                ? participant.name()
+                : first;
+        return TreePMap.fromSortedMap(new TreeMap<>(this == FULL ? Map.of(key, value) : Map.of()));
     }
 
     private Object createInstance(Class<?> type, String path) {
