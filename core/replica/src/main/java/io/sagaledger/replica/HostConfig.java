@@ -6,7 +6,7 @@ package io.sagaledger.replica;
  * @param processId a random number that differs for every start of the node
  * @param entryIntervalNanos the least time between two log entries of a shard
  * @param checkpointLogBytes the least log volume between two checkpoints of a shard
- * @param maxInFlightCount per shard; further writes that have a destination shard are refused as overloaded
+ * @param maxInFlightCount per shard; a part of the replica's {@link io.sagaledger.replica.machine.ShardCapacity}
  * @param minWriteWindow how many new writes a replica may have outstanding at any latency
  */
 public record HostConfig(

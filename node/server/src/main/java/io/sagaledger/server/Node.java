@@ -1,5 +1,8 @@
 package io.sagaledger.server;
 
+import io.sagaledger.server.health.DiskSpace;
+import io.sagaledger.replica.NodeCapacity;
+
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -91,7 +94,10 @@ public final class Node implements AutoCloseable {
     private final Consumer<Throwable> onFatalError;
     private final DivergenceMarkers divergenceMarkers;
     private final Topology topology;
-    private final NodeThreads threads;
+    private final HeapPlan heapPlan;
+private final DiskSpace diskSpace;
+private final NodeCapacity capacity;
+private final NodeThreads threads;
     private final PeerTransport transport;
     private final Membership membership;
     private final ApprovalPoster approvals;
@@ -111,7 +117,11 @@ public final class Node implements AutoCloseable {
         Consumer<Throwable> recordError = divergenceMarkers::recordError;
         onFatalError = recordError.andThen(fatalErrorHandler);
         topology = config.cluster().createInitialTopology();
-        threads = new NodeThreads(topology.workerCount(), config.tuning().batchIntervalNanos(), onFatalError);
+        long maxHeapBytes = Runtime.getRuntime().maxMemory();
+heapPlan = new HeapPlan(maxHeapBytes, Math.ceilDiv(topology.sharding().getGroupCount(), topology.initialNodesPerSite()));
+diskSpace = new DiskSpace(config.dataDirectory(), maxHeapBytes);
+capacity = new NodeCapacity(heapPlan.getReplicaBytes(), diskSpace::getFreeBytes);
+threads = new NodeThreads(topology.workerCount(), config.tuning().batchIntervalNanos(), onFatalError);
         transport = new PeerTransport(createTransportConfig(config), threads::getPeerPollIntervalNanos);
         membership = new Membership(config, transport);
         approvals = new ApprovalPoster(
@@ -217,7 +227,8 @@ public final class Node implements AutoCloseable {
                 System::nanoTime,
                 createSender(Lane.STORAGE),
                 new QueuedStorageListener(threads.consensus, onFatalError));
-        openedStorage = NodeStorage.open(new StorageConfig(clusterId, node, bootNonce, StorageSizes.DEFAULT), ports);
+        openedStorage = NodeStorage.open(
+                new StorageConfig(clusterId, node, bootNonce, StorageSizes.createDefault(heapPlan.getIndexCacheBytes())), ports);
         new FixedSettingsFile(ports.fileSystem()).checkSettings(config.cluster());
         divergenceMarkers.deleteMarkedReplicas(openedStorage);
         return openedStorage;
@@ -225,7 +236,7 @@ public final class Node implements AutoCloseable {
 
     private void startReplicas(NodeStorage storage) throws IOException {
         ConsensusNode consensus = new ConsensusNode(
-                ConsensusConfig.createDefault(node, bootNonce),
+                ConsensusConfig.createDefault(node, bootNonce).limitRetainedLog(heapPlan.getRetainedLogBytes()),
                 new ConsensusPorts(
                         new SystemClock(),
                         createSender(Lane.CONSENSUS),
@@ -236,7 +247,7 @@ public final class Node implements AutoCloseable {
 
         FrameDispatcher frames = new FrameDispatcher(threads, storage, latencies, shedder);
         NodePlacement placement =
-                new NodePlacement(config.dataDirectory(), threads, transport, membership, onFatalError);
+                new NodePlacement(config.dataDirectory(), heapPlan.getReplicaBytes(), threads, transport, membership, onFatalError);
         PlacementAgent agent = new PlacementAgent(
                 new PlacementAgent.Config(
                         config.cluster().id(), node, membership.getMap(), config.rereplicationDelay()),
@@ -256,14 +267,17 @@ public final class Node implements AutoCloseable {
 
         placement.startThread(agent);
         threads.scheduleTask(STORAGE_TICK_INTERVAL, storage::onTick);
-        metrics.registerStorage(storage::getMetrics);
+        diskSpace.pollVolume();
+threads.scheduleTask(HealthMonitor.POLL_INTERVAL, diskSpace::pollVolume);
+metrics.registerCapacity(capacity);
+metrics.registerStorage(storage::getMetrics);
         metrics.registerVolume(config.dataDirectory().toFile());
         metrics.registerPeerTraffic(transport, frames);
     }
 
     private void startWorkers(FrameDispatcher frames) {
         WorkerEnvironment.Outputs outputs = new WorkerEnvironment.Outputs(
-                node, new QueuedConsensusCommands(threads.consensus), transport, frames, approvals, this::onSettings);
+                node, new QueuedConsensusCommands(threads.consensus), capacity, transport, frames, approvals, this::onSettings);
         Tuning tuning = config.tuning();
         for (int index = 0; index < threads.workers.size(); index++) {
             Actor<ShardHost> worker = threads.workers.get(index);

@@ -37,9 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The state machine of a payment shard. It passes each input to the component that applies it. */
 public final class PaymentMachine implements ReplicatedStateMachine {
-    // Measured heap sizes, from docs/state-machine.md.
-    private static final int BYTES_PER_ACCOUNT = 72;
-    private static final int BYTES_PER_SAGA = 270;
+    
 
     private final MachineState state;
     private final MachineContext context;
@@ -109,7 +107,11 @@ public final class PaymentMachine implements ReplicatedStateMachine {
             case Message.SettingsChange(Request.SettingsWrite write) -> state.settings.applyChange(write);
             case Message.SettingsSnapshot(Settings snapshot) -> state.settings.applySnapshot(snapshot);
             case Message.SettingsConfirmation(long version) -> state.settings.applyConfirmation(sourceShard, version);
-            case Message.AllowanceRequest(IssuanceClaim claim, boolean withSurplus) ->
+            case Message.QuotaRequest request -> state.quotaPools.applyRequest(sourceShard, request);
+case Message.QuotaGrant grant -> state.quotaAllowances.applyGrant(grant);
+case Message.QuotaRecall recall -> state.quotaAllowances.applyRecall(recall);
+case Message.QuotaReturn returned -> state.quotaPools.applyReturn(sourceShard, returned);
+case Message.AllowanceRequest(IssuanceClaim claim, boolean withSurplus) ->
                 state.getIssuancePool(claim.currency()).applyRequest(sourceShard, claim, withSurplus);
             case Message.AllowanceGrant(IssuanceClaim claim, long amount) -> state.allowance.applyGrant(claim, amount);
             case Message.AllowanceRecall(String currency) -> state.allowance.applyRecall(currency);
@@ -194,7 +196,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
 
     @Override
     public long estimateTableBytes() {
-        return (long) state.ledger.getAccountCount() * BYTES_PER_ACCOUNT + getInFlightCount() * BYTES_PER_SAGA;
+        return state.capacity.estimateTableBytes();
     }
 
     @Override

@@ -19,7 +19,9 @@ final class CreationTerms {
 
     private final RowList rows = new RowList(COLUMN_COUNT);
 
-    long createHandle(long openingBalance, Limits limits) {
+    int size() { return rows.size(); }
+
+long createHandle(long openingBalance, Limits limits) {
         if (limits.equals(Limits.NONE) && openingBalance <= MAX_INLINE_BALANCE) {
             return 2 * openingBalance;
         }

@@ -1,5 +1,7 @@
 package io.sagaledger.ledger;
 
+import com.carrotsearch.hppc.IntIntHashMap;
+
 import com.carrotsearch.hppc.IntArrayList;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
@@ -19,18 +21,29 @@ final class ProfilePool {
     private final IntArrayList freeIndexes = new IntArrayList();
     private final Map<AccountProfile, Integer> indexes = new HashMap<>();
 
-    AccountProfile get(int index) {
+/** By participant id. */
+private final IntIntHashMap accountCounts = new IntIntHashMap();
+
+private final IntIntHashMap profileCounts = new IntIntHashMap();
+
+    int getProfileCount() { return indexes.size(); }
+
+long getProfileCount(int participantId) { return profileCounts.get(participantId); }
+
+long getAccountCount(int participantId) { return accountCounts.get(participantId); }
+
+AccountProfile get(int index) {
         return profiles.get(index);
     }
 
     int acquireIndex(AccountProfile profile) {
         int index = indexes.computeIfAbsent(profile, this::allocateIndex);
-        referenceCounts.set(index, referenceCounts.get(index) + 1);
+        addReferences(index, 1);
         return index;
     }
 
     void releaseIndex(int index) {
-        referenceCounts.set(index, referenceCounts.get(index) - 1);
+        addReferences(index, -1);
         if (referenceCounts.get(index) == 0) {
             indexes.remove(profiles.get(index));
             freeIndexes.add(index);
@@ -60,7 +73,7 @@ final class ProfilePool {
         for (int index = 0; index < profileCount; index++) {
             ByteReader reader = chunks.beginItem();
             profiles.add(AccountProfile.readFrom(reader, currencies, operatorLimitsReader));
-            referenceCounts.add(reader.readVarInt());
+            referenceCounts.add(0); addReferences(index, reader.readVarInt());
             if (referenceCounts.get(index) == 0) {
                 freeIndexes.add(index);
             } else {
@@ -69,7 +82,15 @@ final class ProfilePool {
         }
     }
 
-    private int allocateIndex(AccountProfile profile) {
+    private void addReferences(int index, int delta) {
+int previousCount = referenceCounts.get(index);
+int participantId = profiles.get(index).participantId();
+referenceCounts.set(index, previousCount + delta);
+accountCounts.addTo(participantId, delta);
+profileCounts.addTo(participantId, Integer.signum(previousCount + delta) - Integer.signum(previousCount));
+}
+
+private int allocateIndex(AccountProfile profile) {
         if (freeIndexes.isEmpty()) {
             profiles.add(profile);
             referenceCounts.add(0);

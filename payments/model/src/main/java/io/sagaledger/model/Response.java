@@ -97,7 +97,10 @@ public sealed interface Response extends MachineResponse, View {
     /** The version of the settings, with only the part that a request changed or asked for. */
     record SettingsExcerpt(Settings excerpt) implements Response {}
 
-    record AccruedFees(String currency, long amount) implements Response {}
+    /** {@code nextSlot} is 0 if no hold remains. */
+record ReleasedHolds(long count, int nextSlot) implements Response {}
+
+record AccruedFees(String currency, long amount) implements Response {}
 
     record Accounts(List<Account> accounts) implements Response {}
 

@@ -1,5 +1,9 @@
 package io.sagaledger.settings;
 
+import com.carrotsearch.hppc.IntObjectHashMap;
+import org.jspecify.annotations.Nullable;
+import io.sagaledger.model.Quotas;
+
 import com.carrotsearch.hppc.IntIntHashMap;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
@@ -25,7 +29,8 @@ public final class ReplicatedSettings {
     private final SettingsOutputs outputs;
     private final IntIntHashMap participantIdsByTokenId = new IntIntHashMap();
     private final BitSet approvingParticipantIds = new BitSet();
-    private Settings settings = Settings.EMPTY;
+    private final IntObjectHashMap<Settings.Participant> participantsWithQuotas = new IntObjectHashMap<>();
+private Settings settings = Settings.EMPTY;
 
     /** On the control shard, the version that each account shard has confirmed. */
     private long[] confirmedVersions;
@@ -59,7 +64,9 @@ public final class ReplicatedSettings {
         return approvingParticipantIds.get(participantId);
     }
 
-    public Settings.FeeSchedule getFeeSchedule(String currency) {
+    public Settings.@Nullable Participant findParticipantWithQuotas(int participantId) { return participantsWithQuotas.get(participantId); }
+
+public Settings.FeeSchedule getFeeSchedule(String currency) {
         Settings.FeeSchedule schedule = settings.fees().get(currency);
         return schedule == null ? Settings.FeeSchedule.NONE : schedule;
     }
@@ -151,6 +158,7 @@ public final class ReplicatedSettings {
         part.tokens().values().forEach(token -> participantIdsByTokenId.put(token.tokenId(), token.participantId()));
         for (Settings.Participant participant : part.participants().values()) {
             approvingParticipantIds.set(participant.id(), participant.approvalUrl() != null);
+if (participant.quotas().equals(Quotas.NONE)) { participantsWithQuotas.remove(participant.id()); } else { participantsWithQuotas.put(participant.id(), participant); }
         }
     }
 

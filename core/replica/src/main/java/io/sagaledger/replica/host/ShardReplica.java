@@ -1,5 +1,7 @@
 package io.sagaledger.replica.host;
 
+import io.sagaledger.replica.ownership.CapacityExchange;
+
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.GroupStatus;
@@ -71,7 +73,8 @@ final class ShardReplica implements ReplicaView {
     private final CutParticipant cuts;
     private final CallExecutor calls;
     private final Ownership ownership;
-    private final BackupSource backupSource;
+    private final CapacityExchange capacity;
+private final BackupSource backupSource;
     private final ChannelSender sender;
     private final ChannelReceiver receiver;
     private final ReconciliationDriver reconciliation;
@@ -122,7 +125,8 @@ final class ShardReplica implements ReplicaView {
         receiver = new ChannelReceiver(context, this, this::getChannels, this::tryAddMessage);
         ownership = new Ownership(
                 context, new OwnerPorts(this, this::getState, store, sender, receiver, writes::sendRefusal), endpoints);
-        checkpointer = new Checkpointer(context, this, this::getState, store);
+        capacity = new CapacityExchange(context, this, this::getMachine, ownership::tryAddWrite);
+checkpointer = new Checkpointer(context, this, this::getState, store);
         hashes = new StateHashComparator(context, shard);
         servingPolicy = new ServingPolicy(context);
         ShardState restored = store.loadCheckpoint(this::restoreState);
@@ -238,7 +242,8 @@ final class ShardReplica implements ReplicaView {
             case PROPOSE_SUSPENSION -> addChannelControl(ChannelControl.readFrom(message));
             case STATE_HASH ->
                 hashes.recordHash(NodeIds.getSite(link.getNode()), message.readVarLong(), message.readLong());
-            case CHANNEL_MESSAGE -> receiver.onMessage(link, message);
+            case CAPACITY -> capacity.onReport(NodeIds.getSite(link.getNode()), message);
+case CHANNEL_MESSAGE -> receiver.onMessage(link, message);
             case RELAYED_MESSAGE -> receiver.onRelayedMessage(link, ChannelMessage.readFrom(message));
             case CHANNEL_PROBE -> receiver.onProbe(link, message.readVarInt());
             case CHANNEL_POSITION ->
@@ -302,6 +307,7 @@ final class ShardReplica implements ReplicaView {
     void close() {
         closed = true;
         checkpointer.close();
+capacity.close();
         ownership.removeOwner();
         stopServing();
         results.interruptAll();
@@ -386,6 +392,7 @@ final class ShardReplica implements ReplicaView {
             sender.onTick();
         }
         receiver.onTick();
+capacity.onTick();
         reconciliation.onTick();
         ownership.onTick();
     }

@@ -70,7 +70,7 @@ public interface ReplicatedStateMachine {
     /** Returns whether {@code call} still needs an answer. */
     boolean isPending(EndpointCall call);
 
-    /** Returns how many operations are in flight. The owner limits it by refusing the writes that have a destination shard. */
+    /** Returns how many operations are in flight. */
     long getInFlightCount();
 
     /** Returns the approximate heap size of the tables, which is the most that a snapshot can copy. */

@@ -1,5 +1,8 @@
 package io.sagaledger.replica.ownership;
 
+import io.sagaledger.replica.machine.MachineRequest;
+import org.jspecify.annotations.Nullable;
+
 import com.carrotsearch.hppc.LongArrayDeque;
 import com.carrotsearch.hppc.LongHashSet;
 import io.sagaledger.consensus.NodeIds;
@@ -15,7 +18,9 @@ import java.util.function.LongPredicate;
  * admission until it is applied, after which the state machine or the history has it.
  */
 final class KeyDeduplicator {
-    private final OwnerPorts ports;
+    private static final long MAX_CHANNEL_BACKLOG = 1 << 16;
+
+private final OwnerPorts ports;
     private final EntryBuilder entry;
     private final LongPredicate historyFilter;
     private final LongHashSet reservedHashes = new LongHashSet();
@@ -52,13 +57,18 @@ final class KeyDeduplicator {
     }
 
     private void onKeyChecked(ForwardedWrite forwarded, long keyHash, boolean used) {
-        if (used) {
-            reservedHashes.remove(keyHash);
-            appendRetry(forwarded);
-        } else {
-            appendWrite(forwarded, keyHash);
-        }
-    }
+        ForwardRefusal refusal = used ? null : checkDestination(forwarded.write());
+if (!used && refusal == null) { appendWrite(forwarded, keyHash); return; }
+reservedHashes.remove(keyHash);
+if (refusal == null) { appendRetry(forwarded); } else { ports.refuseWrite(forwarded, refusal); } }
+
+/** A destination that cannot keep up refuses only the new writes that need it, and does so before they hold anything. */
+private @Nullable ForwardRefusal checkDestination(MachineRequest write) {
+int destination = ports.getMachine().getDestinationShard(write);
+if (destination < 0) { return null; }
+if (ports.sender().isBlocked(destination)) { return ForwardRefusal.DESTINATION_BLOCKED; }
+return ports.sender().getBacklog(destination) < MAX_CHANNEL_BACKLOG ? null : ForwardRefusal.OVERLOADED;
+}
 
     private void appendWrite(ForwardedWrite forwarded, long keyHash) {
         hashesInLogOrder.addLast(keyHash);

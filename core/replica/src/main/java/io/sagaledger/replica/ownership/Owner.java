@@ -31,7 +31,7 @@ final class Owner implements CallOwner {
     /** New work is refused above this volume of proposed and unapplied entries; decisions at twice this. */
     private static final long MAX_UNAPPLIED_BYTES = 8 << 20;
 
-    private static final long MAX_CHANNEL_BACKLOG = 1 << 16;
+    
     private static final int MAX_TIMERS_PER_TICK = 1024;
     private static final long MAX_TIMER_DELAY_NANOS = 4_000_000_000L;
 
@@ -106,19 +106,12 @@ final class Owner implements CallOwner {
         proposeIfFull();
     }
 
-    /** Finishing admitted work comes before admitting more, and a stalled destination refuses only the writes that need it. */
+    /** Finishing admitted work comes before admitting more. */
     private boolean hasCapacity(MachineRequest write) {
         if (write.getWorkClass() == WorkClass.DECISION) {
             return unappliedBytes < 2 * MAX_UNAPPLIED_BYTES;
         }
-        if (unappliedBytes >= MAX_UNAPPLIED_BYTES || ports.store().isBacklogged()) {
-            return false;
-        }
-        int destination = ports.getMachine().getDestinationShard(write);
-        return destination < 0
-                || (ports.getMachine().getInFlightCount() < context.getConfig().maxInFlightCount()
-                        && ports.sender().getBacklog(destination) < MAX_CHANNEL_BACKLOG);
-    }
+        return unappliedBytes < MAX_UNAPPLIED_BYTES && !ports.store().isBacklogged(); }
 
     /** Returns false if the next entry is full. */
     boolean tryAddMessage(ChannelMessage message) {

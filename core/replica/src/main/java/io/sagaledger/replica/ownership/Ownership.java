@@ -42,7 +42,10 @@ public final class Ownership {
         return owner != null && owner.tryAddMessage(message);
     }
 
-    public void addCut(long cutNumber) {
+    /** Returns false if this replica does not own its shard. */
+public boolean tryAddWrite(MachineRequest write) { if (owner != null) { owner.addInternalWrite(write); } return owner != null; }
+
+public void addCut(long cutNumber) {
         if (owner != null) {
             owner.addCut(cutNumber);
         }

@@ -1,5 +1,7 @@
 package io.sagaledger.gateway.json;
 
+import org.jspecify.annotations.Nullable;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -19,7 +21,7 @@ import java.util.Arrays;
 public final class FieldParser {
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
     private static final byte[] NULL_LITERAL = {'n', 'u', 'l', 'l'};
-    private static final String LIMITS_PREFIX = Field.LIMITS.getName() + ".";
+    
 
     private final JsonFactory factory = new JsonFactory();
     private JsonParser parser = createParser();
@@ -57,17 +59,17 @@ public final class FieldParser {
         if (parser.nextToken() != JsonToken.START_OBJECT) {
             throw ApiException.of(ErrorCode.INVALID_REQUEST, "expected a JSON object");
         }
-        readMembers(fields, false);
+        readMembers(fields, null);
         if (!feeder.needMoreInput()) {
             throw ApiException.of(ErrorCode.INVALID_REQUEST, "unexpected content after the JSON object");
         }
     }
 
-    private void readMembers(Fields fields, boolean insideLimits) throws IOException {
+    private void readMembers(Fields fields, @Nullable Field parent) throws IOException {
         while (readToken() == JsonToken.FIELD_NAME) {
-            String name = insideLimits ? LIMITS_PREFIX + parser.currentName() : parser.currentName();
+            String name = parent == null ? parser.currentName() : parent.getName() + "." + parser.currentName();
             Field field = Field.findByName(name);
-            if (field == null || insideLimits != (field == Field.PER_TRANSFER || field == Field.DAILY)) {
+            if (field == null || field.getParent() != parent) {
                 throw Fields.createUnknownFieldViolation(name);
             }
             readValue(field, fields);
@@ -89,13 +91,13 @@ public final class FieldParser {
             case VALUE_FALSE -> fields.putValue(field, ValueType.BOOLEAN, 0);
             case VALUE_NULL -> fields.putValue(field, ValueType.NULL, 0);
             default -> {
-                if (field != Field.LIMITS || !parser.isExpectedStartObjectToken()) {
+                if (!field.isObject() || !parser.isExpectedStartObjectToken()) {
                     throw Fields.createViolation(
                             field,
                             parser.isExpectedStartArrayToken() ? "must not be an array" : "must not be an object");
                 }
                 fields.putValue(field, ValueType.OBJECT, 0);
-                readMembers(fields, true);
+                readMembers(fields, field);
             }
         }
     }

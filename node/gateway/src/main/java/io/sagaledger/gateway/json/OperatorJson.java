@@ -1,5 +1,7 @@
 package io.sagaledger.gateway.json;
 
+import io.sagaledger.model.Quotas;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Response;
@@ -22,7 +24,8 @@ public final class OperatorJson {
         switch (view) {
             case Response.Audit audit -> writeAudit(json, audit);
             case Response.AccruedFees fees -> writeAccruedFees(json, fees);
-            case View.Participant(Settings.Participant participant) -> writeParticipant(json, participant);
+            case Response.ReleasedHolds released -> { json.writeStartObject(); json.writeNumberField("released", released.count()); json.writeEndObject(); }
+case View.Participant(Settings.Participant participant) -> writeParticipant(json, participant);
             case View.Participants(Settings settings) -> writeParticipants(json, settings);
             case View.Token(int id, String secret) -> writeToken(json, id, secret);
             case View.Revocation revocation -> writeRevocation(json, revocation);
@@ -81,7 +84,7 @@ public final class OperatorJson {
     private static void writeParticipant(JsonGenerator json, Settings.Participant participant) throws IOException {
         json.writeStartObject();
         json.writeStringField("name", participant.name());
-        json.writeStringField("approval_url", participant.approvalUrl());
+        json.writeStringField("approval_url", participant.approvalUrl()); writeQuotas(json, participant.quotas());
         json.writeStringField("signing_secret", participant.signingSecret());
         json.writeEndObject();
     }
@@ -96,7 +99,7 @@ public final class OperatorJson {
         for (Settings.Participant participant : settings.participants().values()) {
             json.writeStartObject();
             json.writeStringField("name", participant.name());
-            json.writeStringField("approval_url", participant.approvalUrl());
+            json.writeStringField("approval_url", participant.approvalUrl()); writeQuotas(json, participant.quotas());
             writeTokenIds(json, "token_ids", tokens.getOrDefault(participant.id(), List.of()));
             json.writeEndObject();
         }
@@ -104,7 +107,15 @@ public final class OperatorJson {
         json.writeEndObject();
     }
 
-    private static void writeToken(JsonGenerator json, int tokenId, String token) throws IOException {
+    private static void writeQuotas(JsonGenerator json, Quotas quotas) throws IOException {
+if (quotas.equals(Quotas.NONE)) { return; }
+json.writeObjectFieldStart("quotas");
+if (quotas.accounts() != Quotas.UNLIMITED) { json.writeNumberField("accounts", quotas.accounts()); }
+if (quotas.openSagas() != Quotas.UNLIMITED) { json.writeNumberField("open_sagas", quotas.openSagas()); }
+json.writeEndObject();
+}
+
+private static void writeToken(JsonGenerator json, int tokenId, String token) throws IOException {
         json.writeStartObject();
         json.writeNumberField("id", tokenId);
         json.writeStringField("token", token);

@@ -1,5 +1,7 @@
 package io.sagaledger.server.adapter;
 
+import io.sagaledger.replica.NodeCapacity;
+
 import io.sagaledger.consensus.ConsensusCommands;
 import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.engine.runtime.PaymentEnvironment;
@@ -19,8 +21,7 @@ public record WorkerEnvironment(Mailbox<ShardHost> mailbox, Outputs outputs) imp
     /** The destinations that all workers of {@code node} share. */
     public record Outputs(
             int node,
-            ConsensusCommands consensus,
-            PeerTransport transport,
+            ConsensusCommands consensus, NodeCapacity capacity, PeerTransport transport,
             FrameReceiver localReceiver,
             ApprovalPoster approvals,
             Consumer<Settings> onSettings) {}
@@ -36,7 +37,9 @@ public record WorkerEnvironment(Mailbox<ShardHost> mailbox, Outputs outputs) imp
     }
 
     @Override
-    public void sendFrame(int node, int worker, byte[] frame) {
+public NodeCapacity getCapacity() { return outputs.capacity(); }
+
+@Override public void sendFrame(int node, int worker, byte[] frame) {
         if (node == outputs.node()) {
             outputs.localReceiver().onFrame(node, Lane.SHARD, worker, frame);
         } else {

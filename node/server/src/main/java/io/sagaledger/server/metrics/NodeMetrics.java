@@ -1,5 +1,7 @@
 package io.sagaledger.server.metrics;
 
+import io.sagaledger.replica.NodeCapacity;
+
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
@@ -162,7 +164,12 @@ public final class NodeMetrics {
                 () -> storage.get().indexMemoryBytes());
     }
 
-    public void registerVolume(File dataDirectory) {
+    public void registerCapacity(NodeCapacity capacity) {
+addGauge("state_bytes", "Estimated heap of the accounts, sagas and refund counters on this node", capacity::getTableBytes);
+addGauge("state_limit_bytes", "The state_bytes at which the shards of this node refuse growth", capacity::getMaxTableBytes);
+}
+
+public void registerVolume(File dataDirectory) {
         addGauge("volume_bytes", "Size of the data directory's file system", dataDirectory::getTotalSpace);
         addGauge("volume_free_bytes", "Space that the node can still use there", dataDirectory::getUsableSpace);
     }

@@ -22,19 +22,19 @@ public final class NodePlacement implements PlacementEnvironment {
     public static final int GOSSIP_WORKER = Integer.MAX_VALUE;
 
     private final Path dataDirectory;
+private final long replicaHeapBytes;
     private final NodeThreads threads;
     private final PeerTransport transport;
     private final Membership membership;
     private final Consumer<Throwable> onFatalError;
     private long nextTickNanos = System.nanoTime();
 
-    public NodePlacement(
-            Path dataDirectory,
+    public NodePlacement(Path dataDirectory, long replicaHeapBytes,
             NodeThreads threads,
             PeerTransport transport,
             Membership membership,
             Consumer<Throwable> onFatalError) {
-        this.dataDirectory = dataDirectory;
+        this.dataDirectory = dataDirectory; this.replicaHeapBytes = replicaHeapBytes;
         this.threads = threads;
         this.transport = transport;
         this.membership = membership;
@@ -74,7 +74,7 @@ public final class NodePlacement implements PlacementEnvironment {
     @Override
     public Footprint measureCapacity() {
         return new Footprint(
-                Runtime.getRuntime().maxMemory(), dataDirectory.toFile().getUsableSpace());
+                replicaHeapBytes, dataDirectory.toFile().getUsableSpace());
     }
 
     @Override

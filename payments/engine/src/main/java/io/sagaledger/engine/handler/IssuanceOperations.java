@@ -1,5 +1,7 @@
 package io.sagaledger.engine.handler;
 
+import io.sagaledger.model.Response;
+
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.history.SagaDetails;
 import io.sagaledger.engine.history.TransferRecord;
@@ -32,6 +34,8 @@ final class IssuanceOperations {
 
     ApplyResult applyDeposit(Caller caller, Deposit request) {
         Account account = state.ledger.getAccount(request.account());
+Response.Problem problem = state.capacity.checkHistory(caller.principal(), account.getParticipantId());
+if (problem != null) { return new ApplyResult.Ready(problem); }
         Reason refusal = account.checkCredit(account.getCurrency());
         if (refusal == null) {
             long keyHash = state.context.hashKey(request.account(), keys.getStoredKey(request));
@@ -54,6 +58,8 @@ final class IssuanceOperations {
 
     ApplyResult applyWithdrawal(Caller caller, Withdraw request) {
         Account account = state.ledger.getAccount(request.account());
+Response.Problem problem = state.capacity.checkHistory(caller.principal(), account.getParticipantId());
+if (problem != null) { return new ApplyResult.Ready(problem); }
         Reason refusal = account.checkDebit(request.amount(), false);
         TransferRecord withdrawal = createRecord(request, TransferKind.WITHDRAWAL, account, request.amount());
         withdrawal.payer = account.getId();

@@ -1,5 +1,8 @@
 package io.sagaledger.engine.handler;
 
+import io.sagaledger.model.operation.transfer.ReleaseHolds;
+import io.sagaledger.model.operation.cluster.SetCapacity;
+
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.saga.SagaEngine;
@@ -67,7 +70,8 @@ public final class OperationHandlers {
         addHandler(SweepFees.SPEC, starter::startSweep);
         addHandler(AcceptHold.SPEC, decisions::acceptHold);
         addHandler(RejectHold.SPEC, decisions::rejectHold);
-        addHandler(SubmitVerdict.SPEC, decisions::applyVerdict);
+        addHandler(ReleaseHolds.SPEC, decisions::releaseHolds);
+addHandler(SubmitVerdict.SPEC, decisions::applyVerdict);
         addHandler(RecordCancelDelivered.SPEC, decisions::removeCancelNotice);
         addHandler(CreateAccount.SPEC, accounts::createAccount);
         addHandler(UpdateAccount.SPEC, accounts::updateAccount);
@@ -83,7 +87,8 @@ public final class OperationHandlers {
         addHandler(GetAccounts.SPEC, cuts::captureAccounts);
         addHandler(GetAudit.SPEC, cuts::captureAudit);
         addHandler(GetAccruedFees.SPEC, cuts::captureAccruedFees);
-        addHandler(GetSettings.SPEC, settings::getSettings);
+        addHandler(SetCapacity.SPEC, settings::setCapacity);
+addHandler(GetSettings.SPEC, settings::getSettings);
         addHandler(ListFees.SPEC, settings::listFees);
         addHandler(GetRetention.SPEC, settings::getRetention);
         for (OperationSpec<?> spec : Operations.ALL) {

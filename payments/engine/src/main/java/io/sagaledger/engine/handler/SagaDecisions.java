@@ -1,5 +1,10 @@
 package io.sagaledger.engine.handler;
 
+import io.sagaledger.model.operation.transfer.ReleaseHolds;
+import io.sagaledger.engine.saga.SagaTable;
+import io.sagaledger.model.Settings;
+import io.sagaledger.ledger.table.SlotTable;
+
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.history.TransferRecords;
 import io.sagaledger.engine.saga.Saga;
@@ -28,7 +33,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies what ends the wait of a saga for a participant: a verdict, an accept or a reject. The first one, or the deadline, wins. */
 final class SagaDecisions {
-    private final MachineState state;
+    /** Takes a worker about 10 ms. */
+private static final int MAX_RELEASES_PER_COMMAND = 8_192;
+
+private final MachineState state;
     private final MachineContext context;
     private final SagaEngine engine;
 
@@ -55,7 +63,24 @@ final class SagaDecisions {
         return decideHold(caller, request.id(), _ -> null, saga -> engine.compensateSaga(saga, Reason.REJECTED));
     }
 
-    private ApplyResult decideHold(Caller caller, TransferId id, Validator decisionValidator, Consumer<Saga> decision) {
+    ApplyResult releaseHolds(Caller caller, ReleaseHolds request) {
+Settings.Participant participant = state.settings.getSettings().participants().get(request.participant());
+if (participant == null) { return new ApplyResult.Ready(Problems.createParticipantNotFound(request.participant())); }
+SagaTable.PartyFilter filter = (_, payerParticipantId, _, _) -> payerParticipantId == participant.id();
+long releasedCount = 0;
+int slot = state.sagas.findNextSlot(request.firstSlot(), TransferKind.HOLD, filter);
+while (slot != SlotTable.NO_SLOT && releasedCount < MAX_RELEASES_PER_COMMAND) {
+Saga hold = state.sagas.loadSaga(slot);
+if (hold.definition.isBeforePivot(hold.stepIndex)) {
+if (!engine.expireIfOverdue(hold)) { engine.compensateSaga(hold, Reason.REJECTED); }
+releasedCount++;
+}
+slot = state.sagas.findNextSlot(slot + 1, TransferKind.HOLD, filter);
+}
+return new ApplyResult.Ready(new Response.ReleasedHolds(releasedCount, slot));
+}
+
+private ApplyResult decideHold(Caller caller, TransferId id, Validator decisionValidator, Consumer<Saga> decision) {
         // At level 1 the gateway authorized the payee's participant before it submitted the request.
         Principal principal = context.isLevel1() ? Principal.OPERATOR : caller.principal();
         Validator validator = transfer -> {

@@ -1,5 +1,8 @@
 package io.sagaledger.engine.handler;
 
+import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.engine.capacity.QuotaId;
+
 import io.sagaledger.engine.history.SagaDetails;
 import io.sagaledger.engine.level1.Level1Definitions;
 import io.sagaledger.engine.saga.Saga;
@@ -41,9 +44,8 @@ final class SagaStarter {
 
     ApplyResult startTransfer(Caller caller, CreateTransfer request) {
         Account payer = state.ledger.getAccount(request.account());
-        if (isBacklogged(payer)) {
-            return new ApplyResult.Ready(CANCEL_BACKLOG);
-        }
+        ApplyResult refusal = checkAdmission(caller.principal(), payer.getParticipantId());
+if (refusal != null) { return refusal; }
         SagaDefinition definition = selectDefinition(request.hold() ? SagaDefinitions.HOLD : SagaDefinitions.TRANSFER);
         Saga saga = createSaga(request, definition, payer.getCurrency(), request.amount(), request.reference(), null);
         setPaymentTerms(saga, payer, request.payee(), request.timeoutMillis());
@@ -52,16 +54,17 @@ final class SagaStarter {
 
     ApplyResult startRefund(Caller caller, CreateRefund request) {
         Account payer = state.ledger.getAccount(request.account());
-        if (isBacklogged(payer)) {
-            return new ApplyResult.Ready(CANCEL_BACKLOG);
-        }
+        ApplyResult refusal = checkAdmission(caller.principal(), payer.getParticipantId());
+if (refusal != null) { return refusal; }
         if (!state.refunds.isWindowOpen(request)) {
             return new ApplyResult.Ready(new Response.Problem(
                     ErrorCode.INVALID_STATE,
                     "transfer id=%s completed more than %d days ago and can no longer be refunded"
                             .formatted(request.original().toApiString(), RefundCounters.REFUND_WINDOW_DAYS)));
         }
-        SagaDefinition definition = selectDefinition(SagaDefinitions.REFUND);
+        Response.Problem problem = state.refunds.findPayer(request.original()) == 0 ? state.capacity.checkRefundCounter(caller.principal(), payer.getParticipantId()) : null;
+if (problem != null) { return new ApplyResult.Ready(problem); }
+SagaDefinition definition = selectDefinition(SagaDefinitions.REFUND);
         Saga saga = createSaga(request, definition, payer.getCurrency(), request.amount(), null, request.original());
         setPaymentTerms(saga, payer, request.payee(), CreateTransfer.DEFAULT_TIMEOUT_MILLIS);
         return runSaga(caller, request, saga);
@@ -82,10 +85,13 @@ final class SagaStarter {
         return runSaga(caller, request, saga);
     }
 
-    /** Returns whether the participant of {@code payer} must receive its cancel notices before it starts more sagas. */
-    private boolean isBacklogged(Account payer) {
-        return !state.cancelNotices.isEmpty() && state.cancelNotices.isBacklogged(payer.getParticipantId());
-    }
+    /** Returns null if {@code participantId} may start another saga, and otherwise the result of a write that has no effect. */
+private @Nullable ApplyResult checkAdmission(Principal principal, int participantId) {
+if (state.cancelNotices.isBacklogged(participantId)) { return new ApplyResult.Ready(CANCEL_BACKLOG); }
+Response.Problem problem = state.capacity.checkSaga(principal, participantId);
+if (problem == null) { problem = state.capacity.checkHistory(principal, participantId); }
+return problem == null ? state.quotaAllowances.checkQuota(participantId, QuotaId.Resource.OPEN_SAGAS) : new ApplyResult.Ready(problem);
+}
 
     private SagaDefinition selectDefinition(SagaDefinition current) {
         return state.context.isLevel1() ? Level1Definitions.getDefinition(current.getKind()) : current;
@@ -110,8 +116,7 @@ final class SagaStarter {
     private void setPaymentTerms(Saga saga, Account payer, long payee, long timeoutMillis) {
         saga.payer = payer.getId();
         saga.payerParticipantId = payer.getParticipantId();
-        saga.payee = payee;
-        saga.deadlineMillis = state.context.getTimeMillis() + timeoutMillis;
+        saga.payee = payee; state.capacity.recordTransfer(saga.payerParticipantId, saga.details.length); saga.deadlineMillis = state.context.getTimeMillis() + timeoutMillis;
         if (saga.definition.isMetered()) {
             saga.feeSchedule = state.settings.getFeeSchedule(saga.currency);
             saga.fee = Money.calculateFee(saga.feeSchedule, saga.amount);

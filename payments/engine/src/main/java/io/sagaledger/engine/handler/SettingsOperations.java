@@ -1,5 +1,7 @@
 package io.sagaledger.engine.handler;
 
+import io.sagaledger.model.operation.cluster.SetCapacity;
+
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.engine.state.SettingsChannel;
 import io.sagaledger.model.Request;
@@ -10,7 +12,7 @@ import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.model.operation.settings.ListFees;
 import io.sagaledger.replica.machine.ApplyResult;
 
-/** Reads and changes the settings on the control shard. */
+/** Reads and changes the settings on the control shard, and any shard's capacity. */
 final class SettingsOperations {
     private final MachineState state;
 
@@ -25,6 +27,8 @@ final class SettingsOperations {
                 ? new ApplyResult.Pending(SettingsChannel.getWaitKey(excerpt.version()), _ -> response)
                 : new ApplyResult.Ready(response);
     }
+
+    ApplyResult setCapacity(Caller caller, SetCapacity request) { state.capacity.setCapacity(request.capacity()); return Caller.NO_RESULT; }
 
     ApplyResult getSettings(Caller caller, GetSettings request) {
         Settings settings = state.settings.getSettings();

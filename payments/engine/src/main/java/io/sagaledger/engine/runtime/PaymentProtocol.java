@@ -1,5 +1,8 @@
 package io.sagaledger.engine.runtime;
 
+import io.sagaledger.model.operation.cluster.SetCapacity;
+import io.sagaledger.replica.machine.ShardCapacity;
+
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.engine.PaymentMachine;
@@ -84,7 +87,9 @@ public final class PaymentProtocol implements MachineProtocol {
     }
 
     @Override
-    public boolean isUnauthorized(MachineResponse response) {
+public Request createCapacityWrite(int shard, ShardCapacity capacity) { return new SetCapacity(shard, capacity); }
+
+@Override public boolean isUnauthorized(MachineResponse response) {
         return response instanceof Response.Problem problem && problem.code() == ErrorCode.UNAUTHORIZED;
     }
 

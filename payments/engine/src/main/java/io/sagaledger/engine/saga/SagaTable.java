@@ -1,5 +1,8 @@
 package io.sagaledger.engine.saga;
 
+import io.sagaledger.engine.capacity.CapacityGuard;
+import io.sagaledger.engine.capacity.UsageCounter;
+
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import io.sagaledger.codec.ByteReader;
@@ -37,6 +40,11 @@ public final class SagaTable {
 
     private long lastSequence;
 
+/** By the payer's participant. */
+private final UsageCounter sagaCounts = new UsageCounter();
+
+private final UsageCounter sagaBytes = new UsageCounter();
+
     /** Selects sagas without loading them. */
     @FunctionalInterface
     public interface PartyFilter {
@@ -58,7 +66,13 @@ public final class SagaTable {
         return new TransferId(context.getShard(), ++lastSequence, context.hashKey(account, key));
     }
 
-    public long getLastSequence() {
+    public UsageCounter getSagaCounts() { return sagaCounts; }
+
+public UsageCounter getSagaBytes() { return sagaBytes; }
+
+public long getAllocatedBytes() { return (long) getSlotLimit() * CapacityGuard.SAGA_ROW_BYTES + details.getAllocatedBytes(); }
+
+public long getLastSequence() {
         return lastSequence;
     }
 
@@ -260,7 +274,15 @@ public final class SagaTable {
         details.restore(chunks);
         keyIndex.restore(chunks);
         deadlines.restore(chunks);
-    }
+for (int slot = 1; slot < getSlotLimit(); slot++) {
+Row row = rows.get(slot);
+if (!SagaRow.isFree(row)) { countUsage(SagaRow.getPayerParticipantId(row), details.getLength(row.getInt(SagaRow.DETAILS_HANDLE)), 1); }
+} }
+
+private void countUsage(int participantId, int detailsLength, int sign) {
+sagaCounts.add(participantId, sign);
+sagaBytes.add(participantId, sign * (CapacityGuard.SAGA_ROW_BYTES + BlobTable.getStoredBytes(detailsLength)));
+}
 
     private void insertRow(Saga saga) {
         saga.slot = rows.allocateSlot();
@@ -268,7 +290,7 @@ public final class SagaTable {
         SagaRow.writeSaga(saga, row);
         row.set(SagaRow.CURRENCY_INDEX, ledger.getCurrencyIndex(saga.currency));
         row.set(SagaRow.DETAILS_HANDLE, details.add(saga.details));
-        keyIndex.add(saga.id.keyHash(), saga.slot);
+        keyIndex.add(saga.id.keyHash(), saga.slot); countUsage(saga.payerParticipantId, saga.details.length, 1);
         updateIndexes(saga, false, false);
     }
 
@@ -280,7 +302,7 @@ public final class SagaTable {
         if (saga.state.isTerminal()) {
             keyIndex.remove(saga.id.keyHash(), saga.slot);
             details.remove(row.getInt(SagaRow.DETAILS_HANDLE));
-            rows.freeSlot(saga.slot);
+            rows.freeSlot(saga.slot); countUsage(saga.payerParticipantId, saga.details.length, -1);
         } else {
             SagaRow.writeSaga(saga, row);
         }

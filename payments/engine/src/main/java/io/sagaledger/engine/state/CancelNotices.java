@@ -1,5 +1,7 @@
 package io.sagaledger.engine.state;
 
+import io.sagaledger.engine.capacity.UsageCounter;
+
 import com.carrotsearch.hppc.IntIntHashMap;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.SnapshotPart;
@@ -29,7 +31,7 @@ public final class CancelNotices {
 
     private final MachineContext context;
     private final RowMap notices = new RowMap(COLUMN_COUNT, PAGE_COUNT);
-    private final IntIntHashMap countsByParticipantId = new IntIntHashMap();
+    private final UsageCounter counts = new UsageCounter();
 
     public CancelNotices(MachineContext context) {
         this.context = context;
@@ -42,15 +44,13 @@ public final class CancelNotices {
     }
 
     public boolean isBacklogged(int participantId) {
-        return countsByParticipantId.get(participantId) >= MAX_COUNT_PER_PARTICIPANT;
+        return counts.get(participantId) >= MAX_COUNT_PER_PARTICIPANT;
     }
 
-    public boolean isEmpty() {
-        return notices.size() == 0;
-    }
+    public UsageCounter getCounts() { return counts; }
 
     private void add(ApprovalTask task) {
-        countsByParticipantId.addTo(task.participantId(), 1);
+        counts.add(task.participantId(), 1);
         Row row = notices.findOrInsert(task.id().sequence());
         row.set(KEY_HASH, task.id().keyHash());
         row.set(PARTICIPANT, task.participantId());
@@ -68,7 +68,7 @@ public final class CancelNotices {
     public void remove(TransferId id) {
         Row row = notices.findRow(id.sequence());
         if (row != null) {
-            countsByParticipantId.addTo(row.getInt(PARTICIPANT), -1);
+            counts.add(row.getInt(PARTICIPANT), -1);
             notices.remove(id.sequence());
             context.getStateHash().add(id.sequence(), notices.size());
         }
@@ -95,6 +95,6 @@ public final class CancelNotices {
 
     public void restore(ChunkReader chunks) {
         notices.restore(chunks);
-        notices.forEachRow(row -> countsByParticipantId.addTo(row.getInt(PARTICIPANT), 1));
+        notices.forEachRow(row -> counts.add(row.getInt(PARTICIPANT), 1));
     }
 }

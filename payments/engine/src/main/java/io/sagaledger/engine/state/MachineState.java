@@ -1,5 +1,9 @@
 package io.sagaledger.engine.state;
 
+import io.sagaledger.engine.capacity.CapacityGuard;
+import io.sagaledger.engine.capacity.QuotaAllowances;
+import io.sagaledger.engine.capacity.QuotaPools;
+
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.ChunkReader;
@@ -44,7 +48,10 @@ public final class MachineState {
     public final LossTable losses;
     public final PartialReplies partialReplies = new PartialReplies();
     public final Level1Keys level1Keys = new Level1Keys();
-    private final Retention defaultRetention;
+    public final CapacityGuard capacity;
+public final QuotaAllowances quotaAllowances;
+public final QuotaPools quotaPools;
+private final Retention defaultRetention;
     private final Map<String, IssuancePool> poolsByCurrency = new HashMap<>();
 
     public MachineState(SagaConfig config, Consumer<Effect> effects) {
@@ -56,10 +63,13 @@ public final class MachineState {
         defaultRetention = config.defaultRetention();
         sagas = new SagaTable(context, ledger);
         settings = new ReplicatedSettings(config.sharding().shardCount(), new SettingsChannel(context));
-        refunds = new RefundCounters(context);
+        refunds = new RefundCounters(context, ledger);
         cancelNotices = new CancelNotices(context);
         allowance = new IssuanceAllowance(context);
         collectedFees = new CollectedFees(context);
+capacity = new CapacityGuard(this);
+quotaAllowances = new QuotaAllowances(this);
+quotaPools = new QuotaPools(this);
         losses = new LossTable(context);
     }
 
@@ -109,7 +119,8 @@ public final class MachineState {
         receivedFees.writeTo(writer);
         losses.writeTo(writer);
         partialReplies.writeTo(writer);
-        level1Keys.writeTo(writer);
+                level1Keys.writeTo(writer); capacity.writeTo(writer); quotaAllowances.writeTo(writer); quotaPools.writeTo(writer);
+
     }
 
     /** Loads a snapshot into this empty state, or throws {@link MalformedDataException}. */
@@ -156,7 +167,8 @@ public final class MachineState {
             state.receivedFees.restore(reader);
             state.losses.restore(reader);
             state.partialReplies.restore(reader);
-            state.level1Keys.restore(reader);
+                        state.level1Keys.restore(reader); state.capacity.restore(reader); state.quotaAllowances.restore(reader); state.quotaPools.restore(reader);
+
         }
 
         @Override

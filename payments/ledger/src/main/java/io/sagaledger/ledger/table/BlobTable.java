@@ -16,7 +16,14 @@ public final class BlobTable {
 
     private final SlotTable rows = new SlotTable(1 + DATA_COLUMN_COUNT);
 
-    /** Stores {@code bytes} and returns their handle. */
+    /** Returns the heap that a byte string of {@code length} takes. */
+public static long getStoredBytes(int length) { return (long) getRowCount(length) * (Long.BYTES + BYTES_PER_ROW); }
+
+public long getAllocatedBytes() { return (long) rows.getSlotLimit() * (Long.BYTES + BYTES_PER_ROW); }
+
+public int getLength(int handle) { return rows.get(handle).getInt(HEADER); }
+
+/** Stores {@code bytes} and returns their handle. */
     public int add(byte[] bytes) {
         int rowCount = getRowCount(bytes.length);
         byte[] padded = Arrays.copyOf(bytes, rowCount * BYTES_PER_ROW);
@@ -34,7 +41,7 @@ public final class BlobTable {
     }
 
     public byte[] get(int handle) {
-        int length = rows.get(handle).getInt(HEADER);
+        int length = getLength(handle);
         byte[] padded = new byte[getRowCount(length) * BYTES_PER_ROW];
         int slot = handle;
         for (int start = 0; start < padded.length; start += BYTES_PER_ROW) {

@@ -23,8 +23,7 @@ public enum Field {
     PARTICIPANT,
     OPENING_BALANCE,
     LIMITS,
-    PER_TRANSFER("limits.per_transfer"),
-    DAILY("limits.daily"),
+    PER_TRANSFER(LIMITS, "per_transfer"), DAILY(LIMITS, "daily"), QUOTAS, QUOTA_ACCOUNTS(QUOTAS, "accounts"), QUOTA_OPEN_SAGAS(QUOTAS, "open_sagas"),
     STATUS,
     LIMIT,
     CURSOR,
@@ -47,14 +46,18 @@ public enum Field {
             Arrays.stream(values()).collect(Collectors.toMap(Field::getName, field -> field));
 
     private final String externalName;
+private final @Nullable Field parent;
 
     Field() {
-        this.externalName = name().toLowerCase(Locale.ROOT);
+        this.externalName = name().toLowerCase(Locale.ROOT); this.parent = null;
     }
 
-    Field(String externalName) {
-        this.externalName = externalName;
-    }
+    Field(Field parent, String memberName) { this.externalName = parent.externalName + "." + memberName; this.parent = parent; }
+
+/** Returns the object of which this field is a member, or null at the top level. */
+public @Nullable Field getParent() { return parent; }
+
+public boolean isObject() { return Arrays.stream(values()).anyMatch(field -> field.parent == this); }
 
     public String getName() {
         return externalName;

@@ -1,5 +1,8 @@
 package io.sagaledger.model.api;
 
+import io.sagaledger.model.operation.transfer.ReleaseHolds;
+import io.sagaledger.model.operation.cluster.SetCapacity;
+
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.CodeTable;
 import io.sagaledger.model.Request;
@@ -73,7 +76,7 @@ public final class Operations {
             GetRetention.SPEC,
             PutRetention.SPEC,
             AdoptRetention.SPEC,
-            FinalizeFeatureLevel.SPEC);
+            FinalizeFeatureLevel.SPEC, SetCapacity.SPEC, ReleaseHolds.SPEC);
 
     private static final CodeTable<OperationSpec<?>> CODES = new CodeTable<>("operation", ALL);
 

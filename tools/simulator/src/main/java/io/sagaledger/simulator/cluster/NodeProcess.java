@@ -1,5 +1,9 @@
 package io.sagaledger.simulator.cluster;
 
+import io.sagaledger.replica.machine.ShardCapacity;
+
+import io.sagaledger.replica.NodeCapacity;
+
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 
 import io.sagaledger.codec.MalformedDataException;
@@ -48,6 +52,7 @@ public final class NodeProcess {
     private static final long STORAGE_TICK_NANOS = 50 * MILLISECOND;
     private static final long KEY_HASH_SEED = 0x5EED;
 
+    private final NodeCapacity capacity;
     private final ClusterContext context;
     private final SimulatedNode node;
     private final TaskGroup tasks;
@@ -66,6 +71,7 @@ public final class NodeProcess {
 
     NodeProcess(ClusterContext context, SimulatedNode node, TaskGroup tasks, long bootNonce) throws IOException {
         this.context = context;
+capacity = new NodeCapacity(ShardCapacity.UNLIMITED_BYTES, node::getFreeHistoryBytes);
         this.node = node;
         this.tasks = tasks;
         walThread = createThread("wal");
@@ -395,9 +401,10 @@ public final class NodeProcess {
         }
 
         @Override
-        public ConsensusCommands getConsensus() {
-            return commands;
-        }
+        public ConsensusCommands getConsensus() { return commands; }
+
+@Override
+public NodeCapacity getCapacity() { return capacity; }
 
         @Override
         public void sendFrame(int destination, int worker, byte[] frame) {

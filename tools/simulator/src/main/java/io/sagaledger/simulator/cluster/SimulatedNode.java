@@ -1,5 +1,7 @@
 package io.sagaledger.simulator.cluster;
 
+import io.sagaledger.replica.machine.ShardCapacity;
+
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 
 import io.sagaledger.codec.MalformedDataException;
@@ -43,7 +45,8 @@ public final class SimulatedNode {
     private SimulatedWitness diskWitness = new SimulatedWitness();
     private @Nullable TaskGroup tasks;
     private FeatureLevelConfig featureLevels = FeatureLevelConfig.DEFAULT;
-    private @Nullable NodeProcess process;
+    private long freeHistoryBytes = ShardCapacity.UNLIMITED_BYTES;
+private @Nullable NodeProcess process;
     private Runnable transitionListener = () -> {};
     private Footprint capacity = Footprint.ZERO;
     private boolean recovered = true;
@@ -64,7 +67,12 @@ public final class SimulatedNode {
         }
     }
 
-    public FeatureLevelConfig getFeatureLevels() {
+    public long getFreeHistoryBytes() { return freeHistoryBytes; }
+
+/** Sets the free disk space that the node reports, which does not change as it writes. */
+public void setFreeHistoryBytes(long freeHistoryBytes) { this.freeHistoryBytes = freeHistoryBytes; }
+
+public FeatureLevelConfig getFeatureLevels() {
         return featureLevels;
     }
 

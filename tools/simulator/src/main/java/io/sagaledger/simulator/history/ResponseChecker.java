@@ -1,5 +1,7 @@
 package io.sagaledger.simulator.history;
 
+import io.sagaledger.replica.machine.WorkClass;
+
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
@@ -44,7 +46,7 @@ final class ResponseChecker {
             case Response.CurrentSettings _,
                     Response.SettingsExcerpt _,
                     Response.AccruedFees _,
-                    Response.SiteStatus _ -> {}
+                    Response.ReleasedHolds _, Response.SiteStatus _ -> {}
         }
     }
 
@@ -52,6 +54,7 @@ final class ResponseChecker {
         Request request = operation.getRequest();
         return switch (code) {
             case OVERLOADED, NO_QUORUM -> true;
+case CAPACITY_EXCEEDED -> request.getWorkClass() == WorkClass.NEW_WRITE;
             case OUTCOME_UNKNOWN -> operation.isWrite();
             case UNAUTHORIZED, FORBIDDEN -> !operation.getPrincipal().isOperator();
             case STALE_EPOCH -> request instanceof SubmitVerdict;

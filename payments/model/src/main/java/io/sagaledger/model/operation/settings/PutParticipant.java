@@ -1,5 +1,8 @@
 package io.sagaledger.model.operation.settings;
 
+import java.util.Objects;
+import io.sagaledger.model.Quotas;
+
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.Patch;
@@ -23,7 +26,7 @@ import java.net.URISyntaxException;
 import java.util.List;
 
 /** Creates or updates a participant. An existing participant keeps its signing secret. */
-public record PutParticipant(String name, Patch<String> approvalUrl, String signingSecret)
+public record PutParticipant(String name, Patch<String> approvalUrl, Patch<Quotas> quotas, String signingSecret)
         implements Request.SettingsWrite {
     public static final OperationSpec<PutParticipant> SPEC = new OperationSpec<>(
             10,
@@ -37,22 +40,29 @@ public record PutParticipant(String name, Patch<String> approvalUrl, String sign
                     "put_participant",
                     "PUT /v1/participants/{name}",
                     Field.toMask(Field.NAME),
-                    Field.toMask(Field.APPROVAL_URL),
+                    Field.toMask(Field.APPROVAL_URL, Field.QUOTAS, Field.QUOTA_ACCOUNTS, Field.QUOTA_OPEN_SAGAS),
                     ResultShape.STORED_OBJECT,
                     PutParticipant::executeRoute)));
 
     private static final int MAX_URL_LENGTH = 2_048;
     private static final int MAX_PORT = 65_535;
 
-    private static void executeRoute(RequestFields fields, RouteCall call) {
+    public PutParticipant(String name, Patch<String> approvalUrl, String signingSecret) { this(name, approvalUrl, Patch.ofAbsent(), signingSecret); }
+
+private static void executeRoute(RequestFields fields, RouteCall call) {
         Patch<String> approvalUrl = fields.getPatch(Field.APPROVAL_URL, () -> parseUrl(fields, Field.APPROVAL_URL));
         String name = FieldParsers.parseParticipantName(fields, Field.NAME);
         call.submitSettingsRequest(
-                new PutParticipant(name, approvalUrl, Tokens.generateSecret()),
+                new PutParticipant(name, approvalUrl, parseQuotas(fields), Tokens.generateSecret()),
                 excerpt -> new View.Participant(excerpt.getParticipant(name)));
     }
 
-    private static String parseUrl(RequestFields fields, Field field) {
+    private static Patch<Quotas> parseQuotas(RequestFields fields) {
+if (!fields.hasObject(Field.QUOTAS)) { return new Patch<>(fields.isPresent(Field.QUOTAS), null); }
+return Patch.of(new Quotas(fields.getIntegerOrDefault(Field.QUOTA_ACCOUNTS, 0, RequestFields.MAX_INTEGER, Quotas.UNLIMITED), fields.getIntegerOrDefault(Field.QUOTA_OPEN_SAGAS, 0, RequestFields.MAX_INTEGER, Quotas.UNLIMITED)));
+}
+
+private static String parseUrl(RequestFields fields, Field field) {
         String url = fields.getText(field, 1, MAX_URL_LENGTH);
         if (!isHttpUrl(url)) {
             throw fields.createInvalidField(field, "must be an http or https URL with a host and without credentials");
@@ -75,8 +85,8 @@ public record PutParticipant(String name, Patch<String> approvalUrl, String sign
         Settings.Participant current = settings.participants()
                 .getOrDefault(
                         name, new Settings.Participant(settings.participants().size() + 1, name, null, signingSecret));
-        return settings.withParticipant(new Settings.Participant(
-                current.id(), name, approvalUrl.applyTo(current.approvalUrl()), current.signingSecret()));
+        Quotas newQuotas = Objects.requireNonNullElse(quotas.applyTo(current.quotas()), Quotas.NONE);
+return settings.withParticipant(new Settings.Participant(current.id(), name, approvalUrl.applyTo(current.approvalUrl()), current.signingSecret(), newQuotas, newQuotas.equals(current.quotas()) ? current.quotasVersion() : settings.version()));
     }
 
     @Override
@@ -99,11 +109,11 @@ public record PutParticipant(String name, Patch<String> approvalUrl, String sign
     public void writeFields(ByteWriter writer) {
         writer.writeString(name);
         approvalUrl.writeTo(writer, (value, target) -> target.writeString(value));
-        writer.writeString(signingSecret);
+        quotas.writeTo(writer, Quotas::writeTo); writer.writeString(signingSecret);
     }
 
     private static PutParticipant readFields(ByteReader reader) {
         return new PutParticipant(
-                reader.readString(), Patch.readFrom(reader, ByteReader::readString), reader.readString());
+                reader.readString(), Patch.readFrom(reader, ByteReader::readString), Patch.readFrom(reader, Quotas::readFrom), reader.readString());
     }
 }

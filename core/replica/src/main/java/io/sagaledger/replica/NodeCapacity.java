@@ -1,0 +1,84 @@
+package io.sagaledger.replica;
+
+import java.util.HashMap;
+import java.util.function.LongSupplier;
+import java.util.Map;
+import java.util.Objects;
+import io.sagaledger.replica.machine.ShardCapacity;
+
+/** Divides the heap and the disk of a node among its replicas. All of its workers share one instance. Thread-safe. */
+public final class NodeCapacity {
+    /** The rest is for the log in memory, snapshots and work in progress. */
+    private static final double TABLE_FRACTION = 0.7;
+
+    private static final double RESERVED_FRACTION = 0.2;
+
+    private record Usage(long tableBytes, long inFlightCount) {}
+
+    private final long heapBytes;
+    private final LongSupplier freeDiskBytes;
+    private final Map<Integer, Usage> usageByShard = new HashMap<>();
+    private long totalTableBytes;
+    private long totalInFlightCount;
+
+    /**
+     * Creates the capacity of a node without replicas.
+     *
+     * @param heapBytes the heap that remains for the replicas' tables and logs
+     * @param freeDiskBytes how much more history the node may write; must not block
+     */
+    public NodeCapacity(long heapBytes, LongSupplier freeDiskBytes) {
+        this.heapBytes = heapBytes;
+        this.freeDiskBytes = freeDiskBytes;
+    }
+
+    public static NodeCapacity createUnlimited() {
+        return new NodeCapacity(ShardCapacity.UNLIMITED_BYTES, () -> ShardCapacity.UNLIMITED_BYTES);
+    }
+
+    public long getMaxTableBytes() {
+        return (long) (TABLE_FRACTION * heapBytes);
+    }
+
+    public synchronized long getTableBytes() {
+        return totalTableBytes;
+    }
+
+    public synchronized void recordUsage(int shard, long tableBytes, long inFlightCount) {
+        removeShard(shard);
+        usageByShard.put(shard, new Usage(tableBytes, inFlightCount));
+        totalTableBytes += tableBytes;
+        totalInFlightCount += inFlightCount;
+    }
+
+    public synchronized void removeShard(int shard) {
+        Usage usage = usageByShard.remove(shard);
+        if (usage != null) {
+            totalTableBytes -= usage.tableBytes();
+            totalInFlightCount -= usage.inFlightCount();
+        }
+    }
+
+    /**
+     * Returns what {@code shard}, whose usage is recorded, uses plus its share of what is free. Half of that is shared equally and half by
+     * the work in flight, so a hot shard gets more, and all shards together never get more than the node has.
+     */
+    public synchronized ShardCapacity computeCapacity(int shard, long maxInFlightCount) {
+        Usage usage = Objects.requireNonNull(usageByShard.get(shard));
+        int shardCount = usageByShard.size();
+        // The constant keeps the shares of nearly idle shards steady.
+        double baseWeight = 1_000 + (double) totalInFlightCount / shardCount;
+        double share = (baseWeight + usage.inFlightCount()) / (baseWeight * shardCount + totalInFlightCount);
+        return new ShardCapacity(
+                Math.max(0, usage.tableBytes() + (long) (share * (getMaxTableBytes() - totalTableBytes))),
+                (long) (RESERVED_FRACTION * getMaxTableBytes() / shardCount),
+                Math.max(0, freeDiskBytes.getAsLong() / shardCount),
+                maxInFlightCount);
+    }
+
+    /** Returns how much log a replica may keep in memory before it writes a checkpoint: its share of half of what the tables leave. */
+    public synchronized long getMaxLogBytes() {
+        long unusedBytes = heapBytes - Math.min(totalTableBytes, getMaxTableBytes());
+        return unusedBytes / 2 / Math.max(1, usageByShard.size());
+    }
+}

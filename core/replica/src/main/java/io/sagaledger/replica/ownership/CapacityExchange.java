@@ -1,0 +1,103 @@
+package io.sagaledger.replica.ownership;
+
+import io.sagaledger.codec.ByteReader;
+import java.util.HashMap;
+import io.sagaledger.replica.worker.HostContext;
+import io.sagaledger.replica.machine.MachineRequest;
+import java.util.Map;
+import io.sagaledger.replica.worker.MessageType;
+import io.sagaledger.replica.NodeCapacity;
+import io.sagaledger.consensus.NodeIds;
+import org.jspecify.annotations.Nullable;
+import io.sagaledger.replica.worker.PeerLink;
+import java.util.function.Predicate;
+import io.sagaledger.replica.worker.ReplicaView;
+import io.sagaledger.replica.machine.ReplicatedStateMachine;
+import io.sagaledger.replica.machine.ShardCapacity;
+import java.util.function.Supplier;
+
+/** Reports a replica's capacity to the shard's owner, and tells the owner when to log the least of all replicas' capacities. */
+public final class CapacityExchange {
+    private static final long UPDATE_INTERVAL_NANOS = 250_000_000;
+    private static final long REPEAT_INTERVAL_NANOS = 10_000_000_000L;
+
+    /** After this long, a silent replica no longer limits the shard, so that a node that died of a full disk stops nothing. */
+    private static final long REPORT_LIFETIME_NANOS = 3 * REPEAT_INTERVAL_NANOS;
+
+    /** A new owner waits this long for the other replicas' reports. */
+    private static final long FIRST_REPORT_TIMEOUT_NANOS = 1_500_000_000;
+
+    private record Report(ShardCapacity capacity, long timeNanos) {}
+
+    private final HostContext context;
+    private final ReplicaView replica;
+    private final Supplier<ReplicatedStateMachine> machine;
+    private final Predicate<MachineRequest> owner;
+    private final Map<Integer, Report> reportsBySite = new HashMap<>();
+
+    /** What this replica last sent to the owner of {@code term}, or logged as that owner. */
+    private @Nullable Report published;
+
+    private long term;
+    private long termStartNanos;
+    private long nextUpdateNanos = Long.MIN_VALUE;
+
+    /** {@code owner} logs a write, and returns false if this replica cannot. */
+    public CapacityExchange(
+            HostContext context, ReplicaView replica, Supplier<ReplicatedStateMachine> machine, Predicate<MachineRequest> owner) {
+        this.context = context;
+        this.replica = replica;
+        this.machine = machine;
+        this.owner = owner;
+    }
+
+    public void onReport(int site, ByteReader message) {
+        reportsBySite.put(site, new Report(ShardCapacity.readFrom(message), context.getNowNanos()));
+    }
+
+    public void onTick() {
+        long nowNanos = context.getNowNanos();
+        if (nowNanos < nextUpdateNanos) {
+            return;
+        }
+        nextUpdateNanos = nowNanos + UPDATE_INTERVAL_NANOS;
+        if (term != replica.getGroupStatus().term()) {
+            term = replica.getGroupStatus().term();
+            termStartNanos = nowNanos;
+            published = null;
+        }
+        NodeCapacity node = context.getEnvironment().getCapacity();
+        long tableBytes = machine.get().estimateTableBytes();
+        node.recordUsage(replica.getShard(), tableBytes, machine.get().getInFlightCount());
+        // The tables of a replica that is catching up are smaller than the shard's, and so would be its capacity.
+        if (replica.isServing()) {
+            publishCapacity(node.computeCapacity(replica.getShard(), context.getConfig().maxInFlightCount()), tableBytes);
+        }
+    }
+
+    public void close() {
+        context.getEnvironment().getCapacity().removeShard(replica.getShard());
+    }
+
+    private void publishCapacity(ShardCapacity local, long tableBytes) {
+        long nowNanos = context.getNowNanos();
+        PeerLink leader = replica.findLinkToLeader();
+        if (leader != null) {
+            if (published == null
+                    || !local.isCloseTo(published.capacity(), tableBytes)
+                    || nowNanos - published.timeNanos() > REPEAT_INTERVAL_NANOS) {
+                local.writeTo(leader.beginMessage(MessageType.CAPACITY, replica.getShard()));
+                published = new Report(local, nowNanos);
+            }
+            return;
+        }
+        reportsBySite.values().removeIf(report -> nowNanos - report.timeNanos() > REPORT_LIFETIME_NANOS);
+        ShardCapacity least = reportsBySite.values().stream().map(Report::capacity).reduce(local, ShardCapacity::intersect);
+        boolean informed = reportsBySite.size() == NodeIds.SITE_COUNT - 1 || nowNanos - termStartNanos > FIRST_REPORT_TIMEOUT_NANOS;
+        if (informed
+                && (published == null || !least.isCloseTo(published.capacity(), tableBytes))
+                && owner.test(context.getProtocol().createCapacityWrite(replica.getShard(), least))) {
+            published = new Report(least, nowNanos);
+        }
+    }
+}

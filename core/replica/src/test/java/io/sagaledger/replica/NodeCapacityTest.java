@@ -1,0 +1,43 @@
+package io.sagaledger.replica;
+
+import net.jqwik.api.ForAll;
+import java.util.stream.IntStream;
+import net.jqwik.api.Property;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+class NodeCapacityTest {
+    private final NodeCapacity capacity = new NodeCapacity(1_000_000_000, () -> 4_000);
+
+    @Property
+    void neverGivesTheShardsTogetherMoreThanTheNodeHas(@ForAll Random random) {
+        int shardCount = 1 + random.nextInt(60);
+        NodeCapacity node = new NodeCapacity(1_000_000_000, () -> 0);
+        for (int shard = 0; shard < shardCount; shard++) {
+            node.recordUsage(shard, random.nextInt(10_000_000), random.nextInt(1 << random.nextInt(20)));
+        }
+
+        assertThat(IntStream.range(0, shardCount).mapToLong(shard -> node.computeCapacity(shard, 1).heapBytes()).sum())
+                .isBetween(node.getMaxTableBytes() - shardCount, node.getMaxTableBytes());
+    }
+
+    @Test
+    void givesAHotShardAboutHalfOfWhatIsFree() {
+        IntStream.range(0, 20).forEach(shard -> capacity.recordUsage(shard, 0, shard == 0 ? 500_000 : 0));
+
+        assertThat(capacity.computeCapacity(0, 1).heapBytes()).isGreaterThan(capacity.getMaxTableBytes() / 2);
+        assertThat(capacity.computeCapacity(1, 1).heapBytes()).isGreaterThan(capacity.getMaxTableBytes() / 41);
+        assertThat(capacity.computeCapacity(1, 1).diskBytes()).isEqualTo(200);
+    }
+
+    @Test
+    void shortensTheLogAsTheTablesGrow() {
+        capacity.recordUsage(0, 0, 0);
+        assertThat(capacity.getMaxLogBytes()).isEqualTo(500_000_000);
+
+        capacity.recordUsage(0, 2_000_000_000, 0);
+        assertThat(capacity.getMaxLogBytes()).isEqualTo(150_000_000);
+    }
+}

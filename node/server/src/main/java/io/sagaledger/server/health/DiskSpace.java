@@ -1,0 +1,30 @@
+package io.sagaledger.server.health;
+
+import java.io.File;
+import java.nio.file.Path;
+import io.sagaledger.replica.machine.ShardCapacity;
+
+/** How much more history fits on the data directory's volume. A poll refreshes it, so that the workers make no system call. */
+public final class DiskSpace {
+    private static final long MIN_RESERVE_BYTES = 1L << 30;
+    private static final int MAX_RESERVE_DIVISOR = 10;
+
+    private final File directory;
+    private final long requiredReserveBytes;
+    private volatile long freeBytes = ShardCapacity.UNLIMITED_BYTES;
+
+    /** The reserve is for the WAL, checkpoints and index merges, and for the history of the sagas that are in flight. */
+    public DiskSpace(Path dataDirectory, long maxHeapBytes) {
+        directory = dataDirectory.toFile();
+        requiredReserveBytes = MIN_RESERVE_BYTES + maxHeapBytes;
+    }
+
+    public void pollVolume() {
+        long reserveBytes = Math.min(requiredReserveBytes, directory.getTotalSpace() / MAX_RESERVE_DIVISOR);
+        freeBytes = Math.max(0, directory.getUsableSpace() - reserveBytes);
+    }
+
+    public long getFreeBytes() {
+        return freeBytes;
+    }
+}

@@ -1,0 +1,136 @@
+package io.sagaledger.engine.capacity;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.ledger.Ledger;
+import io.sagaledger.engine.state.MachineState;
+import org.jspecify.annotations.Nullable;
+import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.engine.state.RefundCounters;
+import io.sagaledger.model.Response;
+import io.sagaledger.replica.machine.ShardCapacity;
+
+/**
+ * Refuses the writes that would grow a shard beyond its {@link ShardCapacity}. A participant may have no more of a resource than remains
+ * free, so there is always room for one that has less. The operator may use all of it.
+ *
+ * <p>Every input is replicated, so all replicas refuse the same writes. A retry never gets here, and neither does a decision.
+ */
+public final class CapacityGuard {
+    // Measured heap sizes. They are part of the feature level, because they decide which writes are refused.
+    public static final int SAGA_ROW_BYTES = 238;
+    private static final int ACCOUNT_BYTES = 72;
+    private static final int PROFILE_BYTES = 200;
+    private static final int CREATION_TERMS_BYTES = 24;
+    private static final int CURRENCY_BYTES = 320;
+    private static final int REFUND_COUNTER_BYTES = 72;
+    private static final int CANCEL_NOTICE_BYTES = 80;
+
+    /** The records, entries and index entry of a transfer without its texts. */
+    private static final int HISTORY_BYTES = 160;
+
+    private final MachineState state;
+    private final RecentHistory recentHistory = new RecentHistory();
+    private ShardCapacity capacity = ShardCapacity.UNLIMITED;
+
+    public CapacityGuard(MachineState state) {
+        this.state = state;
+    }
+
+    public void setCapacity(ShardCapacity newCapacity) {
+        capacity = newCapacity;
+        state.context.getStateHash().add(capacity.heapBytes(), capacity.diskBytes());
+    }
+
+    /** Returns the heap that the tables have allocated. Those of the sagas do not shrink after a peak. */
+    public long estimateTableBytes() {
+        return getPermanentBytes() + getAllocatedSagaBytes();
+    }
+
+    /** Checks a new saga of a payer of {@code participantId}. */
+    public Response.@Nullable Problem checkSaga(Principal principal, int participantId) {
+        UsageCounter counts = state.sagas.getSagaCounts();
+        if (!hasShare(principal, counts.get(participantId), capacity.maxInFlightCount() - counts.getTotal())) {
+            return createProblem("max_in_flight_sagas_per_shard=" + capacity.maxInFlightCount(), "open sagas");
+        }
+        UsageCounter bytes = state.sagas.getSagaBytes();
+        UsageCounter notices = state.cancelNotices.getCounts();
+        long freeBytes = Math.max(capacity.heapBytes() - getPermanentBytes(), capacity.reservedHeapBytes())
+                - bytes.getTotal()
+                - notices.getTotal() * CANCEL_NOTICE_BYTES;
+        long ownBytes = bytes.get(participantId) + notices.get(participantId) * CANCEL_NOTICE_BYTES;
+        return hasShare(principal, ownBytes, freeBytes) ? null : createMemoryProblem("open sagas");
+    }
+
+    /** Checks a new account of {@code participantId}, or new limits of one. */
+    public Response.@Nullable Problem checkAccount(Principal principal, int participantId) {
+        long ownBytes = state.ledger.getAccountCount(participantId) * ACCOUNT_BYTES + state.ledger.getProfileCount(participantId) * PROFILE_BYTES;
+        return hasShare(principal, ownBytes, getFreePermanentBytes()) ? null : createMemoryProblem("accounts");
+    }
+
+    /** Checks the counter that a transfer's first refund creates. A small room for counters remains even on a full shard. */
+    public Response.@Nullable Problem checkRefundCounter(Principal principal, int participantId) {
+        UsageCounter counters = state.refunds.getCounts();
+        long freeBytes = Math.max(getFreePermanentBytes(), capacity.reservedHeapBytes() / 2 - counters.getTotal() * REFUND_COUNTER_BYTES);
+        return hasShare(principal, counters.get(participantId) * REFUND_COUNTER_BYTES, freeBytes)
+                ? null
+                : createMemoryProblem("refunds of the last %d days".formatted(RefundCounters.REFUND_WINDOW_DAYS));
+    }
+
+    /** Checks a write that adds history. A participant's share is measured over the last one to two hours. */
+    public Response.@Nullable Problem checkHistory(Principal principal, int participantId) {
+        return hasShare(principal, recentHistory.getBytes(participantId, state.context.getTimeMillis()), capacity.diskBytes())
+                ? null
+                : createProblem("the free disk space of the fullest node", "history");
+    }
+
+    /** Counts a transfer that passed {@link #checkHistory}, with texts of {@code detailBytes}. */
+    public void recordTransfer(int participantId, int detailBytes) {
+        if (!state.context.isLevel1()) {
+            recentHistory.addBytes(participantId, HISTORY_BYTES + detailBytes);
+        }
+    }
+
+    private static boolean hasShare(Principal principal, long ownAmount, long freeAmount) {
+        return (principal.isOperator() ? 0 : ownAmount) < freeAmount;
+    }
+
+    private long getFreePermanentBytes() {
+        return capacity.heapBytes() - getPermanentBytes() - Math.max(getAllocatedSagaBytes(), capacity.reservedHeapBytes());
+    }
+
+    private long getPermanentBytes() {
+        Ledger ledger = state.ledger;
+        return (long) ledger.getAccountCount() * ACCOUNT_BYTES
+                + (long) ledger.getProfileCount() * PROFILE_BYTES
+                + (long) ledger.getCreationTermsCount() * CREATION_TERMS_BYTES
+                + (long) ledger.getCurrencyCount() * CURRENCY_BYTES
+                + state.refunds.getCounts().getTotal() * REFUND_COUNTER_BYTES;
+    }
+
+    private long getAllocatedSagaBytes() {
+        return state.sagas.getAllocatedBytes() + state.cancelNotices.getCounts().getTotal() * CANCEL_NOTICE_BYTES;
+    }
+
+    private Response.Problem createMemoryProblem(String resource) {
+        return createProblem("the heap of the smallest node", resource);
+    }
+
+    private Response.Problem createProblem(String limit, String resource) {
+        return new Response.Problem(
+                ErrorCode.CAPACITY_EXCEEDED,
+                "Shard " + state.context.getShard() + " has no room for more " + resource + " of this participant within " + limit
+                        + ". The request had no effect.");
+    }
+
+    public void writeTo(ByteWriter writer) {
+        capacity.writeTo(writer);
+        recentHistory.writeTo(writer);
+    }
+
+    public void restore(ByteReader reader) {
+        capacity = ShardCapacity.readFrom(reader);
+        recentHistory.restore(reader);
+    }
+}

@@ -1,0 +1,58 @@
+package io.sagaledger.engine.capacity;
+
+import java.util.Arrays;
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import com.carrotsearch.hppc.IntLongHashMap;
+
+/** The history that each participant has added in the present and the previous hour of log time. */
+final class RecentHistory {
+    private static final long WINDOW_MILLIS = 3_600_000;
+
+    private long windowNumber;
+    private IntLongHashMap currentBytes = new IntLongHashMap();
+    private IntLongHashMap previousBytes = new IntLongHashMap();
+
+    long getBytes(int participantId, long timeMillis) {
+        long elapsedWindowCount = timeMillis / WINDOW_MILLIS - windowNumber;
+        if (elapsedWindowCount > 0) {
+            windowNumber += elapsedWindowCount;
+            previousBytes = elapsedWindowCount == 1 ? currentBytes : new IntLongHashMap();
+            currentBytes = new IntLongHashMap();
+        }
+        return previousBytes.get(participantId) + currentBytes.get(participantId);
+    }
+
+    /** Follows {@link #getBytes} at the same log time. */
+    void addBytes(int participantId, long byteCount) {
+        currentBytes.addTo(participantId, byteCount);
+    }
+
+    void writeTo(ByteWriter writer) {
+        writer.writeVarLong(windowNumber);
+        writeAmounts(currentBytes, writer);
+        writeAmounts(previousBytes, writer);
+    }
+
+    void restore(ByteReader reader) {
+        windowNumber = reader.readVarLong();
+        readAmounts(reader, currentBytes);
+        readAmounts(reader, previousBytes);
+    }
+
+    private static void writeAmounts(IntLongHashMap amounts, ByteWriter writer) {
+        int[] participantIds = amounts.keys().toArray();
+        Arrays.sort(participantIds);
+        writer.writeVarLong(participantIds.length);
+        for (int participantId : participantIds) {
+            writer.writeVarLong(participantId);
+            writer.writeVarLong(amounts.get(participantId));
+        }
+    }
+
+    private static void readAmounts(ByteReader reader, IntLongHashMap amounts) {
+        for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+            amounts.put(reader.readVarInt(), reader.readVarLong());
+        }
+    }
+}

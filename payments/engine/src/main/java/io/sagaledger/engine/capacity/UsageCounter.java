@@ -1,0 +1,22 @@
+package io.sagaledger.engine.capacity;
+
+import com.carrotsearch.hppc.IntLongHashMap;
+
+/** An amount that each participant uses on one shard, with its total. It follows from the tables, so no snapshot has it. */
+public final class UsageCounter {
+    private final IntLongHashMap amountsByParticipantId = new IntLongHashMap();
+    private long total;
+
+    public void add(int participantId, long delta) {
+        amountsByParticipantId.addTo(participantId, delta);
+        total += delta;
+    }
+
+    public long get(int participantId) {
+        return amountsByParticipantId.get(participantId);
+    }
+
+    public long getTotal() {
+        return total;
+    }
+}

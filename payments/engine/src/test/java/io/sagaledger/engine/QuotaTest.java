@@ -1,0 +1,108 @@
+package io.sagaledger.engine;
+
+import io.sagaledger.model.operation.account.CreateAccount;
+import io.sagaledger.model.ErrorCode;
+import net.jqwik.api.ForAll;
+import java.util.stream.IntStream;
+import io.sagaledger.model.Limits;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.sagaledger.model.Patch;
+import io.sagaledger.replica.machine.Principal;
+import net.jqwik.api.Property;
+import io.sagaledger.model.operation.settings.PutParticipant;
+import io.sagaledger.model.Quotas;
+import java.util.Random;
+import io.sagaledger.model.operation.transfer.RejectHold;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import io.sagaledger.model.TransferId;
+import org.junit.jupiter.params.provider.ValueSource;
+
+import static io.sagaledger.engine.TestCluster.PAYEE;
+import static io.sagaledger.engine.TestCluster.PAYER;
+import static io.sagaledger.engine.TestCluster.assertProblem;
+import static io.sagaledger.engine.TestCluster.createRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class QuotaTest {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 7, 100})
+    void admitsExactlyTheQuotaOfAccountsAcrossShards(int quota) {
+        TestCluster cluster = new TestCluster();
+        Principal bank = cluster.createParticipant("bank", null);
+        cluster.createAccount(1_000, "bank", 0);
+        setQuotas(cluster, new Quotas(quota, Quotas.UNLIMITED));
+
+        for (long id = 1; id < quota; id++) {
+            assertThat(submitUntilAnswered(cluster, bank, createAccount(id))).isInstanceOf(Response.Account.class);
+        }
+
+        for (long id = 500; id < 510; id++) {
+            assertProblem(submitUntilAnswered(cluster, bank, createAccount(id)), ErrorCode.QUOTA_EXCEEDED);
+        }
+        assertThat(cluster.submitRequest(bank, createAccount(1_000))).as("a retry").isInstanceOf(Response.Account.class);
+        setQuotas(cluster, null);
+        assertThat(cluster.submitRequest(bank, createAccount(500))).isInstanceOf(Response.Account.class);
+    }
+
+    @Test
+    void admitsAnotherSagaOnlyWhenTheOpenOnesAreBelowALoweredQuota() {
+        TestCluster cluster = new TestCluster();
+        Principal bank = cluster.createParticipant("bank", null);
+        cluster.createAccount(PAYER, "bank", 100);
+        cluster.createAccount(PAYEE, null, 0);
+        setQuotas(cluster, new Quotas(Quotas.UNLIMITED, 100));
+        List<TransferId> holds = Stream.of("a", "b", "c")
+                .map(key -> ((Response.Transfer) submitUntilAnswered(cluster, bank, createRequest(key, PAYEE, 1, true))).id())
+                .toList();
+        cluster.deliverAllMessages();
+
+        setQuotas(cluster, new Quotas(Quotas.UNLIMITED, 2));
+
+        for (TransferId hold : holds.subList(0, 2)) {
+            assertProblem(submitUntilAnswered(cluster, bank, createRequest("d", PAYEE, 1, true)), ErrorCode.QUOTA_EXCEEDED);
+            cluster.runSaga(new RejectHold(hold));
+        }
+        assertThat(submitUntilAnswered(cluster, bank, createRequest("d", PAYEE, 1, true))).isInstanceOf(Response.Transfer.class);
+    }
+
+    @Property(tries = 50)
+    void neverExceedsTheQuotaAndReachesItInAnyOrderOfMessages(@ForAll Random random) {
+        TestCluster cluster = new TestCluster(3);
+        Principal bank = cluster.createParticipant("bank", null);
+        int quota = 1 + random.nextInt(40);
+        setQuotas(cluster, new Quotas(quota, Quotas.UNLIMITED));
+
+        for (int step = 0; step < 3_000; step++) {
+            cluster.advanceTime(random.nextInt(100));
+            if (random.nextInt(3) == 0) {
+                cluster.submitRequest(bank, createAccount(1 + random.nextInt(1_000)));
+            } else {
+                cluster.deliverMessage(random.nextInt(TestCluster.SHARDING.getGroupCount()));
+            }
+        }
+
+        assertThat(IntStream.range(0, TestCluster.SHARDING.shardCount())
+                        .mapToLong(shard -> cluster.getOwner(shard).machine.getStatistics().accounts())
+                        .sum())
+                .isEqualTo(quota);
+    }
+
+    private static CreateAccount createAccount(long id) {
+        return new CreateAccount(id, "EUR", null, 0, Limits.NONE);
+    }
+
+    private static void setQuotas(TestCluster cluster, Quotas quotas) {
+        cluster.changeSettings(new PutParticipant("bank", Patch.ofAbsent(), Patch.of(quotas), "secret"));
+    }
+
+    /** Submits {@code write} a second time if the shard must first ask for an allowance. */
+    private static Response submitUntilAnswered(TestCluster cluster, Principal principal, Request write) {
+        Response response = cluster.submitRequest(principal, write);
+        cluster.deliverAllMessages();
+        return response != null ? response : cluster.submitRequest(principal, write);
+    }
+}

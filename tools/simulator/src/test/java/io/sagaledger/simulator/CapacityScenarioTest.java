@@ -1,0 +1,67 @@
+package io.sagaledger.simulator;
+
+import org.junit.jupiter.api.AfterEach;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Response;
+import io.sagaledger.replica.machine.ShardCapacity;
+import io.sagaledger.simulator.cluster.SimulatedNode;
+import org.junit.jupiter.api.Test;
+
+import static io.sagaledger.simulator.runtime.Nanos.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class CapacityScenarioTest {
+    private final Scenario scenario = new Scenario(1, Scenario.TWO_NODES_PER_SITE);
+    private final long payer = scenario.createAccount(0);
+    private final long payee = scenario.createAccount(5);
+
+    @AfterEach
+    void checkHistory() {
+        scenario.close();
+    }
+
+    @Test
+    void refusesWritesWhileOneFollowersDiskIsFullAndResumesWhenThatNodeStaysDown() {
+        CreateTransfer completed = scenario.createTransfer(payer, payee, 1);
+        Response.Transfer original = scenario.executeTransfer("s1n1", completed);
+
+        scenario.getNode("s4n1").setFreeHistoryBytes(0);
+        scenario.runFor(SECOND);
+
+        assertThat(submitTransfer()).isEqualTo(ErrorCode.CAPACITY_EXCEEDED);
+        assertThat(scenario.executeTransfer("s2n1", completed)).isEqualTo(original);
+
+        scenario.getNode("s1n1").crashProcess();
+        scenario.runFor(5 * SECOND);
+        assertThat(submitTransfer()).as("under the next owner").isEqualTo(ErrorCode.CAPACITY_EXCEEDED);
+
+        scenario.getNode("s4n1").crashProcess();
+        scenario.runFor(40 * SECOND);
+        assertThat(scenario.awaitResponse(scenario.submitRequest("s2n1", scenario.createTransfer(payer, payee, 1))))
+                .isInstanceOf(Response.Transfer.class);
+        scenario.getNode("s4n1").setFreeHistoryBytes(ShardCapacity.UNLIMITED_BYTES);
+    }
+
+    @Test
+    void refusesTransfersToABlockedShardBeforeHoldingTheirMoney() {
+        CreateTransfer completed = scenario.createTransfer(payer, payee, 1);
+        Response.Transfer original = scenario.executeTransfer("s1n1", completed);
+        scenario.getNodes("s1n2", "s3n2", "s4n2").forEach(SimulatedNode::crashProcess);
+        scenario.submitRequest("s1n1", scenario.createTransfer(payer, payee, 10));
+        scenario.runFor(6 * SECOND);
+
+        assertThat(submitTransfer()).isEqualTo(ErrorCode.NO_QUORUM);
+        assertThat(scenario.getBalance("s1n1", payer)).isEqualTo(Scenario.OPENING_BALANCE - 11);
+        assertThat(scenario.executeTransfer("s2n1", completed)).isEqualTo(original);
+
+        scenario.healCluster();
+        scenario.runFor(3 * SECOND);
+        assertThat(scenario.awaitResponse(scenario.submitRequest("s2n1", scenario.createTransfer(payer, payee, 1))))
+                .isInstanceOf(Response.Transfer.class);
+    }
+
+    private ErrorCode submitTransfer() {
+        return scenario.awaitError(scenario.submitRequest("s2n1", scenario.createTransfer(payer, payee, 1)));
+    }
+}
