@@ -438,6 +438,22 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/Participant'}}}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/participants/{name}/holds/release:
+    post:
+      operationId: releaseHolds
+      tags: [operator]
+      summary: Reject every undecided hold on a participant's accounts (operator)
+      description: >-
+        The holds end with the reason rejected. Holds that start during the call may remain, so first revoke the
+        participant's tokens or set its quota of open sagas to 0. After an error, repeat the call.
+      parameters:
+        - $ref: '#/components/parameters/ParticipantName'
+      responses:
+        '200':
+          description: Every shard has released its holds.
+          content: {application/json: {schema: {$ref: '#/components/schemas/ReleasedHolds'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
   /v1/participants/{name}/tokens:
     post:
       operationId: createToken
@@ -790,7 +806,7 @@ components:
         with the same key. A later 429, 503 or 404 does not resolve an earlier 504.
       headers:
         Retry-After:
-          description: Seconds to wait after overloaded or no_quorum.
+          description: Seconds to wait after a 429 or a 503.
           schema: {type: integer}
       content: {application/problem+json: {schema: {$ref: '#/components/schemas/Problem'}}}
 
@@ -1074,6 +1090,7 @@ components:
             - list_holds
             - get_accrued_fees
             - sweep_fees
+            - release_holds
             - get_retention
             - put_retention
             - put_participant
@@ -1098,6 +1115,7 @@ components:
         account: {$ref: '#/components/schemas/AccountId'}
         name: {$ref: '#/components/schemas/ParticipantName'}
         approval_url: {type: string, nullable: true}
+        quotas: {$ref: '#/components/schemas/Quotas'}
         key_hours: {type: integer}
         local_history_hours: {type: integer}
         history_days: {type: integer, nullable: true}
@@ -1124,6 +1142,7 @@ components:
         - $ref: '#/components/schemas/EntryPage'
         - $ref: '#/components/schemas/HoldPage'
         - $ref: '#/components/schemas/AccruedFees'
+        - $ref: '#/components/schemas/ReleasedHolds'
         - $ref: '#/components/schemas/Retention'
         - $ref: '#/components/schemas/Participant'
         - $ref: '#/components/schemas/Problem'
@@ -1192,6 +1211,28 @@ components:
       additionalProperties: false
       properties:
         approval_url: {type: string, nullable: true, maxLength: 2048, description: Absent is unchanged. Null disables approval.}
+        quotas:
+          type: object
+          nullable: true
+          additionalProperties: false
+          description: Replaces both quotas. Absent is unchanged. Null removes them.
+          properties:
+            accounts: {$ref: '#/components/schemas/Quota'}
+            open_sagas: {$ref: '#/components/schemas/Quota'}
+    Quota: {type: integer, format: int64, minimum: 0, maximum: 9007199254740991}
+    Quotas:
+      type: object
+      description: The most that a participant may have in the whole cluster. An absent quota is unlimited.
+      additionalProperties: false
+      properties:
+        accounts: {$ref: '#/components/schemas/Quota'}
+        open_sagas: {$ref: '#/components/schemas/Quota'}
+    ReleasedHolds:
+      type: object
+      additionalProperties: false
+      required: [released]
+      properties:
+        released: {type: integer, format: int64}
     Participant:
       type: object
       additionalProperties: false
@@ -1199,6 +1240,7 @@ components:
       properties:
         name: {$ref: '#/components/schemas/ParticipantName'}
         approval_url: {type: string, nullable: true}
+        quotas: {$ref: '#/components/schemas/Quotas'}
         signing_secret: {type: string, description: The HMAC key of the Sagaledger-Signature header.}
     ParticipantSummary:
       type: object
@@ -1207,6 +1249,7 @@ components:
       properties:
         name: {$ref: '#/components/schemas/ParticipantName'}
         approval_url: {type: string, nullable: true}
+        quotas: {$ref: '#/components/schemas/Quotas'}
         token_ids: {type: array, items: {type: integer}}
     ParticipantList:
       type: object
@@ -1369,6 +1412,8 @@ components:
             - expectation_failed
             - idempotency_key_reused
             - overloaded
+            - quota_exceeded
+            - capacity_exceeded
             - internal_error
             - no_quorum
             - not_ready

@@ -241,7 +241,7 @@ class RoutesTest extends GatewayTestBase {
             assertThat(reply.status()).isEqualTo(code.getHttpStatus());
             assertThat(reply.getText("code")).isEqualToIgnoringCase(code.name());
             assertThat(reply.headers().firstValue("Retry-After").isPresent())
-                    .isEqualTo(code == ErrorCode.OVERLOADED || code == ErrorCode.NO_QUORUM);
+                    .isEqualTo(code.getHttpStatus() == 429 || code == ErrorCode.NO_QUORUM);
         }
     }
 

@@ -1,5 +1,7 @@
 package io.sagaledger.ledger.table;
 
+import java.util.Objects;
+
 import com.carrotsearch.hppc.IntArrayList;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.LittleEndian;
@@ -21,7 +23,8 @@ public static long getStoredBytes(int length) { return (long) getRowCount(length
 
 public long getAllocatedBytes() { return (long) rows.getSlotLimit() * (Long.BYTES + BYTES_PER_ROW); }
 
-public int getLength(int handle) { return rows.get(handle).getInt(HEADER); }
+public int getLength(int handle) {
+Objects.checkIndex(handle, rows.getSlotLimit()); return rows.get(handle).getInt(HEADER); }
 
 /** Stores {@code bytes} and returns their handle. */
     public int add(byte[] bytes) {
