@@ -10,20 +10,30 @@ import org.jspecify.annotations.Nullable;
  * @param signingSecret the HMAC key of the requests to {@code approvalUrl}
  */
 public record Participant(
-        String name, @JsonInclude @Nullable String approvalUrl, String signingSecret, @Nullable Quotas quotas) {
-public Participant(String name, @Nullable String approvalUrl, String signingSecret) { this(name, approvalUrl, signingSecret, null); }
+        String name,
+        @JsonInclude @Nullable String approvalUrl,
+        String signingSecret,
+        @Nullable Quotas quotas) {
+    public Participant(String name, @Nullable String approvalUrl, String signingSecret) {
+        this(name, approvalUrl, signingSecret, null);
+    }
 
-/** The most that a participant may have in the whole cluster; null is unlimited. */
-public record Quotas(@Nullable Long accounts, @Nullable Long openSagas) {}
+    /** The most that a participant may have in the whole cluster; null is unlimited. */
+    public record Quotas(@Nullable Long accounts, @Nullable Long openSagas) {}
 
-/** The result of releasing a participant's holds. */
-public record ReleasedHolds(long released) {}
-
+    /** The result of releasing a participant's holds. */
+    public record ReleasedHolds(long released) {}
 
     /** A participant in a listing, with the ids of its valid tokens. */
     public record Summary(
-            String name, @JsonInclude @Nullable String approvalUrl, List<Integer> tokenIds, @Nullable Quotas quotas) {
-public Summary(String name, @Nullable String approvalUrl, List<Integer> tokenIds) { this(name, approvalUrl, tokenIds, null); } }
+            String name,
+            @JsonInclude @Nullable String approvalUrl,
+            List<Integer> tokenIds,
+            @Nullable Quotas quotas) {
+        public Summary(String name, @Nullable String approvalUrl, List<Integer> tokenIds) {
+            this(name, approvalUrl, tokenIds, null);
+        }
+    }
 
     /** A new bearer token. The cluster stores only its hash. */
     public record Token(int id, String token) {

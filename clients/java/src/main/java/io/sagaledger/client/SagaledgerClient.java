@@ -180,13 +180,21 @@ public final class SagaledgerClient implements AutoCloseable {
     }
 
     /** Creates a participant or replaces both of its quotas. */
-public CompletableFuture<Participant> putQuotas(String name, Participant.Quotas quotas) { return submitPut(getParticipantPath(name), Map.of("quotas", quotas), Participant.class); }
+    public CompletableFuture<Participant> putQuotas(String name, Participant.Quotas quotas) {
+        return submitPut(getParticipantPath(name), Map.of("quotas", quotas), Participant.class);
+    }
 
-/** Rejects every undecided hold on the accounts of {@code participant}. The count omits those of an interrupted attempt. */
-public CompletableFuture<Participant.ReleasedHolds> releaseHolds(String participant) {
-return submitRequest("POST", getParticipantPath(participant) + "/holds/release", NO_BODY, Operation.Kind.IDEMPOTENT_WRITE, Participant.ReleasedHolds.class); }
+    /** Rejects every undecided hold on the accounts of {@code participant}. The count omits those of an interrupted attempt. */
+    public CompletableFuture<Participant.ReleasedHolds> releaseHolds(String participant) {
+        return submitRequest(
+                "POST",
+                getParticipantPath(participant) + "/holds/release",
+                NO_BODY,
+                Operation.Kind.IDEMPOTENT_WRITE,
+                Participant.ReleasedHolds.class);
+    }
 
-public CompletableFuture<List<Participant.Summary>> listParticipants() {
+    public CompletableFuture<List<Participant.Summary>> listParticipants() {
         return readList("/v1/participants", "participants", Participant.Summary[].class);
     }
 

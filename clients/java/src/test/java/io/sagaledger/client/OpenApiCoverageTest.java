@@ -68,8 +68,11 @@ class OpenApiCoverageTest {
         addCalls("streamEvents", client -> client.listEvents("cursor", 1));
         addCalls("getAudit", client -> client.getAudit(true));
         addCalls("listParticipants", client -> client.withLocalReads().listParticipants());
-        addCalls("putParticipant", client -> client.putParticipant("bank", "url"), client -> client.putQuotas("bank", new Participant.Quotas(1L, 2L)));
-addCalls("releaseHolds", client -> client.releaseHolds("bank"));
+        addCalls(
+                "putParticipant",
+                client -> client.putParticipant("bank", "url"),
+                client -> client.putQuotas("bank", new Participant.Quotas(1L, 2L)));
+        addCalls("releaseHolds", client -> client.releaseHolds("bank"));
         addCalls("listHolds", client -> client.withLocalReads().listHolds(new HoldFilter(1L, "bank"), 2, "cursor"));
         addCalls("getAccruedFees", client -> client.getAccruedFees("EUR"));
         addCalls("sweepFees", client -> client.sweepFees("EUR", 1, "key"));

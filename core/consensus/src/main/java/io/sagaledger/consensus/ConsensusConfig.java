@@ -13,7 +13,11 @@ public record ConsensusConfig(
     private static final long MEBIBYTE = 1 << 20;
 
     public static ConsensusConfig createDefault(int nodeId, long bootNonce) {
-        return new ConsensusConfig(nodeId, bootNonce, 8 * MEBIBYTE, 4 * MEBIBYTE, 8 * MEBIBYTE); }
+        return new ConsensusConfig(nodeId, bootNonce, 8 * MEBIBYTE, 4 * MEBIBYTE, 8 * MEBIBYTE);
+    }
 
-public ConsensusConfig limitRetainedLog(long maxBytes) { return new ConsensusConfig(nodeId, bootNonce, Math.min(retainedLogBytes, maxBytes), unappliedBytes, windowBytes); }
+    public ConsensusConfig limitRetainedLog(long maxBytes) {
+        return new ConsensusConfig(
+                nodeId, bootNonce, Math.min(retainedLogBytes, maxBytes), unappliedBytes, windowBytes);
+    }
 }

@@ -15,7 +15,7 @@ public interface HostEnvironment {
 
     ConsensusCommands getConsensus();
 
-NodeCapacity getCapacity();
+    NodeCapacity getCapacity();
 
     /** Sends a frame to a worker, possibly of this node. A frame may be lost, delayed or reordered, but not duplicated. */
     void sendFrame(int node, int worker, byte[] frame);

@@ -1,10 +1,10 @@
 package io.sagaledger.replica;
 
+import io.sagaledger.replica.machine.ShardCapacity;
 import java.util.HashMap;
-import java.util.function.LongSupplier;
 import java.util.Map;
 import java.util.Objects;
-import io.sagaledger.replica.machine.ShardCapacity;
+import java.util.function.LongSupplier;
 
 /** Divides the heap and the disk of a node among its replicas. All of its workers share one instance. Thread-safe. */
 public final class NodeCapacity {

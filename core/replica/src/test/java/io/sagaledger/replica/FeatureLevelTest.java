@@ -131,7 +131,7 @@ class FeatureLevelTest {
     private void applyEntry(ShardHost host, String payload) {
         lastIndex++;
         // Each step passes a tick, and all of them end before the owner logs its first capacity.
-nowNanos += Duration.ofMillis(100).toNanos();
+        nowNanos += Duration.ofMillis(100).toNanos();
         host.onCommitted(
                 0,
                 new LogEntry(1, lastIndex, lastIndex * 1000, 0, HexFormat.of().parseHex(payload)));

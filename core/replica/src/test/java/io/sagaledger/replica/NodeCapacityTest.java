@@ -1,12 +1,12 @@
 package io.sagaledger.replica;
 
-import net.jqwik.api.ForAll;
-import java.util.stream.IntStream;
-import net.jqwik.api.Property;
-import java.util.Random;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Random;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 class NodeCapacityTest {
     private final NodeCapacity capacity = new NodeCapacity(1_000_000_000, () -> 4_000);
@@ -19,7 +19,9 @@ class NodeCapacityTest {
             node.recordUsage(shard, random.nextInt(10_000_000), random.nextInt(1 << random.nextInt(20)));
         }
 
-        assertThat(IntStream.range(0, shardCount).mapToLong(shard -> node.computeCapacity(shard, 1).heapBytes()).sum())
+        assertThat(IntStream.range(0, shardCount)
+                        .mapToLong(shard -> node.computeCapacity(shard, 1).heapBytes())
+                        .sum())
                 .isBetween(node.getMaxTableBytes() - shardCount, node.getMaxTableBytes());
     }
 

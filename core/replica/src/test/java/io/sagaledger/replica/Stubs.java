@@ -55,7 +55,11 @@ public final class Stubs {
             }
             case "getSettings" -> (MachineSettings) () -> 0;
             case "getStatistics" -> createStub(MachineStatistics.class, (_, _) -> null);
-            case "estimateTableBytes", "getInFlightCount", "getStateHash", "getKeyCutoffMillis", "getHistoryCutoffMillis" -> 0L;
+            case "estimateTableBytes",
+                    "getInFlightCount",
+                    "getStateHash",
+                    "getKeyCutoffMillis",
+                    "getHistoryCutoffMillis" -> 0L;
             case "listEndpointCalls" -> List.of();
             case "getNextTimerMillis" -> Long.MAX_VALUE;
             case "captureCut" -> new ApplyResult.Deferred(_ -> new ApplyResult.Ready(new TestResponse(0)));
@@ -77,14 +81,14 @@ public final class Stubs {
             return null;
         });
         NodeCapacity capacity = NodeCapacity.createUnlimited();
-return createStub(HostEnvironment.class, (method, arguments) -> switch (method) {
+        return createStub(HostEnvironment.class, (method, arguments) -> switch (method) {
             case "sendFrame" -> {
                 onFrame.accept((byte[]) arguments[2]);
                 yield null;
             }
             case "getNanoTime" -> nanoClock.getAsLong();
             case "getConsensus" -> consensus;
-case "getCapacity" -> capacity;
+            case "getCapacity" -> capacity;
             default -> null;
         });
     }

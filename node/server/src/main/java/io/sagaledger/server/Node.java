@@ -1,8 +1,5 @@
 package io.sagaledger.server;
 
-import io.sagaledger.server.health.DiskSpace;
-import io.sagaledger.replica.NodeCapacity;
-
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -22,6 +19,7 @@ import io.sagaledger.model.Settings;
 import io.sagaledger.placement.PlacementAgent;
 import io.sagaledger.replica.FeatureLevelConfig;
 import io.sagaledger.replica.HostConfig;
+import io.sagaledger.replica.NodeCapacity;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.server.adapter.FrameDispatcher;
@@ -43,6 +41,7 @@ import io.sagaledger.server.console.ConsoleRoutes;
 import io.sagaledger.server.console.LatencyCollector;
 import io.sagaledger.server.health.BackgroundAudit;
 import io.sagaledger.server.health.ChangeLogger;
+import io.sagaledger.server.health.DiskSpace;
 import io.sagaledger.server.health.DivergenceMarkers;
 import io.sagaledger.server.health.HealthMonitor;
 import io.sagaledger.server.health.RecoveryMonitor;
@@ -95,9 +94,9 @@ public final class Node implements AutoCloseable {
     private final DivergenceMarkers divergenceMarkers;
     private final Topology topology;
     private final HeapPlan heapPlan;
-private final DiskSpace diskSpace;
-private final NodeCapacity capacity;
-private final NodeThreads threads;
+    private final DiskSpace diskSpace;
+    private final NodeCapacity capacity;
+    private final NodeThreads threads;
     private final PeerTransport transport;
     private final Membership membership;
     private final ApprovalPoster approvals;
@@ -118,10 +117,11 @@ private final NodeThreads threads;
         onFatalError = recordError.andThen(fatalErrorHandler);
         topology = config.cluster().createInitialTopology();
         long maxHeapBytes = Runtime.getRuntime().maxMemory();
-heapPlan = new HeapPlan(maxHeapBytes, Math.ceilDiv(topology.sharding().getGroupCount(), topology.initialNodesPerSite()));
-diskSpace = new DiskSpace(config.dataDirectory(), maxHeapBytes);
-capacity = new NodeCapacity(heapPlan.getReplicaBytes(), diskSpace::getFreeBytes);
-threads = new NodeThreads(topology.workerCount(), config.tuning().batchIntervalNanos(), onFatalError);
+        heapPlan = new HeapPlan(
+                maxHeapBytes, Math.ceilDiv(topology.sharding().getGroupCount(), topology.initialNodesPerSite()));
+        diskSpace = new DiskSpace(config.dataDirectory(), maxHeapBytes);
+        capacity = new NodeCapacity(heapPlan.getReplicaBytes(), diskSpace::getFreeBytes);
+        threads = new NodeThreads(topology.workerCount(), config.tuning().batchIntervalNanos(), onFatalError);
         transport = new PeerTransport(createTransportConfig(config), threads::getPeerPollIntervalNanos);
         membership = new Membership(config, transport);
         approvals = new ApprovalPoster(
@@ -228,7 +228,9 @@ threads = new NodeThreads(topology.workerCount(), config.tuning().batchIntervalN
                 createSender(Lane.STORAGE),
                 new QueuedStorageListener(threads.consensus, onFatalError));
         openedStorage = NodeStorage.open(
-                new StorageConfig(clusterId, node, bootNonce, StorageSizes.createDefault(heapPlan.getIndexCacheBytes())), ports);
+                new StorageConfig(
+                        clusterId, node, bootNonce, StorageSizes.createDefault(heapPlan.getIndexCacheBytes())),
+                ports);
         new FixedSettingsFile(ports.fileSystem()).checkSettings(config.cluster());
         divergenceMarkers.deleteMarkedReplicas(openedStorage);
         return openedStorage;
@@ -246,8 +248,8 @@ threads = new NodeThreads(topology.workerCount(), config.tuning().batchIntervalN
         LOG.info("Opened data_directory={} with disk_state={}", config.dataDirectory(), diskState);
 
         FrameDispatcher frames = new FrameDispatcher(threads, storage, latencies, shedder);
-        NodePlacement placement =
-                new NodePlacement(config.dataDirectory(), heapPlan.getReplicaBytes(), threads, transport, membership, onFatalError);
+        NodePlacement placement = new NodePlacement(
+                config.dataDirectory(), heapPlan.getReplicaBytes(), threads, transport, membership, onFatalError);
         PlacementAgent agent = new PlacementAgent(
                 new PlacementAgent.Config(
                         config.cluster().id(), node, membership.getMap(), config.rereplicationDelay()),
@@ -268,16 +270,22 @@ threads = new NodeThreads(topology.workerCount(), config.tuning().batchIntervalN
         placement.startThread(agent);
         threads.scheduleTask(STORAGE_TICK_INTERVAL, storage::onTick);
         diskSpace.pollVolume();
-threads.scheduleTask(HealthMonitor.POLL_INTERVAL, diskSpace::pollVolume);
-metrics.registerCapacity(capacity);
-metrics.registerStorage(storage::getMetrics);
+        threads.scheduleTask(HealthMonitor.POLL_INTERVAL, diskSpace::pollVolume);
+        metrics.registerCapacity(capacity);
+        metrics.registerStorage(storage::getMetrics);
         metrics.registerVolume(config.dataDirectory().toFile());
         metrics.registerPeerTraffic(transport, frames);
     }
 
     private void startWorkers(FrameDispatcher frames) {
         WorkerEnvironment.Outputs outputs = new WorkerEnvironment.Outputs(
-                node, new QueuedConsensusCommands(threads.consensus), capacity, transport, frames, approvals, this::onSettings);
+                node,
+                new QueuedConsensusCommands(threads.consensus),
+                capacity,
+                transport,
+                frames,
+                approvals,
+                this::onSettings);
         Tuning tuning = config.tuning();
         for (int index = 0; index < threads.workers.size(); index++) {
             Actor<ShardHost> worker = threads.workers.get(index);

@@ -45,20 +45,22 @@ public record StorageSizes(
             64, 4 * KIB, 16 * KIB, 4 * KIB, 2 * KIB, 2 * KIB, 8, 128, 512, 8 * KIB, KIB, 64 * KIB, 4L * MIB, 8 * KIB,
             5);
 
-public static StorageSizes createDefault(long indexCacheBytes) { return new StorageSizes(
-            4 * KIB,
-            MIB,
-            16 * MIB,
-            256 * MIB,
-            256 * KIB,
-            2 * MIB,
-            1 << 16,
-            1 << 22,
-            1 << 25,
-            indexCacheBytes,
-            256 * KIB,
-            24 * MIB,
-            150L * MIB,
-            256 * KIB,
-            600); }
+    public static StorageSizes createDefault(long indexCacheBytes) {
+        return new StorageSizes(
+                4 * KIB,
+                MIB,
+                16 * MIB,
+                256 * MIB,
+                256 * KIB,
+                2 * MIB,
+                1 << 16,
+                1 << 22,
+                1 << 25,
+                indexCacheBytes,
+                256 * KIB,
+                24 * MIB,
+                150L * MIB,
+                256 * KIB,
+                600);
+    }
 }

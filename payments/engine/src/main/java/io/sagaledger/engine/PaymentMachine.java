@@ -37,7 +37,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The state machine of a payment shard. It passes each input to the component that applies it. */
 public final class PaymentMachine implements ReplicatedStateMachine {
-    
 
     private final MachineState state;
     private final MachineContext context;
@@ -108,10 +107,10 @@ public final class PaymentMachine implements ReplicatedStateMachine {
             case Message.SettingsSnapshot(Settings snapshot) -> state.settings.applySnapshot(snapshot);
             case Message.SettingsConfirmation(long version) -> state.settings.applyConfirmation(sourceShard, version);
             case Message.QuotaRequest request -> state.quotaPools.applyRequest(sourceShard, request);
-case Message.QuotaGrant grant -> state.quotaAllowances.applyGrant(grant);
-case Message.QuotaRecall recall -> state.quotaAllowances.applyRecall(recall);
-case Message.QuotaReturn returned -> state.quotaPools.applyReturn(sourceShard, returned);
-case Message.AllowanceRequest(IssuanceClaim claim, boolean withSurplus) ->
+            case Message.QuotaGrant grant -> state.quotaAllowances.applyGrant(grant);
+            case Message.QuotaRecall recall -> state.quotaAllowances.applyRecall(recall);
+            case Message.QuotaReturn returned -> state.quotaPools.applyReturn(sourceShard, returned);
+            case Message.AllowanceRequest(IssuanceClaim claim, boolean withSurplus) ->
                 state.getIssuancePool(claim.currency()).applyRequest(sourceShard, claim, withSurplus);
             case Message.AllowanceGrant(IssuanceClaim claim, long amount) -> state.allowance.applyGrant(claim, amount);
             case Message.AllowanceRecall(String currency) -> state.allowance.applyRecall(currency);

@@ -1,27 +1,5 @@
 package io.sagaledger.engine;
 
-import io.sagaledger.model.operation.transfer.AcceptHold;
-import org.junit.jupiter.api.BeforeEach;
-import io.sagaledger.model.operation.account.CreateAccount;
-import io.sagaledger.model.operation.transfer.CreateRefund;
-import io.sagaledger.model.operation.transfer.CreateTransfer;
-import io.sagaledger.model.operation.account.Deposit;
-import java.time.Duration;
-import java.util.PrimitiveIterator;
-import io.sagaledger.model.ErrorCode;
-import java.util.function.IntFunction;
-import io.sagaledger.model.Limits;
-import java.util.stream.LongStream;
-import io.sagaledger.replica.machine.Principal;
-import io.sagaledger.model.operation.transfer.ReleaseHolds;
-import io.sagaledger.model.Request;
-import io.sagaledger.model.Response;
-import io.sagaledger.model.operation.cluster.SetCapacity;
-import io.sagaledger.replica.machine.ShardCapacity;
-import org.junit.jupiter.api.Test;
-import io.sagaledger.model.TransferId;
-import io.sagaledger.model.TransferState;
-
 import static io.sagaledger.engine.TestCluster.PAYEE;
 import static io.sagaledger.engine.TestCluster.PAYER;
 import static io.sagaledger.engine.TestCluster.SAME_SHARD_PAYEE;
@@ -29,6 +7,28 @@ import static io.sagaledger.engine.TestCluster.TIMEOUT_MILLIS;
 import static io.sagaledger.engine.TestCluster.assertProblem;
 import static io.sagaledger.engine.TestCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Limits;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.account.CreateAccount;
+import io.sagaledger.model.operation.account.Deposit;
+import io.sagaledger.model.operation.cluster.SetCapacity;
+import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.CreateRefund;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.ReleaseHolds;
+import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.ShardCapacity;
+import java.time.Duration;
+import java.util.PrimitiveIterator;
+import java.util.function.IntFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 class CapacityTest {
     private static final long HEAP_BYTES = 100_000;
@@ -38,8 +38,9 @@ class CapacityTest {
     private final TestCluster cluster = new TestCluster(5);
     private final Principal runaway = cluster.createParticipant("runaway", null);
     private final Principal other = cluster.createParticipant("other", null);
-    private final PrimitiveIterator.OfLong unusedAccountIds =
-            LongStream.iterate(1_000, id -> id + 1).filter(id -> TestCluster.SHARDING.getShard(id) == 0).iterator();
+    private final PrimitiveIterator.OfLong unusedAccountIds = LongStream.iterate(1_000, id -> id + 1)
+            .filter(id -> TestCluster.SHARDING.getShard(id) == 0)
+            .iterator();
 
     @BeforeEach
     void createAccounts() {
@@ -52,9 +53,12 @@ class CapacityTest {
     void leavesRoomForOthersAfterOneParticipantTakesAllItMayOfEveryResource() {
         setCapacity(SMALL_HEAP);
 
-        floodUntilRefused(index -> new CreateTransfer(PAYER, "key" + index, PAYEE, 1, TIMEOUT_MILLIS, "r".repeat(255), true, true));
-        floodUntilRefused(index -> new CreateAccount(unusedAccountIds.nextLong(), "EUR", null, 0, new Limits(index + 1, 0)));
-        floodUntilRefused(index -> new CreateRefund(PAYER, "refund" + index, PAYEE, 1, new TransferId(1, index + 1, 0), 0, cluster.getTimeMillis()));
+        floodUntilRefused(index ->
+                new CreateTransfer(PAYER, "key" + index, PAYEE, 1, TIMEOUT_MILLIS, "r".repeat(255), true, true));
+        floodUntilRefused(
+                index -> new CreateAccount(unusedAccountIds.nextLong(), "EUR", null, 0, new Limits(index + 1, 0)));
+        floodUntilRefused(index -> new CreateRefund(
+                PAYER, "refund" + index, PAYEE, 1, new TransferId(1, index + 1, 0), 0, cluster.getTimeMillis()));
 
         assertThat(cluster.getOwner(0).machine.estimateTableBytes()).isBetween(HEAP_BYTES / 2, HEAP_BYTES);
         assertOthersAreServed();
@@ -66,36 +70,46 @@ class CapacityTest {
         Response.Transfer completed = cluster.runSaga(createRequest("completed", PAYEE, 1, false));
         Response.Transfer hold = cluster.runSaga(createRequest("hold", PAYEE, 1, true));
 
-        assertThat(floodUntilRefused(index -> createRequest("key" + index, PAYEE, 1, true))).isEqualTo(9);
+        assertThat(floodUntilRefused(index -> createRequest("key" + index, PAYEE, 1, true)))
+                .isEqualTo(9);
 
         assertOthersAreServed();
-        assertThat(cluster.submitRequest(runaway, createRequest("completed", PAYEE, 1, false))).isEqualTo(completed);
+        assertThat(cluster.submitRequest(runaway, createRequest("completed", PAYEE, 1, false)))
+                .isEqualTo(completed);
         cluster.awaitResponse(other, new AcceptHold(hold.id(), 0));
-        cluster.awaitResponse(other, new CreateTransfer(SAME_SHARD_PAYEE, "kept", PAYER, 7, TIMEOUT_MILLIS, null, true, true));
+        cluster.awaitResponse(
+                other, new CreateTransfer(SAME_SHARD_PAYEE, "kept", PAYER, 7, TIMEOUT_MILLIS, null, true, true));
         assertProblem(cluster.submitRequest(runaway, new ReleaseHolds(0, "runaway", 1)), ErrorCode.FORBIDDEN);
-        assertThat(cluster.submitRequest(new ReleaseHolds(0, "runaway", 1))).isEqualTo(new Response.ReleasedHolds(9, 0));
+        assertThat(cluster.submitRequest(new ReleaseHolds(0, "runaway", 1)))
+                .isEqualTo(new Response.ReleasedHolds(9, 0));
         assertThat(cluster.getAccount(PAYER).held()).isZero();
         assertThat(cluster.getAccount(SAME_SHARD_PAYEE).held()).isEqualTo(7);
-        assertThat(cluster.awaitResponse(runaway, createRequest("key9", PAYEE, 1, true))).isInstanceOf(Response.Transfer.class);
+        assertThat(cluster.awaitResponse(runaway, createRequest("key9", PAYEE, 1, true)))
+                .isInstanceOf(Response.Transfer.class);
     }
 
     @Test
     void keepsPayingOnAShardWhoseAccountsExceedItsCapacity() {
         setCapacity(new ShardCapacity(0, 10_000, UNLIMITED, UNLIMITED));
 
-        assertProblem(cluster.submitRequest(new CreateAccount(unusedAccountIds.nextLong(), "EUR", null, 0, Limits.NONE)), ErrorCode.CAPACITY_EXCEEDED);
+        assertProblem(
+                cluster.submitRequest(new CreateAccount(unusedAccountIds.nextLong(), "EUR", null, 0, Limits.NONE)),
+                ErrorCode.CAPACITY_EXCEEDED);
         cluster.createAccount(PAYER, "runaway", 1_000_000);
-        assertThat(cluster.awaitResponse(runaway, createRequest("key", PAYEE, 1, false))).isInstanceOf(Response.Transfer.class);
+        assertThat(cluster.awaitResponse(runaway, createRequest("key", PAYEE, 1, false)))
+                .isInstanceOf(Response.Transfer.class);
     }
 
     @Test
     void sharesTheDiskByRecentUseAndRefusesEveryoneWhenItIsFull() {
         setCapacity(new ShardCapacity(UNLIMITED, 0, 10_000, UNLIMITED));
 
-        assertThat(floodUntilRefused(index -> createRequest("key" + index, PAYEE, 1, false))).isBetween(50, 62);
+        assertThat(floodUntilRefused(index -> createRequest("key" + index, PAYEE, 1, false)))
+                .isBetween(50, 62);
         assertOthersAreServed();
         cluster.advanceTime(Duration.ofHours(2).toMillis());
-        assertThat(cluster.awaitResponse(runaway, createRequest("later", PAYEE, 1, false))).isInstanceOf(Response.Transfer.class);
+        assertThat(cluster.awaitResponse(runaway, createRequest("later", PAYEE, 1, false)))
+                .isInstanceOf(Response.Transfer.class);
 
         setCapacity(new ShardCapacity(UNLIMITED, 0, 0, UNLIMITED));
         assertProblem(cluster.submitRequest(new Deposit(PAYER, "deposit", 1)), ErrorCode.CAPACITY_EXCEEDED);
@@ -119,8 +133,14 @@ class CapacityTest {
     }
 
     private void assertOthersAreServed() {
-        assertThat(cluster.awaitResponse(other, new CreateTransfer(SAME_SHARD_PAYEE, "key", PAYEE, 1, TIMEOUT_MILLIS, null, false, true)))
-                .isInstanceOfSatisfying(Response.Transfer.class, transfer -> assertThat(transfer.state()).isEqualTo(TransferState.COMPLETED));
-        assertThat(cluster.submitRequest(other, new CreateAccount(unusedAccountIds.nextLong(), "EUR", null, 0, Limits.NONE))).isInstanceOf(Response.Account.class);
+        assertThat(cluster.awaitResponse(
+                        other,
+                        new CreateTransfer(SAME_SHARD_PAYEE, "key", PAYEE, 1, TIMEOUT_MILLIS, null, false, true)))
+                .isInstanceOfSatisfying(
+                        Response.Transfer.class,
+                        transfer -> assertThat(transfer.state()).isEqualTo(TransferState.COMPLETED));
+        assertThat(cluster.submitRequest(
+                        other, new CreateAccount(unusedAccountIds.nextLong(), "EUR", null, 0, Limits.NONE)))
+                .isInstanceOf(Response.Account.class);
     }
 }

@@ -1,31 +1,31 @@
 package io.sagaledger.engine;
 
-import io.sagaledger.model.operation.account.CreateAccount;
-import io.sagaledger.model.ErrorCode;
-import net.jqwik.api.ForAll;
-import java.util.stream.IntStream;
-import io.sagaledger.model.Limits;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.sagaledger.model.Patch;
-import io.sagaledger.replica.machine.Principal;
-import net.jqwik.api.Property;
-import io.sagaledger.model.operation.settings.PutParticipant;
-import io.sagaledger.model.Quotas;
-import java.util.Random;
-import io.sagaledger.model.operation.transfer.RejectHold;
-import io.sagaledger.model.Request;
-import io.sagaledger.model.Response;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import io.sagaledger.model.TransferId;
-import org.junit.jupiter.params.provider.ValueSource;
-
 import static io.sagaledger.engine.TestCluster.PAYEE;
 import static io.sagaledger.engine.TestCluster.PAYER;
 import static io.sagaledger.engine.TestCluster.assertProblem;
 import static io.sagaledger.engine.TestCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Limits;
+import io.sagaledger.model.Patch;
+import io.sagaledger.model.Quotas;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.operation.account.CreateAccount;
+import io.sagaledger.model.operation.settings.PutParticipant;
+import io.sagaledger.model.operation.transfer.RejectHold;
+import io.sagaledger.replica.machine.Principal;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class QuotaTest {
     @ParameterizedTest
@@ -43,7 +43,9 @@ class QuotaTest {
         for (long id = 500; id < 510; id++) {
             assertProblem(submitUntilAnswered(cluster, bank, createAccount(id)), ErrorCode.QUOTA_EXCEEDED);
         }
-        assertThat(cluster.submitRequest(bank, createAccount(1_000))).as("a retry").isInstanceOf(Response.Account.class);
+        assertThat(cluster.submitRequest(bank, createAccount(1_000)))
+                .as("a retry")
+                .isInstanceOf(Response.Account.class);
         setQuotas(cluster, null);
         assertThat(cluster.submitRequest(bank, createAccount(500))).isInstanceOf(Response.Account.class);
     }
@@ -56,17 +58,20 @@ class QuotaTest {
         cluster.createAccount(PAYEE, null, 0);
         setQuotas(cluster, new Quotas(Quotas.UNLIMITED, 100));
         List<TransferId> holds = Stream.of("a", "b", "c")
-                .map(key -> ((Response.Transfer) submitUntilAnswered(cluster, bank, createRequest(key, PAYEE, 1, true))).id())
+                .map(key -> ((Response.Transfer) submitUntilAnswered(cluster, bank, createRequest(key, PAYEE, 1, true)))
+                        .id())
                 .toList();
         cluster.deliverAllMessages();
 
         setQuotas(cluster, new Quotas(Quotas.UNLIMITED, 2));
 
         for (TransferId hold : holds.subList(0, 2)) {
-            assertProblem(submitUntilAnswered(cluster, bank, createRequest("d", PAYEE, 1, true)), ErrorCode.QUOTA_EXCEEDED);
+            assertProblem(
+                    submitUntilAnswered(cluster, bank, createRequest("d", PAYEE, 1, true)), ErrorCode.QUOTA_EXCEEDED);
             cluster.runSaga(new RejectHold(hold));
         }
-        assertThat(submitUntilAnswered(cluster, bank, createRequest("d", PAYEE, 1, true))).isInstanceOf(Response.Transfer.class);
+        assertThat(submitUntilAnswered(cluster, bank, createRequest("d", PAYEE, 1, true)))
+                .isInstanceOf(Response.Transfer.class);
     }
 
     @Property(tries = 50)
@@ -86,7 +91,8 @@ class QuotaTest {
         }
 
         assertThat(IntStream.range(0, TestCluster.SHARDING.shardCount())
-                        .mapToLong(shard -> cluster.getOwner(shard).machine.getStatistics().accounts())
+                        .mapToLong(shard ->
+                                cluster.getOwner(shard).machine.getStatistics().accounts())
                         .sum())
                 .isEqualTo(quota);
     }

@@ -19,9 +19,11 @@ final class CreationTerms {
 
     private final RowList rows = new RowList(COLUMN_COUNT);
 
-    int size() { return rows.size(); }
+    int size() {
+        return rows.size();
+    }
 
-long createHandle(long openingBalance, Limits limits) {
+    long createHandle(long openingBalance, Limits limits) {
         if (limits.equals(Limits.NONE) && openingBalance <= MAX_INLINE_BALANCE) {
             return 2 * openingBalance;
         }

@@ -39,18 +39,28 @@ public final class Ledger {
         return accounts.size();
     }
 
-    public long getAccountCount(int participantId) { return profiles.getAccountCount(participantId); }
+    public long getAccountCount(int participantId) {
+        return profiles.getAccountCount(participantId);
+    }
 
-/** Returns the number of distinct combinations of currency, participant and limits. */
-public int getProfileCount() { return profiles.getProfileCount(); }
+    /** Returns the number of distinct combinations of currency, participant and limits. */
+    public int getProfileCount() {
+        return profiles.getProfileCount();
+    }
 
-public long getProfileCount(int participantId) { return profiles.getProfileCount(participantId); }
+    public long getProfileCount(int participantId) {
+        return profiles.getProfileCount(participantId);
+    }
 
-public int getCreationTermsCount() { return creationTerms.size(); }
+    public int getCreationTermsCount() {
+        return creationTerms.size();
+    }
 
-public int getCurrencyCount() { return currencies.size(); }
+    public int getCurrencyCount() {
+        return currencies.size();
+    }
 
-public @Nullable Account findAccount(long id) {
+    public @Nullable Account findAccount(long id) {
         Row row = accounts.findRow(id);
         return row == null ? null : new Account(row, profiles);
     }

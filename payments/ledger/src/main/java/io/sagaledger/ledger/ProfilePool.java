@@ -1,8 +1,7 @@
 package io.sagaledger.ledger;
 
-import com.carrotsearch.hppc.IntIntHashMap;
-
 import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.IntIntHashMap;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.ChunkReader;
@@ -21,18 +20,24 @@ final class ProfilePool {
     private final IntArrayList freeIndexes = new IntArrayList();
     private final Map<AccountProfile, Integer> indexes = new HashMap<>();
 
-/** By participant id. */
-private final IntIntHashMap accountCounts = new IntIntHashMap();
+    /** By participant id. */
+    private final IntIntHashMap accountCounts = new IntIntHashMap();
 
-private final IntIntHashMap profileCounts = new IntIntHashMap();
+    private final IntIntHashMap profileCounts = new IntIntHashMap();
 
-    int getProfileCount() { return indexes.size(); }
+    int getProfileCount() {
+        return indexes.size();
+    }
 
-long getProfileCount(int participantId) { return profileCounts.get(participantId); }
+    long getProfileCount(int participantId) {
+        return profileCounts.get(participantId);
+    }
 
-long getAccountCount(int participantId) { return accountCounts.get(participantId); }
+    long getAccountCount(int participantId) {
+        return accountCounts.get(participantId);
+    }
 
-AccountProfile get(int index) {
+    AccountProfile get(int index) {
         return profiles.get(index);
     }
 
@@ -73,7 +78,8 @@ AccountProfile get(int index) {
         for (int index = 0; index < profileCount; index++) {
             ByteReader reader = chunks.beginItem();
             profiles.add(AccountProfile.readFrom(reader, currencies, operatorLimitsReader));
-            referenceCounts.add(0); addReferences(index, reader.readVarInt());
+            referenceCounts.add(0);
+            addReferences(index, reader.readVarInt());
             if (referenceCounts.get(index) == 0) {
                 freeIndexes.add(index);
             } else {
@@ -83,14 +89,14 @@ AccountProfile get(int index) {
     }
 
     private void addReferences(int index, int delta) {
-int previousCount = referenceCounts.get(index);
-int participantId = profiles.get(index).participantId();
-referenceCounts.set(index, previousCount + delta);
-accountCounts.addTo(participantId, delta);
-profileCounts.addTo(participantId, Integer.signum(previousCount + delta) - Integer.signum(previousCount));
-}
+        int previousCount = referenceCounts.get(index);
+        int participantId = profiles.get(index).participantId();
+        referenceCounts.set(index, previousCount + delta);
+        accountCounts.addTo(participantId, delta);
+        profileCounts.addTo(participantId, Integer.signum(previousCount + delta) - Integer.signum(previousCount));
+    }
 
-private int allocateIndex(AccountProfile profile) {
+    private int allocateIndex(AccountProfile profile) {
         if (freeIndexes.isEmpty()) {
             profiles.add(profile);
             referenceCounts.add(0);

@@ -98,9 +98,9 @@ public sealed interface Response extends MachineResponse, View {
     record SettingsExcerpt(Settings excerpt) implements Response {}
 
     /** {@code nextSlot} is 0 if no hold remains. */
-record ReleasedHolds(long count, int nextSlot) implements Response {}
+    record ReleasedHolds(long count, int nextSlot) implements Response {}
 
-record AccruedFees(String currency, long amount) implements Response {}
+    record AccruedFees(String currency, long amount) implements Response {}
 
     record Accounts(List<Account> accounts) implements Response {}
 

@@ -19,7 +19,7 @@ public final class ResponseCodec {
     private static final int HOLD_PAGE = 10;
     private static final int SETTINGS_EXCERPT = 11;
     private static final int ACCRUED_FEES = 12;
-private static final int RELEASED_HOLDS = 13;
+    private static final int RELEASED_HOLDS = 13;
 
     private ResponseCodec() {}
 
@@ -43,7 +43,7 @@ private static final int RELEASED_HOLDS = 13;
             case Response.HoldPage _ -> HOLD_PAGE;
             case Response.SettingsExcerpt _ -> SETTINGS_EXCERPT;
             case Response.AccruedFees _ -> ACCRUED_FEES;
-case Response.ReleasedHolds _ -> RELEASED_HOLDS;
+            case Response.ReleasedHolds _ -> RELEASED_HOLDS;
         };
     }
 
@@ -78,8 +78,11 @@ case Response.ReleasedHolds _ -> RELEASED_HOLDS;
                 writer.writeVarLong(value.nextCursor());
             }
             case Response.SettingsExcerpt value -> value.excerpt().writeTo(writer);
-            case Response.ReleasedHolds value -> { writer.writeVarLong(value.count()); writer.writeVarLong(value.nextSlot()); }
-case Response.AccruedFees value -> {
+            case Response.ReleasedHolds value -> {
+                writer.writeVarLong(value.count());
+                writer.writeVarLong(value.nextSlot());
+            }
+            case Response.AccruedFees value -> {
                 writer.writeString(value.currency());
                 writer.writeVarLong(value.amount());
             }
@@ -112,7 +115,7 @@ case Response.AccruedFees value -> {
             case HOLD_PAGE -> new Response.HoldPage(reader.readList(ResponseCodec::readTransfer), reader.readVarLong());
             case SETTINGS_EXCERPT -> new Response.SettingsExcerpt(Settings.readFrom(reader));
             case RELEASED_HOLDS -> new Response.ReleasedHolds(reader.readVarLong(), reader.readVarInt());
-case ACCRUED_FEES -> new Response.AccruedFees(reader.readString(), reader.readVarLong());
+            case ACCRUED_FEES -> new Response.AccruedFees(reader.readString(), reader.readVarLong());
             default -> throw new MalformedDataException("typeCode=%d is not a known response".formatted(typeCode));
         };
     }

@@ -36,24 +36,38 @@ public record Settings(
             0, TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), null, 0);
 
     /**
- * A member bank. Ids start at 1.
- *
- * @param quotasVersion the settings version at which {@code quotas} last changed
- */
-public record Participant(int id, String name, @Nullable String approvalUrl, String signingSecret, Quotas quotas, long quotasVersion) {
-public Participant(int id, String name, @Nullable String approvalUrl, String signingSecret) { this(id, name, approvalUrl, signingSecret, Quotas.NONE, 0); }
-
+     * A member bank. Ids start at 1.
+     *
+     * @param quotasVersion the settings version at which {@code quotas} last changed
+     */
+    public record Participant(
+            int id,
+            String name,
+            @Nullable String approvalUrl,
+            String signingSecret,
+            Quotas quotas,
+            long quotasVersion) {
+        public Participant(int id, String name, @Nullable String approvalUrl, String signingSecret) {
+            this(id, name, approvalUrl, signingSecret, Quotas.NONE, 0);
+        }
 
         void writeTo(ByteWriter writer) {
             writer.writeVarLong(id);
             writer.writeString(name);
             writer.writeNullableString(approvalUrl);
-            writer.writeString(signingSecret); quotas.writeTo(writer); writer.writeVarLong(quotasVersion);
+            writer.writeString(signingSecret);
+            quotas.writeTo(writer);
+            writer.writeVarLong(quotasVersion);
         }
 
         static Participant readFrom(ByteReader reader) {
             return new Participant(
-                    reader.readVarInt(), reader.readString(), reader.readNullableString(), reader.readString(), Quotas.readFrom(reader), reader.readVarLong());
+                    reader.readVarInt(),
+                    reader.readString(),
+                    reader.readNullableString(),
+                    reader.readString(),
+                    Quotas.readFrom(reader),
+                    reader.readVarLong());
         }
 
         /** Omits the signing secret, and the URL, which can contain a credential. */

@@ -1,14 +1,12 @@
 package io.sagaledger.settings;
 
-import com.carrotsearch.hppc.IntObjectHashMap;
-import org.jspecify.annotations.Nullable;
-import io.sagaledger.model.Quotas;
-
 import com.carrotsearch.hppc.IntIntHashMap;
+import com.carrotsearch.hppc.IntObjectHashMap;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.SnapshotPart;
+import io.sagaledger.model.Quotas;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Retention;
@@ -23,6 +21,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** One shard's copy of the settings. The control shard orders changes, broadcasts them and collects confirmations. */
 public final class ReplicatedSettings {
@@ -30,7 +29,7 @@ public final class ReplicatedSettings {
     private final IntIntHashMap participantIdsByTokenId = new IntIntHashMap();
     private final BitSet approvingParticipantIds = new BitSet();
     private final IntObjectHashMap<Settings.Participant> participantsWithQuotas = new IntObjectHashMap<>();
-private Settings settings = Settings.EMPTY;
+    private Settings settings = Settings.EMPTY;
 
     /** On the control shard, the version that each account shard has confirmed. */
     private long[] confirmedVersions;
@@ -64,9 +63,11 @@ private Settings settings = Settings.EMPTY;
         return approvingParticipantIds.get(participantId);
     }
 
-    public Settings.@Nullable Participant findParticipantWithQuotas(int participantId) { return participantsWithQuotas.get(participantId); }
+    public Settings.@Nullable Participant findParticipantWithQuotas(int participantId) {
+        return participantsWithQuotas.get(participantId);
+    }
 
-public Settings.FeeSchedule getFeeSchedule(String currency) {
+    public Settings.FeeSchedule getFeeSchedule(String currency) {
         Settings.FeeSchedule schedule = settings.fees().get(currency);
         return schedule == null ? Settings.FeeSchedule.NONE : schedule;
     }
@@ -158,7 +159,11 @@ public Settings.FeeSchedule getFeeSchedule(String currency) {
         part.tokens().values().forEach(token -> participantIdsByTokenId.put(token.tokenId(), token.participantId()));
         for (Settings.Participant participant : part.participants().values()) {
             approvingParticipantIds.set(participant.id(), participant.approvalUrl() != null);
-if (participant.quotas().equals(Quotas.NONE)) { participantsWithQuotas.remove(participant.id()); } else { participantsWithQuotas.put(participant.id(), participant); }
+            if (participant.quotas().equals(Quotas.NONE)) {
+                participantsWithQuotas.remove(participant.id());
+            } else {
+                participantsWithQuotas.put(participant.id(), participant);
+            }
         }
     }
 

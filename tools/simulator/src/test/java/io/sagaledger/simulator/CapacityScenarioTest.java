@@ -1,15 +1,15 @@
 package io.sagaledger.simulator;
 
-import org.junit.jupiter.api.AfterEach;
-import io.sagaledger.model.operation.transfer.CreateTransfer;
-import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Response;
-import io.sagaledger.replica.machine.ShardCapacity;
-import io.sagaledger.simulator.cluster.SimulatedNode;
-import org.junit.jupiter.api.Test;
-
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.replica.machine.ShardCapacity;
+import io.sagaledger.simulator.cluster.SimulatedNode;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 
 class CapacityScenarioTest {
     private final Scenario scenario = new Scenario(1, Scenario.TWO_NODES_PER_SITE);

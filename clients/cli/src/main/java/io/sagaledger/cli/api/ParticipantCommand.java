@@ -1,12 +1,10 @@
 package io.sagaledger.cli.api;
 
-import java.util.Objects;
-import io.sagaledger.model.Quotas;
-
 import io.sagaledger.client.Participant;
 import io.sagaledger.client.SagaledgerClient;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -62,18 +60,32 @@ public final class ParticipantCommand {
     }
 
     @Command(name = "quotas", description = "Replace both quotas of a participant. An omitted one is unlimited.")
-int putQuotas(@Mixin ApiInvocation api, @Parameters(paramLabel = "NAME") String name,
-@Option(names = "--accounts", paramLabel = "COUNT", description = "The most accounts that it may have.") @Nullable Long accounts,
-@Option(names = "--open-sagas", paramLabel = "COUNT", description = "The most unfinished transfers, holds and refunds that it may have.") @Nullable Long openSagas) throws IOException {
-return api.runOperation(client -> client.putQuotas(name, new Participant.Quotas(accounts, openSagas)), participant -> "Quotas: " + formatQuotas(participant.quotas()), _ -> true);
-}
+    int putQuotas(
+            @Mixin ApiInvocation api,
+            @Parameters(paramLabel = "NAME") String name,
+            @Option(names = "--accounts", paramLabel = "COUNT", description = "The most accounts that it may have.")
+                    @Nullable
+                    Long accounts,
+            @Option(
+                            names = "--open-sagas",
+                            paramLabel = "COUNT",
+                            description = "The most unfinished transfers, holds and refunds that it may have.")
+                    @Nullable
+                    Long openSagas)
+            throws IOException {
+        return api.runOperation(
+                client -> client.putQuotas(name, new Participant.Quotas(accounts, openSagas)),
+                participant -> "Quotas: " + formatQuotas(participant.quotas()),
+                _ -> true);
+    }
 
-@Command(name = "release-holds", description = "Reject every undecided hold on a participant's accounts.")
-int releaseHolds(@Mixin ApiInvocation api, @Parameters(paramLabel = "NAME") String name) throws IOException {
-return api.runOperation(client -> client.releaseHolds(name), result -> "Released holds: " + result.released(), _ -> true);
-}
+    @Command(name = "release-holds", description = "Reject every undecided hold on a participant's accounts.")
+    int releaseHolds(@Mixin ApiInvocation api, @Parameters(paramLabel = "NAME") String name) throws IOException {
+        return api.runOperation(
+                client -> client.releaseHolds(name), result -> "Released holds: " + result.released(), _ -> true);
+    }
 
-@Command(name = "list", description = "List the participants and their token ids.")
+    @Command(name = "list", description = "List the participants and their token ids.")
     int listParticipants(@Mixin ApiInvocation api) throws IOException {
         return api.runOperation(SagaledgerClient::listParticipants, ParticipantCommand::formatSummaries, _ -> true);
     }
@@ -86,15 +98,21 @@ return api.runOperation(client -> client.releaseHolds(name), result -> "Released
 
     private static String formatSummaries(List<Participant.Summary> summaries) {
         Table table = new Table("NAME", "APPROVAL URL", "TOKEN IDS", "QUOTAS");
-        summaries.forEach(summary -> table.addRow(summary.name(), summary.approvalUrl(), summary.tokenIds(), formatQuotas(summary.quotas())));
+        summaries.forEach(summary -> table.addRow(
+                summary.name(), summary.approvalUrl(), summary.tokenIds(), formatQuotas(summary.quotas())));
         return table.formatRows();
     }
 
     private static String formatQuotas(Participant.@Nullable Quotas quotas) {
-return quotas == null ? "none" : "accounts=%s open_sagas=%s".formatted(Objects.toString(quotas.accounts(), "unlimited"), Objects.toString(quotas.openSagas(), "unlimited"));
-}
+        return quotas == null
+                ? "none"
+                : "accounts=%s open_sagas=%s"
+                        .formatted(
+                                Objects.toString(quotas.accounts(), "unlimited"),
+                                Objects.toString(quotas.openSagas(), "unlimited"));
+    }
 
-private static String formatToken(Participant.Token token) {
+    private static String formatToken(Participant.Token token) {
         Table table = new Table("ID", "TOKEN");
         table.addRow(token.id(), token.token());
         return table.formatRows();

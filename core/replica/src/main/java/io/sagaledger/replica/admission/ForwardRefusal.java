@@ -9,8 +9,8 @@ public enum ForwardRefusal implements Coded {
     /** The receiver cannot append in the write's epoch now. The origin forwards the write again. */
     UNAVAILABLE(1),
     OVERLOADED(2),
-/** The shard to which the write would send a message commits nothing. */
-DESTINATION_BLOCKED(3);
+    /** The shard to which the write would send a message commits nothing. */
+    DESTINATION_BLOCKED(3);
 
     private static final CodeTable<ForwardRefusal> CODES = CodeTable.of(ForwardRefusal.class);
 

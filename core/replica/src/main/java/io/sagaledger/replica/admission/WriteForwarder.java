@@ -30,9 +30,10 @@ public final class WriteForwarder {
     static final Reply OVERLOADED =
             Reply.createRefusal(Refusal.Kind.OVERLOADED, "The shard is at its capacity. The request had no effect.");
 
-    private static final Reply DESTINATION_BLOCKED = Reply.createRefusal(Refusal.Kind.NO_QUORUM, "Another shard that the request needs cannot commit. The request had no effect.");
+    private static final Reply DESTINATION_BLOCKED = Reply.createRefusal(
+            Refusal.Kind.NO_QUORUM, "Another shard that the request needs cannot commit. The request had no effect.");
 
-private final HostContext context;
+    private final HostContext context;
     private final ReplicaView replica;
     private final Supplier<ReplicatedStateMachine> machine;
     private final ResultResolver results;
@@ -134,7 +135,7 @@ private final HostContext context;
             switch (refusal) {
                 case OVERLOADED -> pending.callback.accept(OVERLOADED);
                 case DESTINATION_BLOCKED -> pending.callback.accept(DESTINATION_BLOCKED);
-case UNAVAILABLE -> unsentWrites.add(pending);
+                case UNAVAILABLE -> unsentWrites.add(pending);
             }
         }
     }

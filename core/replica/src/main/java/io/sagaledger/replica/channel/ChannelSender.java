@@ -19,9 +19,9 @@ import java.util.function.Supplier;
 public final class ChannelSender {
     private static final long PROBE_TIMEOUT_NANOS = 700_000_000;
     /** So many probe timeouts exceed two takeovers in a row. */
-private static final int BLOCKED_STALL_COUNT = 6;
+    private static final int BLOCKED_STALL_COUNT = 6;
 
-private static final int MAX_RESENT_MESSAGES = 16_384;
+    private static final int MAX_RESENT_MESSAGES = 16_384;
 
     private final HostContext context;
     private final ReplicaView replica;
@@ -77,12 +77,13 @@ private static final int MAX_RESENT_MESSAGES = 16_384;
     }
 
     /** Returns whether {@code destination} has left a message unconfirmed for longer than a change of its owner explains. */
-public boolean isBlocked(int destination) {
-StallTimer timer = stallTimers[destination];
-return timer.getStallCount() >= BLOCKED_STALL_COUNT && getConfirmedSequence(destination) < timer.getAwaitedSequence();
-}
+    public boolean isBlocked(int destination) {
+        StallTimer timer = stallTimers[destination];
+        return timer.getStallCount() >= BLOCKED_STALL_COUNT
+                && getConfirmedSequence(destination) < timer.getAwaitedSequence();
+    }
 
-public void onPosition(int node, int destination, long appliedSequence, long receivedSequence) {
+    public void onPosition(int node, int destination, long appliedSequence, long receivedSequence) {
         reportedSequences[destination] = Math.max(reportedSequences[destination], appliedSequence);
         MessageQueue outbox = getOutboxes().loadQueue(destination);
         // A replica that is behind the trimmed sequence gets those messages from its own log.

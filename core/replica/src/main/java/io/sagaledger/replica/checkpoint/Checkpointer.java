@@ -72,7 +72,11 @@ public final class Checkpointer {
     private boolean isDue() {
         // Waiting for as many log bytes as the last checkpoint had bounds the write amplification.
         long preferredLogBytes = Math.max(context.getConfig().checkpointLogBytes(), checkpointBytes);
-boolean logFull = logBytes >= staggerFactor * Math.min(preferredLogBytes, context.getEnvironment().getCapacity().getMaxLogBytes());
+        boolean logFull = logBytes
+                >= staggerFactor
+                        * Math.min(
+                                preferredLogBytes,
+                                context.getEnvironment().getCapacity().getMaxLogBytes());
         long intervalNanos = MIN_IDLE_INTERVAL_NANOS + checkpointBytes * IDLE_INTERVAL_NANOS_PER_BYTE;
         boolean logOld = logBytes > 0 && context.getNowNanos() - firstEntryNanos >= staggerFactor * intervalNanos;
         return !replica.isInstallingSnapshot() && (logFull || logOld || store.isCheckpointDamaged());

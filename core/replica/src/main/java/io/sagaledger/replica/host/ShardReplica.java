@@ -1,7 +1,5 @@
 package io.sagaledger.replica.host;
 
-import io.sagaledger.replica.ownership.CapacityExchange;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.GroupStatus;
@@ -36,6 +34,7 @@ import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.MachineSettings;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import io.sagaledger.replica.machine.Sharding;
+import io.sagaledger.replica.ownership.CapacityExchange;
 import io.sagaledger.replica.ownership.OwnerPorts;
 import io.sagaledger.replica.ownership.Ownership;
 import io.sagaledger.replica.reconciliation.ChannelInspector;
@@ -74,7 +73,7 @@ final class ShardReplica implements ReplicaView {
     private final CallExecutor calls;
     private final Ownership ownership;
     private final CapacityExchange capacity;
-private final BackupSource backupSource;
+    private final BackupSource backupSource;
     private final ChannelSender sender;
     private final ChannelReceiver receiver;
     private final ReconciliationDriver reconciliation;
@@ -126,7 +125,7 @@ private final BackupSource backupSource;
         ownership = new Ownership(
                 context, new OwnerPorts(this, this::getState, store, sender, receiver, writes::sendRefusal), endpoints);
         capacity = new CapacityExchange(context, this, this::getMachine, ownership::tryAddWrite);
-checkpointer = new Checkpointer(context, this, this::getState, store);
+        checkpointer = new Checkpointer(context, this, this::getState, store);
         hashes = new StateHashComparator(context, shard);
         servingPolicy = new ServingPolicy(context);
         ShardState restored = store.loadCheckpoint(this::restoreState);
@@ -243,7 +242,7 @@ checkpointer = new Checkpointer(context, this, this::getState, store);
             case STATE_HASH ->
                 hashes.recordHash(NodeIds.getSite(link.getNode()), message.readVarLong(), message.readLong());
             case CAPACITY -> capacity.onReport(NodeIds.getSite(link.getNode()), message);
-case CHANNEL_MESSAGE -> receiver.onMessage(link, message);
+            case CHANNEL_MESSAGE -> receiver.onMessage(link, message);
             case RELAYED_MESSAGE -> receiver.onRelayedMessage(link, ChannelMessage.readFrom(message));
             case CHANNEL_PROBE -> receiver.onProbe(link, message.readVarInt());
             case CHANNEL_POSITION ->
@@ -307,7 +306,7 @@ case CHANNEL_MESSAGE -> receiver.onMessage(link, message);
     void close() {
         closed = true;
         checkpointer.close();
-capacity.close();
+        capacity.close();
         ownership.removeOwner();
         stopServing();
         results.interruptAll();
@@ -392,7 +391,7 @@ capacity.close();
             sender.onTick();
         }
         receiver.onTick();
-capacity.onTick();
+        capacity.onTick();
         reconciliation.onTick();
         ownership.onTick();
     }

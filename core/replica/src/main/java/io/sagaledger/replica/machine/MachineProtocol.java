@@ -25,8 +25,8 @@ public interface MachineProtocol {
 
     MachineResponse createProblem(Refusal refusal);
 
-/** Returns the write with which the owner of {@code shard} sets its capacity. */
-MachineRequest createCapacityWrite(int shard, ShardCapacity capacity);
+    /** Returns the write with which the owner of {@code shard} sets its capacity. */
+    MachineRequest createCapacityWrite(int shard, ShardCapacity capacity);
 
     /** Returns whether {@code response} rejects the caller's token, which a stale replica may not know yet. */
     boolean isUnauthorized(MachineResponse response);

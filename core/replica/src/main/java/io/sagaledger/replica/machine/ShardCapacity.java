@@ -14,7 +14,8 @@ public record ShardCapacity(long heapBytes, long reservedHeapBytes, long diskByt
     /** Far above any machine, and far below an overflow. */
     public static final long UNLIMITED_BYTES = 1L << 50;
 
-    public static final ShardCapacity UNLIMITED = new ShardCapacity(UNLIMITED_BYTES, 0, UNLIMITED_BYTES, UNLIMITED_BYTES);
+    public static final ShardCapacity UNLIMITED =
+            new ShardCapacity(UNLIMITED_BYTES, 0, UNLIMITED_BYTES, UNLIMITED_BYTES);
 
     /** A change of less than this fraction of the remaining room is not worth a message or a log entry. */
     private static final int TOLERANCE_DIVISOR = 8;
@@ -46,6 +47,7 @@ public record ShardCapacity(long heapBytes, long reservedHeapBytes, long diskByt
     }
 
     public static ShardCapacity readFrom(ByteReader reader) {
-        return new ShardCapacity(reader.readVarLong(), reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
+        return new ShardCapacity(
+                reader.readVarLong(), reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
     }
 }

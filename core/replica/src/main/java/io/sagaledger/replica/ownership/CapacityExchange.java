@@ -1,20 +1,20 @@
 package io.sagaledger.replica.ownership;
 
 import io.sagaledger.codec.ByteReader;
-import java.util.HashMap;
-import io.sagaledger.replica.worker.HostContext;
-import io.sagaledger.replica.machine.MachineRequest;
-import java.util.Map;
-import io.sagaledger.replica.worker.MessageType;
-import io.sagaledger.replica.NodeCapacity;
 import io.sagaledger.consensus.NodeIds;
-import org.jspecify.annotations.Nullable;
-import io.sagaledger.replica.worker.PeerLink;
-import java.util.function.Predicate;
-import io.sagaledger.replica.worker.ReplicaView;
+import io.sagaledger.replica.NodeCapacity;
+import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import io.sagaledger.replica.machine.ShardCapacity;
+import io.sagaledger.replica.worker.HostContext;
+import io.sagaledger.replica.worker.MessageType;
+import io.sagaledger.replica.worker.PeerLink;
+import io.sagaledger.replica.worker.ReplicaView;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reports a replica's capacity to the shard's owner, and tells the owner when to log the least of all replicas' capacities. */
 public final class CapacityExchange {
@@ -44,7 +44,10 @@ public final class CapacityExchange {
 
     /** {@code owner} logs a write, and returns false if this replica cannot. */
     public CapacityExchange(
-            HostContext context, ReplicaView replica, Supplier<ReplicatedStateMachine> machine, Predicate<MachineRequest> owner) {
+            HostContext context,
+            ReplicaView replica,
+            Supplier<ReplicatedStateMachine> machine,
+            Predicate<MachineRequest> owner) {
         this.context = context;
         this.replica = replica;
         this.machine = machine;
@@ -71,7 +74,8 @@ public final class CapacityExchange {
         node.recordUsage(replica.getShard(), tableBytes, machine.get().getInFlightCount());
         // The tables of a replica that is catching up are smaller than the shard's, and so would be its capacity.
         if (replica.isServing()) {
-            publishCapacity(node.computeCapacity(replica.getShard(), context.getConfig().maxInFlightCount()), tableBytes);
+            publishCapacity(
+                    node.computeCapacity(replica.getShard(), context.getConfig().maxInFlightCount()), tableBytes);
         }
     }
 
@@ -92,8 +96,10 @@ public final class CapacityExchange {
             return;
         }
         reportsBySite.values().removeIf(report -> nowNanos - report.timeNanos() > REPORT_LIFETIME_NANOS);
-        ShardCapacity least = reportsBySite.values().stream().map(Report::capacity).reduce(local, ShardCapacity::intersect);
-        boolean informed = reportsBySite.size() == NodeIds.SITE_COUNT - 1 || nowNanos - termStartNanos > FIRST_REPORT_TIMEOUT_NANOS;
+        ShardCapacity least =
+                reportsBySite.values().stream().map(Report::capacity).reduce(local, ShardCapacity::intersect);
+        boolean informed = reportsBySite.size() == NodeIds.SITE_COUNT - 1
+                || nowNanos - termStartNanos > FIRST_REPORT_TIMEOUT_NANOS;
         if (informed
                 && (published == null || !least.isCloseTo(published.capacity(), tableBytes))
                 && owner.test(context.getProtocol().createCapacityWrite(replica.getShard(), least))) {

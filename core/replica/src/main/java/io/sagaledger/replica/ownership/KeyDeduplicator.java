@@ -1,8 +1,5 @@
 package io.sagaledger.replica.ownership;
 
-import io.sagaledger.replica.machine.MachineRequest;
-import org.jspecify.annotations.Nullable;
-
 import com.carrotsearch.hppc.LongArrayDeque;
 import com.carrotsearch.hppc.LongHashSet;
 import io.sagaledger.consensus.NodeIds;
@@ -10,8 +7,10 @@ import io.sagaledger.replica.admission.ForwardRefusal;
 import io.sagaledger.replica.admission.ForwardedWrite;
 import io.sagaledger.replica.log.EntryBuilder;
 import io.sagaledger.replica.machine.KeyUsage;
+import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a used idempotency key out of the log, so that followers never probe the key index. A key is reserved here from its
@@ -20,7 +19,7 @@ import java.util.function.LongPredicate;
 final class KeyDeduplicator {
     private static final long MAX_CHANNEL_BACKLOG = 1 << 16;
 
-private final OwnerPorts ports;
+    private final OwnerPorts ports;
     private final EntryBuilder entry;
     private final LongPredicate historyFilter;
     private final LongHashSet reservedHashes = new LongHashSet();
@@ -58,17 +57,29 @@ private final OwnerPorts ports;
 
     private void onKeyChecked(ForwardedWrite forwarded, long keyHash, boolean used) {
         ForwardRefusal refusal = used ? null : checkDestination(forwarded.write());
-if (!used && refusal == null) { appendWrite(forwarded, keyHash); return; }
-reservedHashes.remove(keyHash);
-if (refusal == null) { appendRetry(forwarded); } else { ports.refuseWrite(forwarded, refusal); } }
+        if (!used && refusal == null) {
+            appendWrite(forwarded, keyHash);
+            return;
+        }
+        reservedHashes.remove(keyHash);
+        if (refusal == null) {
+            appendRetry(forwarded);
+        } else {
+            ports.refuseWrite(forwarded, refusal);
+        }
+    }
 
-/** A destination that cannot keep up refuses only the new writes that need it, and does so before they hold anything. */
-private @Nullable ForwardRefusal checkDestination(MachineRequest write) {
-int destination = ports.getMachine().getDestinationShard(write);
-if (destination < 0) { return null; }
-if (ports.sender().isBlocked(destination)) { return ForwardRefusal.DESTINATION_BLOCKED; }
-return ports.sender().getBacklog(destination) < MAX_CHANNEL_BACKLOG ? null : ForwardRefusal.OVERLOADED;
-}
+    /** A destination that cannot keep up refuses only the new writes that need it, and does so before they hold anything. */
+    private @Nullable ForwardRefusal checkDestination(MachineRequest write) {
+        int destination = ports.getMachine().getDestinationShard(write);
+        if (destination < 0) {
+            return null;
+        }
+        if (ports.sender().isBlocked(destination)) {
+            return ForwardRefusal.DESTINATION_BLOCKED;
+        }
+        return ports.sender().getBacklog(destination) < MAX_CHANNEL_BACKLOG ? null : ForwardRefusal.OVERLOADED;
+    }
 
     private void appendWrite(ForwardedWrite forwarded, long keyHash) {
         hashesInLogOrder.addLast(keyHash);

@@ -31,7 +31,6 @@ final class Owner implements CallOwner {
     /** New work is refused above this volume of proposed and unapplied entries; decisions at twice this. */
     private static final long MAX_UNAPPLIED_BYTES = 8 << 20;
 
-    
     private static final int MAX_TIMERS_PER_TICK = 1024;
     private static final long MAX_TIMER_DELAY_NANOS = 4_000_000_000L;
 
@@ -111,7 +110,8 @@ final class Owner implements CallOwner {
         if (write.getWorkClass() == WorkClass.DECISION) {
             return unappliedBytes < 2 * MAX_UNAPPLIED_BYTES;
         }
-        return unappliedBytes < MAX_UNAPPLIED_BYTES && !ports.store().isBacklogged(); }
+        return unappliedBytes < MAX_UNAPPLIED_BYTES && !ports.store().isBacklogged();
+    }
 
     /** Returns false if the next entry is full. */
     boolean tryAddMessage(ChannelMessage message) {

@@ -43,9 +43,14 @@ public final class Ownership {
     }
 
     /** Returns false if this replica does not own its shard. */
-public boolean tryAddWrite(MachineRequest write) { if (owner != null) { owner.addInternalWrite(write); } return owner != null; }
+    public boolean tryAddWrite(MachineRequest write) {
+        if (owner != null) {
+            owner.addInternalWrite(write);
+        }
+        return owner != null;
+    }
 
-public void addCut(long cutNumber) {
+    public void addCut(long cutNumber) {
         if (owner != null) {
             owner.addCut(cutNumber);
         }

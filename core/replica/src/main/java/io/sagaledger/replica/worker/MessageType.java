@@ -29,8 +29,8 @@ public enum MessageType implements Coded {
     RELAYED_MESSAGE(14),
     /** Asks the owner to log that a peer shard has started a generation. */
     PROPOSE_SUSPENSION(20),
-/** From a follower to its leader: how far the follower's state may grow. */
-CAPACITY(21);
+    /** From a follower to its leader: how far the follower's state may grow. */
+    CAPACITY(21);
 
     private static final CodeTable<MessageType> CODES = CodeTable.of(MessageType.class);
 

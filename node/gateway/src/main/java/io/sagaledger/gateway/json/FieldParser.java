@@ -1,7 +1,5 @@
 package io.sagaledger.gateway.json;
 
-import org.jspecify.annotations.Nullable;
-
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -13,6 +11,7 @@ import io.sagaledger.model.api.Field;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Parses one JSON object, a request body or a batch line, into {@link Fields}. All objects of an event loop are fed to
@@ -21,7 +20,6 @@ import java.util.Arrays;
 public final class FieldParser {
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
     private static final byte[] NULL_LITERAL = {'n', 'u', 'l', 'l'};
-    
 
     private final JsonFactory factory = new JsonFactory();
     private JsonParser parser = createParser();

@@ -1,9 +1,8 @@
 package io.sagaledger.gateway.json;
 
-import io.sagaledger.model.Quotas;
-
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.sagaledger.model.Losses;
+import io.sagaledger.model.Quotas;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Retention;
 import io.sagaledger.model.Settings;
@@ -24,8 +23,12 @@ public final class OperatorJson {
         switch (view) {
             case Response.Audit audit -> writeAudit(json, audit);
             case Response.AccruedFees fees -> writeAccruedFees(json, fees);
-            case Response.ReleasedHolds released -> { json.writeStartObject(); json.writeNumberField("released", released.count()); json.writeEndObject(); }
-case View.Participant(Settings.Participant participant) -> writeParticipant(json, participant);
+            case Response.ReleasedHolds released -> {
+                json.writeStartObject();
+                json.writeNumberField("released", released.count());
+                json.writeEndObject();
+            }
+            case View.Participant(Settings.Participant participant) -> writeParticipant(json, participant);
             case View.Participants(Settings settings) -> writeParticipants(json, settings);
             case View.Token(int id, String secret) -> writeToken(json, id, secret);
             case View.Revocation revocation -> writeRevocation(json, revocation);
@@ -84,7 +87,8 @@ case View.Participant(Settings.Participant participant) -> writeParticipant(json
     private static void writeParticipant(JsonGenerator json, Settings.Participant participant) throws IOException {
         json.writeStartObject();
         json.writeStringField("name", participant.name());
-        json.writeStringField("approval_url", participant.approvalUrl()); writeQuotas(json, participant.quotas());
+        json.writeStringField("approval_url", participant.approvalUrl());
+        writeQuotas(json, participant.quotas());
         json.writeStringField("signing_secret", participant.signingSecret());
         json.writeEndObject();
     }
@@ -99,7 +103,8 @@ case View.Participant(Settings.Participant participant) -> writeParticipant(json
         for (Settings.Participant participant : settings.participants().values()) {
             json.writeStartObject();
             json.writeStringField("name", participant.name());
-            json.writeStringField("approval_url", participant.approvalUrl()); writeQuotas(json, participant.quotas());
+            json.writeStringField("approval_url", participant.approvalUrl());
+            writeQuotas(json, participant.quotas());
             writeTokenIds(json, "token_ids", tokens.getOrDefault(participant.id(), List.of()));
             json.writeEndObject();
         }
@@ -108,14 +113,20 @@ case View.Participant(Settings.Participant participant) -> writeParticipant(json
     }
 
     private static void writeQuotas(JsonGenerator json, Quotas quotas) throws IOException {
-if (quotas.equals(Quotas.NONE)) { return; }
-json.writeObjectFieldStart("quotas");
-if (quotas.accounts() != Quotas.UNLIMITED) { json.writeNumberField("accounts", quotas.accounts()); }
-if (quotas.openSagas() != Quotas.UNLIMITED) { json.writeNumberField("open_sagas", quotas.openSagas()); }
-json.writeEndObject();
-}
+        if (quotas.equals(Quotas.NONE)) {
+            return;
+        }
+        json.writeObjectFieldStart("quotas");
+        if (quotas.accounts() != Quotas.UNLIMITED) {
+            json.writeNumberField("accounts", quotas.accounts());
+        }
+        if (quotas.openSagas() != Quotas.UNLIMITED) {
+            json.writeNumberField("open_sagas", quotas.openSagas());
+        }
+        json.writeEndObject();
+    }
 
-private static void writeToken(JsonGenerator json, int tokenId, String token) throws IOException {
+    private static void writeToken(JsonGenerator json, int tokenId, String token) throws IOException {
         json.writeStartObject();
         json.writeNumberField("id", tokenId);
         json.writeStringField("token", token);

@@ -1,12 +1,11 @@
 package io.sagaledger.server.adapter;
 
-import io.sagaledger.replica.NodeCapacity;
-
 import io.sagaledger.consensus.ConsensusCommands;
 import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.engine.runtime.PaymentEnvironment;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.replica.NodeCapacity;
 import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.server.approval.ApprovalPoster;
 import io.sagaledger.server.thread.Mailbox;
@@ -21,7 +20,9 @@ public record WorkerEnvironment(Mailbox<ShardHost> mailbox, Outputs outputs) imp
     /** The destinations that all workers of {@code node} share. */
     public record Outputs(
             int node,
-            ConsensusCommands consensus, NodeCapacity capacity, PeerTransport transport,
+            ConsensusCommands consensus,
+            NodeCapacity capacity,
+            PeerTransport transport,
             FrameReceiver localReceiver,
             ApprovalPoster approvals,
             Consumer<Settings> onSettings) {}
@@ -37,9 +38,12 @@ public record WorkerEnvironment(Mailbox<ShardHost> mailbox, Outputs outputs) imp
     }
 
     @Override
-public NodeCapacity getCapacity() { return outputs.capacity(); }
+    public NodeCapacity getCapacity() {
+        return outputs.capacity();
+    }
 
-@Override public void sendFrame(int node, int worker, byte[] frame) {
+    @Override
+    public void sendFrame(int node, int worker, byte[] frame) {
         if (node == outputs.node()) {
             outputs.localReceiver().onFrame(node, Lane.SHARD, worker, frame);
         } else {

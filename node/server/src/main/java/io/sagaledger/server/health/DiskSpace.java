@@ -1,8 +1,8 @@
 package io.sagaledger.server.health;
 
+import io.sagaledger.replica.machine.ShardCapacity;
 import java.io.File;
 import java.nio.file.Path;
-import io.sagaledger.replica.machine.ShardCapacity;
 
 /** How much more history fits on the data directory's volume. A poll refreshes it, so that the workers make no system call. */
 public final class DiskSpace {

@@ -1,7 +1,5 @@
 package io.sagaledger.server.metrics;
 
-import io.sagaledger.replica.NodeCapacity;
-
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
 import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
@@ -13,6 +11,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.prometheus.metrics.model.snapshots.Unit;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.SagaStatistics;
+import io.sagaledger.replica.NodeCapacity;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.server.adapter.FrameDispatcher;
 import io.sagaledger.server.approval.ApprovalPoster;
@@ -165,11 +164,17 @@ public final class NodeMetrics {
     }
 
     public void registerCapacity(NodeCapacity capacity) {
-addGauge("state_bytes", "Estimated heap of the accounts, sagas and refund counters on this node", capacity::getTableBytes);
-addGauge("state_limit_bytes", "The state_bytes at which the shards of this node refuse growth", capacity::getMaxTableBytes);
-}
+        addGauge(
+                "state_bytes",
+                "Estimated heap of the accounts, sagas and refund counters on this node",
+                capacity::getTableBytes);
+        addGauge(
+                "state_limit_bytes",
+                "The state_bytes at which the shards of this node refuse growth",
+                capacity::getMaxTableBytes);
+    }
 
-public void registerVolume(File dataDirectory) {
+    public void registerVolume(File dataDirectory) {
         addGauge("volume_bytes", "Size of the data directory's file system", dataDirectory::getTotalSpace);
         addGauge("volume_free_bytes", "Space that the node can still use there", dataDirectory::getUsableSpace);
     }

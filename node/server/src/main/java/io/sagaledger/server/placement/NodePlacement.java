@@ -22,19 +22,22 @@ public final class NodePlacement implements PlacementEnvironment {
     public static final int GOSSIP_WORKER = Integer.MAX_VALUE;
 
     private final Path dataDirectory;
-private final long replicaHeapBytes;
+    private final long replicaHeapBytes;
     private final NodeThreads threads;
     private final PeerTransport transport;
     private final Membership membership;
     private final Consumer<Throwable> onFatalError;
     private long nextTickNanos = System.nanoTime();
 
-    public NodePlacement(Path dataDirectory, long replicaHeapBytes,
+    public NodePlacement(
+            Path dataDirectory,
+            long replicaHeapBytes,
             NodeThreads threads,
             PeerTransport transport,
             Membership membership,
             Consumer<Throwable> onFatalError) {
-        this.dataDirectory = dataDirectory; this.replicaHeapBytes = replicaHeapBytes;
+        this.dataDirectory = dataDirectory;
+        this.replicaHeapBytes = replicaHeapBytes;
         this.threads = threads;
         this.transport = transport;
         this.membership = membership;
@@ -73,8 +76,7 @@ private final long replicaHeapBytes;
 
     @Override
     public Footprint measureCapacity() {
-        return new Footprint(
-                replicaHeapBytes, dataDirectory.toFile().getUsableSpace());
+        return new Footprint(replicaHeapBytes, dataDirectory.toFile().getUsableSpace());
     }
 
     @Override

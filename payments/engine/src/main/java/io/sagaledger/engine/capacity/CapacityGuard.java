@@ -2,14 +2,14 @@ package io.sagaledger.engine.capacity;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
-import io.sagaledger.model.ErrorCode;
-import io.sagaledger.ledger.Ledger;
 import io.sagaledger.engine.state.MachineState;
-import org.jspecify.annotations.Nullable;
-import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.engine.state.RefundCounters;
+import io.sagaledger.ledger.Ledger;
+import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Response;
+import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ShardCapacity;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses the writes that would grow a shard beyond its {@link ShardCapacity}. A participant may have no more of a resource than remains
@@ -65,14 +65,16 @@ public final class CapacityGuard {
 
     /** Checks a new account of {@code participantId}, or new limits of one. */
     public Response.@Nullable Problem checkAccount(Principal principal, int participantId) {
-        long ownBytes = state.ledger.getAccountCount(participantId) * ACCOUNT_BYTES + state.ledger.getProfileCount(participantId) * PROFILE_BYTES;
+        long ownBytes = state.ledger.getAccountCount(participantId) * ACCOUNT_BYTES
+                + state.ledger.getProfileCount(participantId) * PROFILE_BYTES;
         return hasShare(principal, ownBytes, getFreePermanentBytes()) ? null : createMemoryProblem("accounts");
     }
 
     /** Checks the counter that a transfer's first refund creates. A small room for counters remains even on a full shard. */
     public Response.@Nullable Problem checkRefundCounter(Principal principal, int participantId) {
         UsageCounter counters = state.refunds.getCounts();
-        long freeBytes = Math.max(getFreePermanentBytes(), capacity.reservedHeapBytes() / 2 - counters.getTotal() * REFUND_COUNTER_BYTES);
+        long freeBytes = Math.max(
+                getFreePermanentBytes(), capacity.reservedHeapBytes() / 2 - counters.getTotal() * REFUND_COUNTER_BYTES);
         return hasShare(principal, counters.get(participantId) * REFUND_COUNTER_BYTES, freeBytes)
                 ? null
                 : createMemoryProblem("refunds of the last %d days".formatted(RefundCounters.REFUND_WINDOW_DAYS));
@@ -80,7 +82,10 @@ public final class CapacityGuard {
 
     /** Checks a write that adds history. A participant's share is measured over the last one to two hours. */
     public Response.@Nullable Problem checkHistory(Principal principal, int participantId) {
-        return hasShare(principal, recentHistory.getBytes(participantId, state.context.getTimeMillis()), capacity.diskBytes())
+        return hasShare(
+                        principal,
+                        recentHistory.getBytes(participantId, state.context.getTimeMillis()),
+                        capacity.diskBytes())
                 ? null
                 : createProblem("the free disk space of the fullest node", "history");
     }
@@ -97,7 +102,9 @@ public final class CapacityGuard {
     }
 
     private long getFreePermanentBytes() {
-        return capacity.heapBytes() - getPermanentBytes() - Math.max(getAllocatedSagaBytes(), capacity.reservedHeapBytes());
+        return capacity.heapBytes()
+                - getPermanentBytes()
+                - Math.max(getAllocatedSagaBytes(), capacity.reservedHeapBytes());
     }
 
     private long getPermanentBytes() {
@@ -120,8 +127,8 @@ public final class CapacityGuard {
     private Response.Problem createProblem(String limit, String resource) {
         return new Response.Problem(
                 ErrorCode.CAPACITY_EXCEEDED,
-                "Shard " + state.context.getShard() + " has no room for more " + resource + " of this participant within " + limit
-                        + ". The request had no effect.");
+                "Shard " + state.context.getShard() + " has no room for more " + resource
+                        + " of this participant within " + limit + ". The request had no effect.");
     }
 
     public void writeTo(ByteWriter writer) {

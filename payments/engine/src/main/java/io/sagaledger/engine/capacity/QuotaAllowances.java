@@ -1,20 +1,20 @@
 package io.sagaledger.engine.capacity;
 
-import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.CodeTable;
 import io.sagaledger.codec.Coded;
-import io.sagaledger.model.ErrorCode;
-import java.util.Locale;
-import io.sagaledger.engine.state.MachineState;
-import java.util.Map;
 import io.sagaledger.engine.message.Message;
-import org.jspecify.annotations.Nullable;
+import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Quotas;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.replica.machine.ApplyResult;
+import java.util.Locale;
+import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far this account shard may raise a participant's usage without asking the control shard's {@link QuotaPools}. The allowances of
@@ -59,7 +59,12 @@ public final class QuotaAllowances {
         }
 
         static Allowance readFrom(ByteReader reader) {
-            return new Allowance(QuotaId.readFrom(reader), reader.readVarLong(), reader.readCode(Phase.CODES), reader.readVarLong(), reader.readVarLong());
+            return new Allowance(
+                    QuotaId.readFrom(reader),
+                    reader.readVarLong(),
+                    reader.readCode(Phase.CODES),
+                    reader.readVarLong(),
+                    reader.readVarLong());
         }
     }
 
@@ -88,7 +93,10 @@ public final class QuotaAllowances {
             return new ApplyResult.Ready(new Response.Problem(
                     ErrorCode.QUOTA_EXCEEDED,
                     "participant=%s has reached quotas.%s=%d. The request had no effect."
-                            .formatted(participant.name(), resource.name().toLowerCase(Locale.ROOT), resource.getLimit(participant.quotas()))));
+                            .formatted(
+                                    participant.name(),
+                                    resource.name().toLowerCase(Locale.ROOT),
+                                    resource.getLimit(participant.quotas()))));
         }
         if (!isInPhase(allowance, Phase.REQUESTED, REQUEST_TIMEOUT_MILLIS)) {
             enterPhase(allowance.id(), allowance.maxUsage(), Phase.REQUESTED);
@@ -105,8 +113,11 @@ public final class QuotaAllowances {
     public void applyRecall(Message.QuotaRecall recall) {
         Allowance allowance = getAllowance(recall.id());
         long usage = getUsage(recall.id());
-        long keptUsage = isInPhase(allowance, Phase.GRANTED, ANSWER_LIFETIME_MILLIS) ? Math.min(allowance.maxUsage(), usage + 1) : 0;
-        storeAllowance(new Allowance(recall.id(), keptUsage, allowance.phase(), allowance.sinceMillis(), allowance.deniedUsage()));
+        long keptUsage = isInPhase(allowance, Phase.GRANTED, ANSWER_LIFETIME_MILLIS)
+                ? Math.min(allowance.maxUsage(), usage + 1)
+                : 0;
+        storeAllowance(new Allowance(
+                recall.id(), keptUsage, allowance.phase(), allowance.sinceMillis(), allowance.deniedUsage()));
         sendToPool(new Message.QuotaReturn(recall.id(), recall.round(), Math.max(usage, keptUsage)));
     }
 
@@ -143,6 +154,7 @@ public final class QuotaAllowances {
     }
 
     public void restore(ByteReader reader) {
-        reader.readList(Allowance::readFrom).forEach(allowance -> allowancesByKey.put(allowance.id().getKey(), allowance));
+        reader.readList(Allowance::readFrom)
+                .forEach(allowance -> allowancesByKey.put(allowance.id().getKey(), allowance));
     }
 }

@@ -1,18 +1,18 @@
 package io.sagaledger.engine.capacity;
 
-import java.util.Arrays;
-import java.util.BitSet;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.state.MachineContext;
 import io.sagaledger.engine.state.MachineState;
-import java.util.Map;
-import io.sagaledger.engine.message.Message;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.sagaledger.model.Quotas;
 import io.sagaledger.model.Settings;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The control shard's record of the {@link QuotaAllowances} of each quota. When they reach the quota, or are unknown, it recalls all of
@@ -39,8 +39,8 @@ public final class QuotaPools {
 
         long recallMillis;
 
-/** Identifies the latest recall; 0 before the first. */
-long recallCount;
+        /** Identifies the latest recall; 0 before the first. */
+        long recallCount;
 
         Pool(QuotaId id, long[] maxUsages) {
             this.id = id;
@@ -81,7 +81,9 @@ long recallCount;
         if (!recalling && pool.recallCount > 0) {
             grantWaitingShards(pool);
         }
-        if (recalling ? context.getTimeMillis() > pool.recallMillis + RECALL_TIMEOUT_MILLIS : !pool.waitingShards.isEmpty()) {
+        if (recalling
+                ? context.getTimeMillis() > pool.recallMillis + RECALL_TIMEOUT_MILLIS
+                : !pool.waitingShards.isEmpty()) {
             pool.recallMillis = context.getTimeMillis();
             pool.recalledShards.set(0, pool.maxUsages.length);
             context.broadcastMessage(new Message.QuotaRecall(pool.id, ++pool.recallCount));
@@ -97,7 +99,8 @@ long recallCount;
         pool.recalledShards.clear(sourceShard);
         if (pool.recalledShards.isEmpty()) {
             grantWaitingShards(pool);
-            pool.waitingShards.stream().forEach(shard -> context.sendMessage(shard, new Message.QuotaGrant(pool.id, 0)));
+            pool.waitingShards.stream()
+                    .forEach(shard -> context.sendMessage(shard, new Message.QuotaGrant(pool.id, 0)));
             pool.waitingShards.clear();
         }
     }
@@ -110,15 +113,22 @@ long recallCount;
         }
         return poolsByKey.compute(
                 id.getKey(),
-                (_, pool) -> pool != null && pool.id.equals(id) ? pool : new Pool(id, new long[context.getSharding().shardCount()]));
+                (_, pool) -> pool != null && pool.id.equals(id)
+                        ? pool
+                        : new Pool(id, new long[context.getSharding().shardCount()]));
     }
 
     private void grantWaitingShards(Pool pool) {
-        Quotas quotas = Objects.requireNonNull(state.settings.findParticipantWithQuotas(pool.id.participantId())).quotas();
-        long freeCount = pool.id.resource().getLimit(quotas) - Arrays.stream(pool.maxUsages).sum();
-        for (int shard = pool.waitingShards.nextSetBit(0); shard >= 0 && freeCount > 0; shard = pool.waitingShards.nextSetBit(shard + 1)) {
+        Quotas quotas = Objects.requireNonNull(state.settings.findParticipantWithQuotas(pool.id.participantId()))
+                .quotas();
+        long freeCount = pool.id.resource().getLimit(quotas)
+                - Arrays.stream(pool.maxUsages).sum();
+        for (int shard = pool.waitingShards.nextSetBit(0);
+                shard >= 0 && freeCount > 0;
+                shard = pool.waitingShards.nextSetBit(shard + 1)) {
             // A shard that keeps asking doubles its allowance, so one that has all of the usage needs few round trips.
-            long grantedCount = Math.max(1, Math.clamp(pool.maxUsages[shard], freeCount / 2 / pool.maxUsages.length, freeCount / 2));
+            long grantedCount = Math.max(
+                    1, Math.clamp(pool.maxUsages[shard], freeCount / 2 / pool.maxUsages.length, freeCount / 2));
             freeCount -= grantedCount;
             pool.maxUsages[shard] += grantedCount;
             pool.waitingShards.clear(shard);

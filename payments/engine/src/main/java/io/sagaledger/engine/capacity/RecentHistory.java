@@ -1,9 +1,9 @@
 package io.sagaledger.engine.capacity;
 
-import java.util.Arrays;
+import com.carrotsearch.hppc.IntLongHashMap;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
-import com.carrotsearch.hppc.IntLongHashMap;
+import java.util.Arrays;
 
 /** The history that each participant has added in the present and the previous hour of log time. */
 final class RecentHistory {

@@ -1,7 +1,6 @@
 package io.sagaledger.engine.handler;
 
 import io.sagaledger.engine.capacity.QuotaId;
-
 import io.sagaledger.engine.history.EntryQuery;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.issuance.IssuanceClaim;
@@ -73,9 +72,13 @@ final class AccountOperations {
             return new ApplyResult.Ready(handleRepeatedCreation(existing, ownerId, request));
         }
         problem = state.capacity.checkAccount(principal, ownerId);
-ApplyResult refusal = problem == null ? state.quotaAllowances.checkQuota(ownerId, QuotaId.Resource.ACCOUNTS) : new ApplyResult.Ready(problem);
-if (refusal != null) { return refusal; }
-return switch (state.allowance.consumeAllowance(
+        ApplyResult refusal = problem == null
+                ? state.quotaAllowances.checkQuota(ownerId, QuotaId.Resource.ACCOUNTS)
+                : new ApplyResult.Ready(problem);
+        if (refusal != null) {
+            return refusal;
+        }
+        return switch (state.allowance.consumeAllowance(
                 new IssuanceClaim(request.currency(), request.openingBalance(), request.account()))) {
             case GRANTED -> new ApplyResult.Ready(openAccount(principal, ownerId, request));
             case PENDING -> new ApplyResult.Resubmit(true);
@@ -129,7 +132,9 @@ return switch (state.allowance.consumeAllowance(
         Principal principal = caller.principal();
         Account account = ledger.getAccount(request.account());
         Response.Problem problem = authorizeUpdate(principal, account, request);
-if (problem == null && request.limits() != null && !principal.isOperator()) { problem = state.capacity.checkAccount(principal, account.getParticipantId()); }
+        if (problem == null && request.limits() != null && !principal.isOperator()) {
+            problem = state.capacity.checkAccount(principal, account.getParticipantId());
+        }
         if (problem != null) {
             return new ApplyResult.Ready(problem);
         }

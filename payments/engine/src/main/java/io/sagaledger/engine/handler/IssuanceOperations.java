@@ -1,7 +1,5 @@
 package io.sagaledger.engine.handler;
 
-import io.sagaledger.model.Response;
-
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.history.SagaDetails;
 import io.sagaledger.engine.history.TransferRecord;
@@ -12,6 +10,7 @@ import io.sagaledger.ledger.Account;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
@@ -34,8 +33,10 @@ final class IssuanceOperations {
 
     ApplyResult applyDeposit(Caller caller, Deposit request) {
         Account account = state.ledger.getAccount(request.account());
-Response.Problem problem = state.capacity.checkHistory(caller.principal(), account.getParticipantId());
-if (problem != null) { return new ApplyResult.Ready(problem); }
+        Response.Problem problem = state.capacity.checkHistory(caller.principal(), account.getParticipantId());
+        if (problem != null) {
+            return new ApplyResult.Ready(problem);
+        }
         Reason refusal = account.checkCredit(account.getCurrency());
         if (refusal == null) {
             long keyHash = state.context.hashKey(request.account(), keys.getStoredKey(request));
@@ -58,8 +59,10 @@ if (problem != null) { return new ApplyResult.Ready(problem); }
 
     ApplyResult applyWithdrawal(Caller caller, Withdraw request) {
         Account account = state.ledger.getAccount(request.account());
-Response.Problem problem = state.capacity.checkHistory(caller.principal(), account.getParticipantId());
-if (problem != null) { return new ApplyResult.Ready(problem); }
+        Response.Problem problem = state.capacity.checkHistory(caller.principal(), account.getParticipantId());
+        if (problem != null) {
+            return new ApplyResult.Ready(problem);
+        }
         Reason refusal = account.checkDebit(request.amount(), false);
         TransferRecord withdrawal = createRecord(request, TransferKind.WITHDRAWAL, account, request.amount());
         withdrawal.payer = account.getId();

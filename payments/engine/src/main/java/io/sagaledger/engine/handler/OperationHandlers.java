@@ -1,8 +1,5 @@
 package io.sagaledger.engine.handler;
 
-import io.sagaledger.model.operation.transfer.ReleaseHolds;
-import io.sagaledger.model.operation.cluster.SetCapacity;
-
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.saga.SagaEngine;
@@ -20,6 +17,7 @@ import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.account.Withdraw;
 import io.sagaledger.model.operation.cluster.GetAudit;
+import io.sagaledger.model.operation.cluster.SetCapacity;
 import io.sagaledger.model.operation.fee.GetAccruedFees;
 import io.sagaledger.model.operation.fee.SweepFees;
 import io.sagaledger.model.operation.settings.GetRetention;
@@ -35,6 +33,7 @@ import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.model.operation.transfer.ListHolds;
 import io.sagaledger.model.operation.transfer.RecordCancelDelivered;
 import io.sagaledger.model.operation.transfer.RejectHold;
+import io.sagaledger.model.operation.transfer.ReleaseHolds;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Principal;
@@ -71,7 +70,7 @@ public final class OperationHandlers {
         addHandler(AcceptHold.SPEC, decisions::acceptHold);
         addHandler(RejectHold.SPEC, decisions::rejectHold);
         addHandler(ReleaseHolds.SPEC, decisions::releaseHolds);
-addHandler(SubmitVerdict.SPEC, decisions::applyVerdict);
+        addHandler(SubmitVerdict.SPEC, decisions::applyVerdict);
         addHandler(RecordCancelDelivered.SPEC, decisions::removeCancelNotice);
         addHandler(CreateAccount.SPEC, accounts::createAccount);
         addHandler(UpdateAccount.SPEC, accounts::updateAccount);
@@ -88,7 +87,7 @@ addHandler(SubmitVerdict.SPEC, decisions::applyVerdict);
         addHandler(GetAudit.SPEC, cuts::captureAudit);
         addHandler(GetAccruedFees.SPEC, cuts::captureAccruedFees);
         addHandler(SetCapacity.SPEC, settings::setCapacity);
-addHandler(GetSettings.SPEC, settings::getSettings);
+        addHandler(GetSettings.SPEC, settings::getSettings);
         addHandler(ListFees.SPEC, settings::listFees);
         addHandler(GetRetention.SPEC, settings::getRetention);
         for (OperationSpec<?> spec : Operations.ALL) {

@@ -1,22 +1,20 @@
 package io.sagaledger.engine.handler;
 
-import io.sagaledger.model.operation.transfer.ReleaseHolds;
-import io.sagaledger.engine.saga.SagaTable;
-import io.sagaledger.model.Settings;
-import io.sagaledger.ledger.table.SlotTable;
-
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.history.TransferRecords;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.saga.SagaEngine;
+import io.sagaledger.engine.saga.SagaTable;
 import io.sagaledger.engine.saga.StepKind;
 import io.sagaledger.engine.saga.StepResult;
 import io.sagaledger.engine.state.MachineContext;
 import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.ledger.table.SlotTable;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
@@ -24,6 +22,7 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.RecordCancelDelivered;
 import io.sagaledger.model.operation.transfer.RejectHold;
+import io.sagaledger.model.operation.transfer.ReleaseHolds;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Principal;
@@ -34,9 +33,9 @@ import org.jspecify.annotations.Nullable;
 /** Applies what ends the wait of a saga for a participant: a verdict, an accept or a reject. The first one, or the deadline, wins. */
 final class SagaDecisions {
     /** Takes a worker about 10 ms. */
-private static final int MAX_RELEASES_PER_COMMAND = 8_192;
+    private static final int MAX_RELEASES_PER_COMMAND = 8_192;
 
-private final MachineState state;
+    private final MachineState state;
     private final MachineContext context;
     private final SagaEngine engine;
 
@@ -64,23 +63,28 @@ private final MachineState state;
     }
 
     ApplyResult releaseHolds(Caller caller, ReleaseHolds request) {
-Settings.Participant participant = state.settings.getSettings().participants().get(request.participant());
-if (participant == null) { return new ApplyResult.Ready(Problems.createParticipantNotFound(request.participant())); }
-SagaTable.PartyFilter filter = (_, payerParticipantId, _, _) -> payerParticipantId == participant.id();
-long releasedCount = 0;
-int slot = state.sagas.findNextSlot(request.firstSlot(), TransferKind.HOLD, filter);
-while (slot != SlotTable.NO_SLOT && releasedCount < MAX_RELEASES_PER_COMMAND) {
-Saga hold = state.sagas.loadSaga(slot);
-if (hold.definition.isBeforePivot(hold.stepIndex)) {
-if (!engine.expireIfOverdue(hold)) { engine.compensateSaga(hold, Reason.REJECTED); }
-releasedCount++;
-}
-slot = state.sagas.findNextSlot(slot + 1, TransferKind.HOLD, filter);
-}
-return new ApplyResult.Ready(new Response.ReleasedHolds(releasedCount, slot));
-}
+        Settings.Participant participant =
+                state.settings.getSettings().participants().get(request.participant());
+        if (participant == null) {
+            return new ApplyResult.Ready(Problems.createParticipantNotFound(request.participant()));
+        }
+        SagaTable.PartyFilter filter = (_, payerParticipantId, _, _) -> payerParticipantId == participant.id();
+        long releasedCount = 0;
+        int slot = state.sagas.findNextSlot(request.firstSlot(), TransferKind.HOLD, filter);
+        while (slot != SlotTable.NO_SLOT && releasedCount < MAX_RELEASES_PER_COMMAND) {
+            Saga hold = state.sagas.loadSaga(slot);
+            if (hold.definition.isBeforePivot(hold.stepIndex)) {
+                if (!engine.expireIfOverdue(hold)) {
+                    engine.compensateSaga(hold, Reason.REJECTED);
+                }
+                releasedCount++;
+            }
+            slot = state.sagas.findNextSlot(slot + 1, TransferKind.HOLD, filter);
+        }
+        return new ApplyResult.Ready(new Response.ReleasedHolds(releasedCount, slot));
+    }
 
-private ApplyResult decideHold(Caller caller, TransferId id, Validator decisionValidator, Consumer<Saga> decision) {
+    private ApplyResult decideHold(Caller caller, TransferId id, Validator decisionValidator, Consumer<Saga> decision) {
         // At level 1 the gateway authorized the payee's participant before it submitted the request.
         Principal principal = context.isLevel1() ? Principal.OPERATOR : caller.principal();
         Validator validator = transfer -> {

@@ -1,8 +1,6 @@
 package io.sagaledger.engine.handler;
 
-import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.engine.capacity.QuotaId;
-
 import io.sagaledger.engine.history.SagaDetails;
 import io.sagaledger.engine.level1.Level1Definitions;
 import io.sagaledger.engine.saga.Saga;
@@ -23,6 +21,7 @@ import io.sagaledger.model.operation.fee.SweepFees;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.Principal;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the saga of a transfer, hold, refund or fee sweep, and runs it as far as its first commit gets. */
@@ -45,7 +44,9 @@ final class SagaStarter {
     ApplyResult startTransfer(Caller caller, CreateTransfer request) {
         Account payer = state.ledger.getAccount(request.account());
         ApplyResult refusal = checkAdmission(caller.principal(), payer.getParticipantId());
-if (refusal != null) { return refusal; }
+        if (refusal != null) {
+            return refusal;
+        }
         SagaDefinition definition = selectDefinition(request.hold() ? SagaDefinitions.HOLD : SagaDefinitions.TRANSFER);
         Saga saga = createSaga(request, definition, payer.getCurrency(), request.amount(), request.reference(), null);
         setPaymentTerms(saga, payer, request.payee(), request.timeoutMillis());
@@ -55,16 +56,22 @@ if (refusal != null) { return refusal; }
     ApplyResult startRefund(Caller caller, CreateRefund request) {
         Account payer = state.ledger.getAccount(request.account());
         ApplyResult refusal = checkAdmission(caller.principal(), payer.getParticipantId());
-if (refusal != null) { return refusal; }
+        if (refusal != null) {
+            return refusal;
+        }
         if (!state.refunds.isWindowOpen(request)) {
             return new ApplyResult.Ready(new Response.Problem(
                     ErrorCode.INVALID_STATE,
                     "transfer id=%s completed more than %d days ago and can no longer be refunded"
                             .formatted(request.original().toApiString(), RefundCounters.REFUND_WINDOW_DAYS)));
         }
-        Response.Problem problem = state.refunds.findPayer(request.original()) == 0 ? state.capacity.checkRefundCounter(caller.principal(), payer.getParticipantId()) : null;
-if (problem != null) { return new ApplyResult.Ready(problem); }
-SagaDefinition definition = selectDefinition(SagaDefinitions.REFUND);
+        Response.Problem problem = state.refunds.findPayer(request.original()) == 0
+                ? state.capacity.checkRefundCounter(caller.principal(), payer.getParticipantId())
+                : null;
+        if (problem != null) {
+            return new ApplyResult.Ready(problem);
+        }
+        SagaDefinition definition = selectDefinition(SagaDefinitions.REFUND);
         Saga saga = createSaga(request, definition, payer.getCurrency(), request.amount(), null, request.original());
         setPaymentTerms(saga, payer, request.payee(), CreateTransfer.DEFAULT_TIMEOUT_MILLIS);
         return runSaga(caller, request, saga);
@@ -86,12 +93,18 @@ SagaDefinition definition = selectDefinition(SagaDefinitions.REFUND);
     }
 
     /** Returns null if {@code participantId} may start another saga, and otherwise the result of a write that has no effect. */
-private @Nullable ApplyResult checkAdmission(Principal principal, int participantId) {
-if (state.cancelNotices.isBacklogged(participantId)) { return new ApplyResult.Ready(CANCEL_BACKLOG); }
-Response.Problem problem = state.capacity.checkSaga(principal, participantId);
-if (problem == null) { problem = state.capacity.checkHistory(principal, participantId); }
-return problem == null ? state.quotaAllowances.checkQuota(participantId, QuotaId.Resource.OPEN_SAGAS) : new ApplyResult.Ready(problem);
-}
+    private @Nullable ApplyResult checkAdmission(Principal principal, int participantId) {
+        if (state.cancelNotices.isBacklogged(participantId)) {
+            return new ApplyResult.Ready(CANCEL_BACKLOG);
+        }
+        Response.Problem problem = state.capacity.checkSaga(principal, participantId);
+        if (problem == null) {
+            problem = state.capacity.checkHistory(principal, participantId);
+        }
+        return problem == null
+                ? state.quotaAllowances.checkQuota(participantId, QuotaId.Resource.OPEN_SAGAS)
+                : new ApplyResult.Ready(problem);
+    }
 
     private SagaDefinition selectDefinition(SagaDefinition current) {
         return state.context.isLevel1() ? Level1Definitions.getDefinition(current.getKind()) : current;
@@ -116,7 +129,9 @@ return problem == null ? state.quotaAllowances.checkQuota(participantId, QuotaId
     private void setPaymentTerms(Saga saga, Account payer, long payee, long timeoutMillis) {
         saga.payer = payer.getId();
         saga.payerParticipantId = payer.getParticipantId();
-        saga.payee = payee; state.capacity.recordTransfer(saga.payerParticipantId, saga.details.length); saga.deadlineMillis = state.context.getTimeMillis() + timeoutMillis;
+        saga.payee = payee;
+        state.capacity.recordTransfer(saga.payerParticipantId, saga.details.length);
+        saga.deadlineMillis = state.context.getTimeMillis() + timeoutMillis;
         if (saga.definition.isMetered()) {
             saga.feeSchedule = state.settings.getFeeSchedule(saga.currency);
             saga.fee = Money.calculateFee(saga.feeSchedule, saga.amount);

@@ -1,12 +1,11 @@
 package io.sagaledger.engine.handler;
 
-import io.sagaledger.model.operation.cluster.SetCapacity;
-
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.engine.state.SettingsChannel;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.operation.cluster.SetCapacity;
 import io.sagaledger.model.operation.settings.GetRetention;
 import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.model.operation.settings.ListFees;
@@ -28,7 +27,10 @@ final class SettingsOperations {
                 : new ApplyResult.Ready(response);
     }
 
-    ApplyResult setCapacity(Caller caller, SetCapacity request) { state.capacity.setCapacity(request.capacity()); return Caller.NO_RESULT; }
+    ApplyResult setCapacity(Caller caller, SetCapacity request) {
+        state.capacity.setCapacity(request.capacity());
+        return Caller.NO_RESULT;
+    }
 
     ApplyResult getSettings(Caller caller, GetSettings request) {
         Settings settings = state.settings.getSettings();

@@ -1,7 +1,6 @@
 package io.sagaledger.engine.message;
 
 import io.sagaledger.engine.capacity.QuotaId;
-
 import io.sagaledger.engine.issuance.IssuanceClaim;
 import io.sagaledger.engine.state.Stamp;
 import io.sagaledger.model.Reason;
@@ -47,17 +46,17 @@ public sealed interface Message {
 
     record SettingsConfirmation(long version) implements Message {}
 
-/** Asks the control shard for a higher allowance of a quota. */
-record QuotaRequest(QuotaId id) implements Message {}
+    /** Asks the control shard for a higher allowance of a quota. */
+    record QuotaRequest(QuotaId id) implements Message {}
 
-/** Lets a shard's usage grow to {@code maxUsage}; 0 denies its request. */
-record QuotaGrant(QuotaId id, long maxUsage) implements Message {}
+    /** Lets a shard's usage grow to {@code maxUsage}; 0 denies its request. */
+    record QuotaGrant(QuotaId id, long maxUsage) implements Message {}
 
-/** Asks an account shard to give up its allowance. */
-record QuotaRecall(QuotaId id, long round) implements Message {}
+    /** Asks an account shard to give up its allowance. */
+    record QuotaRecall(QuotaId id, long round) implements Message {}
 
-/** Answers a {@link QuotaRecall} with the most that the shard uses or may still use. */
-record QuotaReturn(QuotaId id, long round, long maxUsage) implements Message {}
+    /** Answers a {@link QuotaRecall} with the most that the shard uses or may still use. */
+    record QuotaReturn(QuotaId id, long round, long maxUsage) implements Message {}
 
     /** Asks the control shard for the allowance that {@code claim} needs. */
     record AllowanceRequest(IssuanceClaim claim, boolean withSurplus) implements Message {}

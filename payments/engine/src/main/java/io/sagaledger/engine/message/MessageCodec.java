@@ -1,10 +1,9 @@
 package io.sagaledger.engine.message;
 
-import io.sagaledger.engine.capacity.QuotaId;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.engine.capacity.QuotaId;
 import io.sagaledger.engine.issuance.IssuanceClaim;
 import io.sagaledger.engine.level1.Level1Requests;
 import io.sagaledger.engine.state.Stamp;
@@ -31,10 +30,10 @@ public final class MessageCodec {
     private static final int STEP_REQUEST = 10;
     private static final int STEP_REPLY = 11;
     private static final int SETTINGS_SNAPSHOT = 20;
-private static final int QUOTA_REQUEST = 21;
-private static final int QUOTA_GRANT = 22;
-private static final int QUOTA_RECALL = 23;
-private static final int QUOTA_RETURN = 24;
+    private static final int QUOTA_REQUEST = 21;
+    private static final int QUOTA_GRANT = 22;
+    private static final int QUOTA_RECALL = 23;
+    private static final int QUOTA_RETURN = 24;
 
     private MessageCodec() {}
 
@@ -46,10 +45,26 @@ private static final int QUOTA_RETURN = 24;
                 writer.writeByte(SETTINGS_CHANGE);
                 write.writeTo(writer);
             }
-            case Message.QuotaRequest(QuotaId id) -> { writer.writeByte(QUOTA_REQUEST); id.writeTo(writer); }
-case Message.QuotaGrant(QuotaId id, long maxUsage) -> { writer.writeByte(QUOTA_GRANT); id.writeTo(writer); writer.writeVarLong(maxUsage); }
-case Message.QuotaRecall(QuotaId id, long round) -> { writer.writeByte(QUOTA_RECALL); id.writeTo(writer); writer.writeVarLong(round); }
-case Message.QuotaReturn(QuotaId id, long round, long maxUsage) -> { writer.writeByte(QUOTA_RETURN); id.writeTo(writer); writer.writeVarLong(round); writer.writeVarLong(maxUsage); }
+            case Message.QuotaRequest(QuotaId id) -> {
+                writer.writeByte(QUOTA_REQUEST);
+                id.writeTo(writer);
+            }
+            case Message.QuotaGrant(QuotaId id, long maxUsage) -> {
+                writer.writeByte(QUOTA_GRANT);
+                id.writeTo(writer);
+                writer.writeVarLong(maxUsage);
+            }
+            case Message.QuotaRecall(QuotaId id, long round) -> {
+                writer.writeByte(QUOTA_RECALL);
+                id.writeTo(writer);
+                writer.writeVarLong(round);
+            }
+            case Message.QuotaReturn(QuotaId id, long round, long maxUsage) -> {
+                writer.writeByte(QUOTA_RETURN);
+                id.writeTo(writer);
+                writer.writeVarLong(round);
+                writer.writeVarLong(maxUsage);
+            }
             case Message.SettingsSnapshot(Settings settings) -> {
                 writer.writeByte(SETTINGS_SNAPSHOT);
                 settings.writeTo(writer);
@@ -91,10 +106,11 @@ case Message.QuotaReturn(QuotaId id, long round, long maxUsage) -> { writer.writ
             case SETTINGS_CHANGE -> toSettingsChange(Operations.readRequest(reader));
             case LEVEL_1_SETTINGS_CHANGE -> toSettingsChange(Level1Requests.readWrite(reader));
             case QUOTA_REQUEST -> new Message.QuotaRequest(QuotaId.readFrom(reader));
-case QUOTA_GRANT -> new Message.QuotaGrant(QuotaId.readFrom(reader), reader.readVarLong());
-case QUOTA_RECALL -> new Message.QuotaRecall(QuotaId.readFrom(reader), reader.readVarLong());
-case QUOTA_RETURN -> new Message.QuotaReturn(QuotaId.readFrom(reader), reader.readVarLong(), reader.readVarLong());
-case SETTINGS_CONFIRMATION -> new Message.SettingsConfirmation(reader.readVarLong());
+            case QUOTA_GRANT -> new Message.QuotaGrant(QuotaId.readFrom(reader), reader.readVarLong());
+            case QUOTA_RECALL -> new Message.QuotaRecall(QuotaId.readFrom(reader), reader.readVarLong());
+            case QUOTA_RETURN ->
+                new Message.QuotaReturn(QuotaId.readFrom(reader), reader.readVarLong(), reader.readVarLong());
+            case SETTINGS_CONFIRMATION -> new Message.SettingsConfirmation(reader.readVarLong());
             case ALLOWANCE_REQUEST ->
                 new Message.AllowanceRequest(IssuanceClaim.readFrom(reader), reader.readBoolean());
             case ALLOWANCE_GRANT -> new Message.AllowanceGrant(IssuanceClaim.readFrom(reader), reader.readVarLong());

@@ -1,8 +1,5 @@
 package io.sagaledger.engine.runtime;
 
-import io.sagaledger.model.operation.cluster.SetCapacity;
-import io.sagaledger.replica.machine.ShardCapacity;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.engine.PaymentMachine;
@@ -16,6 +13,7 @@ import io.sagaledger.model.ResponseCodec;
 import io.sagaledger.model.Retention;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.api.Operations;
+import io.sagaledger.model.operation.cluster.SetCapacity;
 import io.sagaledger.replica.machine.CommandSink;
 import io.sagaledger.replica.machine.CutRequest;
 import io.sagaledger.replica.machine.Effect;
@@ -25,6 +23,7 @@ import io.sagaledger.replica.machine.MachineProtocol;
 import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Refusal;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
+import io.sagaledger.replica.machine.ShardCapacity;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -87,9 +86,12 @@ public final class PaymentProtocol implements MachineProtocol {
     }
 
     @Override
-public Request createCapacityWrite(int shard, ShardCapacity capacity) { return new SetCapacity(shard, capacity); }
+    public Request createCapacityWrite(int shard, ShardCapacity capacity) {
+        return new SetCapacity(shard, capacity);
+    }
 
-@Override public boolean isUnauthorized(MachineResponse response) {
+    @Override
+    public boolean isUnauthorized(MachineResponse response) {
         return response instanceof Response.Problem problem && problem.code() == ErrorCode.UNAUTHORIZED;
     }
 

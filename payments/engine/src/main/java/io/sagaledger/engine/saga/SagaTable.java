@@ -1,13 +1,12 @@
 package io.sagaledger.engine.saga;
 
-import io.sagaledger.engine.capacity.CapacityGuard;
-import io.sagaledger.engine.capacity.UsageCounter;
-
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.SnapshotPart;
+import io.sagaledger.engine.capacity.CapacityGuard;
+import io.sagaledger.engine.capacity.UsageCounter;
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.state.MachineContext;
 import io.sagaledger.engine.state.SnapshotFormat;
@@ -40,10 +39,10 @@ public final class SagaTable {
 
     private long lastSequence;
 
-/** By the payer's participant. */
-private final UsageCounter sagaCounts = new UsageCounter();
+    /** By the payer's participant. */
+    private final UsageCounter sagaCounts = new UsageCounter();
 
-private final UsageCounter sagaBytes = new UsageCounter();
+    private final UsageCounter sagaBytes = new UsageCounter();
 
     /** Selects sagas without loading them. */
     @FunctionalInterface
@@ -66,13 +65,19 @@ private final UsageCounter sagaBytes = new UsageCounter();
         return new TransferId(context.getShard(), ++lastSequence, context.hashKey(account, key));
     }
 
-    public UsageCounter getSagaCounts() { return sagaCounts; }
+    public UsageCounter getSagaCounts() {
+        return sagaCounts;
+    }
 
-public UsageCounter getSagaBytes() { return sagaBytes; }
+    public UsageCounter getSagaBytes() {
+        return sagaBytes;
+    }
 
-public long getAllocatedBytes() { return (long) getSlotLimit() * CapacityGuard.SAGA_ROW_BYTES + details.getAllocatedBytes(); }
+    public long getAllocatedBytes() {
+        return (long) getSlotLimit() * CapacityGuard.SAGA_ROW_BYTES + details.getAllocatedBytes();
+    }
 
-public long getLastSequence() {
+    public long getLastSequence() {
         return lastSequence;
     }
 
@@ -274,15 +279,19 @@ public long getLastSequence() {
         details.restore(chunks);
         keyIndex.restore(chunks);
         deadlines.restore(chunks);
-for (int slot = 1; slot < getSlotLimit(); slot++) {
-Row row = rows.get(slot);
-if (!SagaRow.isFree(row)) { countUsage(SagaRow.getPayerParticipantId(row), details.getLength(row.getInt(SagaRow.DETAILS_HANDLE)), 1); }
-} }
+        for (int slot = 1; slot < getSlotLimit(); slot++) {
+            Row row = rows.get(slot);
+            if (!SagaRow.isFree(row)) {
+                countUsage(
+                        SagaRow.getPayerParticipantId(row), details.getLength(row.getInt(SagaRow.DETAILS_HANDLE)), 1);
+            }
+        }
+    }
 
-private void countUsage(int participantId, int detailsLength, int sign) {
-sagaCounts.add(participantId, sign);
-sagaBytes.add(participantId, sign * (CapacityGuard.SAGA_ROW_BYTES + BlobTable.getStoredBytes(detailsLength)));
-}
+    private void countUsage(int participantId, int detailsLength, int sign) {
+        sagaCounts.add(participantId, sign);
+        sagaBytes.add(participantId, sign * (CapacityGuard.SAGA_ROW_BYTES + BlobTable.getStoredBytes(detailsLength)));
+    }
 
     private void insertRow(Saga saga) {
         saga.slot = rows.allocateSlot();
@@ -290,7 +299,8 @@ sagaBytes.add(participantId, sign * (CapacityGuard.SAGA_ROW_BYTES + BlobTable.ge
         SagaRow.writeSaga(saga, row);
         row.set(SagaRow.CURRENCY_INDEX, ledger.getCurrencyIndex(saga.currency));
         row.set(SagaRow.DETAILS_HANDLE, details.add(saga.details));
-        keyIndex.add(saga.id.keyHash(), saga.slot); countUsage(saga.payerParticipantId, saga.details.length, 1);
+        keyIndex.add(saga.id.keyHash(), saga.slot);
+        countUsage(saga.payerParticipantId, saga.details.length, 1);
         updateIndexes(saga, false, false);
     }
 
@@ -302,7 +312,8 @@ sagaBytes.add(participantId, sign * (CapacityGuard.SAGA_ROW_BYTES + BlobTable.ge
         if (saga.state.isTerminal()) {
             keyIndex.remove(saga.id.keyHash(), saga.slot);
             details.remove(row.getInt(SagaRow.DETAILS_HANDLE));
-            rows.freeSlot(saga.slot); countUsage(saga.payerParticipantId, saga.details.length, -1);
+            rows.freeSlot(saga.slot);
+            countUsage(saga.payerParticipantId, saga.details.length, -1);
         } else {
             SagaRow.writeSaga(saga, row);
         }

@@ -1,11 +1,9 @@
 package io.sagaledger.engine.state;
 
-import io.sagaledger.engine.capacity.UsageCounter;
-
-import com.carrotsearch.hppc.IntIntHashMap;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.SnapshotPart;
 import io.sagaledger.engine.ApprovalTask;
+import io.sagaledger.engine.capacity.UsageCounter;
 import io.sagaledger.ledger.table.Row;
 import io.sagaledger.ledger.table.RowMap;
 import io.sagaledger.model.TransferId;
@@ -47,7 +45,9 @@ public final class CancelNotices {
         return counts.get(participantId) >= MAX_COUNT_PER_PARTICIPANT;
     }
 
-    public UsageCounter getCounts() { return counts; }
+    public UsageCounter getCounts() {
+        return counts;
+    }
 
     private void add(ApprovalTask task) {
         counts.add(task.participantId(), 1);

@@ -1,9 +1,5 @@
 package io.sagaledger.engine.state;
 
-import io.sagaledger.engine.capacity.CapacityGuard;
-import io.sagaledger.engine.capacity.QuotaAllowances;
-import io.sagaledger.engine.capacity.QuotaPools;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.ChunkReader;
@@ -12,6 +8,9 @@ import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.codec.Snapshot;
 import io.sagaledger.codec.SnapshotPart;
 import io.sagaledger.engine.SagaConfig;
+import io.sagaledger.engine.capacity.CapacityGuard;
+import io.sagaledger.engine.capacity.QuotaAllowances;
+import io.sagaledger.engine.capacity.QuotaPools;
 import io.sagaledger.engine.issuance.IssuanceAllowance;
 import io.sagaledger.engine.issuance.IssuancePool;
 import io.sagaledger.engine.level1.Level1Keys;
@@ -49,9 +48,9 @@ public final class MachineState {
     public final PartialReplies partialReplies = new PartialReplies();
     public final Level1Keys level1Keys = new Level1Keys();
     public final CapacityGuard capacity;
-public final QuotaAllowances quotaAllowances;
-public final QuotaPools quotaPools;
-private final Retention defaultRetention;
+    public final QuotaAllowances quotaAllowances;
+    public final QuotaPools quotaPools;
+    private final Retention defaultRetention;
     private final Map<String, IssuancePool> poolsByCurrency = new HashMap<>();
 
     public MachineState(SagaConfig config, Consumer<Effect> effects) {
@@ -67,9 +66,9 @@ private final Retention defaultRetention;
         cancelNotices = new CancelNotices(context);
         allowance = new IssuanceAllowance(context);
         collectedFees = new CollectedFees(context);
-capacity = new CapacityGuard(this);
-quotaAllowances = new QuotaAllowances(this);
-quotaPools = new QuotaPools(this);
+        capacity = new CapacityGuard(this);
+        quotaAllowances = new QuotaAllowances(this);
+        quotaPools = new QuotaPools(this);
         losses = new LossTable(context);
     }
 
@@ -119,8 +118,10 @@ quotaPools = new QuotaPools(this);
         receivedFees.writeTo(writer);
         losses.writeTo(writer);
         partialReplies.writeTo(writer);
-                level1Keys.writeTo(writer); capacity.writeTo(writer); quotaAllowances.writeTo(writer); quotaPools.writeTo(writer);
-
+        level1Keys.writeTo(writer);
+        capacity.writeTo(writer);
+        quotaAllowances.writeTo(writer);
+        quotaPools.writeTo(writer);
     }
 
     /** Loads a snapshot into this empty state, or throws {@link MalformedDataException}. */
@@ -167,8 +168,10 @@ quotaPools = new QuotaPools(this);
             state.receivedFees.restore(reader);
             state.losses.restore(reader);
             state.partialReplies.restore(reader);
-                        state.level1Keys.restore(reader); state.capacity.restore(reader); state.quotaAllowances.restore(reader); state.quotaPools.restore(reader);
-
+            state.level1Keys.restore(reader);
+            state.capacity.restore(reader);
+            state.quotaAllowances.restore(reader);
+            state.quotaPools.restore(reader);
         }
 
         @Override

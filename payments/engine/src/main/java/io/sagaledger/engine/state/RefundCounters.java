@@ -1,19 +1,18 @@
 package io.sagaledger.engine.state;
 
+import io.sagaledger.codec.ChunkReader;
+import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.codec.SnapshotPart;
+import io.sagaledger.engine.capacity.UsageCounter;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.Ledger;
-import io.sagaledger.codec.MalformedDataException;
-import java.util.Objects;
-import io.sagaledger.engine.capacity.UsageCounter;
-
-import io.sagaledger.codec.ChunkReader;
-import io.sagaledger.codec.SnapshotPart;
 import io.sagaledger.ledger.table.DeadlineQueue;
 import io.sagaledger.ledger.table.Row;
 import io.sagaledger.ledger.table.RowMap;
 import io.sagaledger.ledger.table.SlotTable;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.operation.transfer.CreateRefund;
+import java.util.Objects;
 
 /**
  * The payer of refunds and the amount that they have reserved, per original transfer.
@@ -38,16 +37,21 @@ public final class RefundCounters {
     private static final int PAGE_COUNT = 512;
 
     private final MachineContext context;
-private final Ledger ledger;
-private final UsageCounter counts = new UsageCounter();
+    private final Ledger ledger;
+    private final UsageCounter counts = new UsageCounter();
     private final RowMap counters = new RowMap(COLUMN_COUNT, PAGE_COUNT);
     private final SlotTable expiringKeys = new SlotTable(1);
     private final DeadlineQueue windowEnds = new DeadlineQueue();
 
-    public RefundCounters(MachineContext context, Ledger ledger) { this.context = context; this.ledger = ledger; }
+    public RefundCounters(MachineContext context, Ledger ledger) {
+        this.context = context;
+        this.ledger = ledger;
+    }
 
-/** Returns the counters by the participant that refunded. */
-public UsageCounter getCounts() { return counts; }
+    /** Returns the counters by the participant that refunded. */
+    public UsageCounter getCounts() {
+        return counts;
+    }
 
     public boolean isWindowOpen(CreateRefund refund) {
         return context.getTimeMillis() < getWindowEndMillis(refund);
@@ -70,7 +74,7 @@ public UsageCounter getCounts() { return counts; }
         long key = toKey(refund.original());
         if (counters.findRow(key) == null) {
             countCounter(refund.account(), 1);
-int slot = expiringKeys.allocateSlot();
+            int slot = expiringKeys.allocateSlot();
             expiringKeys.get(slot).set(COUNTER_KEY, key);
             windowEnds.add(slot, getWindowEndMillis(refund) + RETRY_PERIOD_MILLIS);
         }
@@ -96,7 +100,7 @@ int slot = expiringKeys.allocateSlot();
         counters.restore(chunks);
         expiringKeys.restore(chunks);
         windowEnds.restore(chunks);
-counters.forEachRow(counter -> countCounter(counter.get(PAYER), 1));
+        counters.forEachRow(counter -> countCounter(counter.get(PAYER), 1));
     }
 
     private void addAmount(Row counter, long delta) {
@@ -110,20 +114,22 @@ counters.forEachRow(counter -> countCounter(counter.get(PAYER), 1));
                 count++) {
             int slot = windowEnds.getFirstSlot();
             long key = expiringKeys.get(slot).get(COUNTER_KEY);
-countCounter(Objects.requireNonNull(counters.findRow(key)).get(PAYER), -1);
-counters.remove(key);
+            countCounter(Objects.requireNonNull(counters.findRow(key)).get(PAYER), -1);
+            counters.remove(key);
             windowEnds.remove(slot);
             expiringKeys.freeSlot(slot);
         }
     }
 
     private void countCounter(long payer, int delta) {
-Account account = ledger.findAccount(payer);
-if (account == null) { throw new MalformedDataException("a refund counter has payer=%d, which does not exist".formatted(payer)); }
-counts.add(account.getParticipantId(), delta);
-}
+        Account account = ledger.findAccount(payer);
+        if (account == null) {
+            throw new MalformedDataException("a refund counter has payer=%d, which does not exist".formatted(payer));
+        }
+        counts.add(account.getParticipantId(), delta);
+    }
 
-private long toKey(TransferId original) {
+    private long toKey(TransferId original) {
         return original.sequence() * context.getSharding().getGroupCount() + original.shard();
     }
 

@@ -1,12 +1,11 @@
 package io.sagaledger.ledger.table;
 
-import java.util.Objects;
-
 import com.carrotsearch.hppc.IntArrayList;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.LittleEndian;
 import io.sagaledger.codec.SnapshotPart;
 import java.util.Arrays;
+import java.util.Objects;
 
 /** Stores byte strings as linked lists of rows, so that they add no objects to the heap. */
 public final class BlobTable {
@@ -19,14 +18,20 @@ public final class BlobTable {
     private final SlotTable rows = new SlotTable(1 + DATA_COLUMN_COUNT);
 
     /** Returns the heap that a byte string of {@code length} takes. */
-public static long getStoredBytes(int length) { return (long) getRowCount(length) * (Long.BYTES + BYTES_PER_ROW); }
+    public static long getStoredBytes(int length) {
+        return (long) getRowCount(length) * (Long.BYTES + BYTES_PER_ROW);
+    }
 
-public long getAllocatedBytes() { return (long) rows.getSlotLimit() * (Long.BYTES + BYTES_PER_ROW); }
+    public long getAllocatedBytes() {
+        return (long) rows.getSlotLimit() * (Long.BYTES + BYTES_PER_ROW);
+    }
 
-public int getLength(int handle) {
-Objects.checkIndex(handle, rows.getSlotLimit()); return rows.get(handle).getInt(HEADER); }
+    public int getLength(int handle) {
+        Objects.checkIndex(handle, rows.getSlotLimit());
+        return rows.get(handle).getInt(HEADER);
+    }
 
-/** Stores {@code bytes} and returns their handle. */
+    /** Stores {@code bytes} and returns their handle. */
     public int add(byte[] bytes) {
         int rowCount = getRowCount(bytes.length);
         byte[] padded = Arrays.copyOf(bytes, rowCount * BYTES_PER_ROW);

@@ -23,7 +23,11 @@ public enum Field {
     PARTICIPANT,
     OPENING_BALANCE,
     LIMITS,
-    PER_TRANSFER(LIMITS, "per_transfer"), DAILY(LIMITS, "daily"), QUOTAS, QUOTA_ACCOUNTS(QUOTAS, "accounts"), QUOTA_OPEN_SAGAS(QUOTAS, "open_sagas"),
+    PER_TRANSFER(LIMITS, "per_transfer"),
+    DAILY(LIMITS, "daily"),
+    QUOTAS,
+    QUOTA_ACCOUNTS(QUOTAS, "accounts"),
+    QUOTA_OPEN_SAGAS(QUOTAS, "open_sagas"),
     STATUS,
     LIMIT,
     CURSOR,
@@ -46,18 +50,26 @@ public enum Field {
             Arrays.stream(values()).collect(Collectors.toMap(Field::getName, field -> field));
 
     private final String externalName;
-private final @Nullable Field parent;
+    private final @Nullable Field parent;
 
     Field() {
-        this.externalName = name().toLowerCase(Locale.ROOT); this.parent = null;
+        this.externalName = name().toLowerCase(Locale.ROOT);
+        this.parent = null;
     }
 
-    Field(Field parent, String memberName) { this.externalName = parent.externalName + "." + memberName; this.parent = parent; }
+    Field(Field parent, String memberName) {
+        this.externalName = parent.externalName + "." + memberName;
+        this.parent = parent;
+    }
 
-/** Returns the object of which this field is a member, or null at the top level. */
-public @Nullable Field getParent() { return parent; }
+    /** Returns the object of which this field is a member, or null at the top level. */
+    public @Nullable Field getParent() {
+        return parent;
+    }
 
-public boolean isObject() { return Arrays.stream(values()).anyMatch(field -> field.parent == this); }
+    public boolean isObject() {
+        return Arrays.stream(values()).anyMatch(field -> field.parent == this);
+    }
 
     public String getName() {
         return externalName;

@@ -1,8 +1,5 @@
 package io.sagaledger.model.api;
 
-import io.sagaledger.model.operation.transfer.ReleaseHolds;
-import io.sagaledger.model.operation.cluster.SetCapacity;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.CodeTable;
 import io.sagaledger.model.Request;
@@ -16,6 +13,7 @@ import io.sagaledger.model.operation.account.Withdraw;
 import io.sagaledger.model.operation.cluster.FinalizeFeatureLevel;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.cluster.GetStatus;
+import io.sagaledger.model.operation.cluster.SetCapacity;
 import io.sagaledger.model.operation.fee.GetAccruedFees;
 import io.sagaledger.model.operation.fee.SweepFees;
 import io.sagaledger.model.operation.settings.AdoptRetention;
@@ -38,6 +36,7 @@ import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.model.operation.transfer.ListHolds;
 import io.sagaledger.model.operation.transfer.RecordCancelDelivered;
 import io.sagaledger.model.operation.transfer.RejectHold;
+import io.sagaledger.model.operation.transfer.ReleaseHolds;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import java.util.List;
 
@@ -76,7 +75,9 @@ public final class Operations {
             GetRetention.SPEC,
             PutRetention.SPEC,
             AdoptRetention.SPEC,
-            FinalizeFeatureLevel.SPEC, SetCapacity.SPEC, ReleaseHolds.SPEC);
+            FinalizeFeatureLevel.SPEC,
+            SetCapacity.SPEC,
+            ReleaseHolds.SPEC);
 
     private static final CodeTable<OperationSpec<?>> CODES = new CodeTable<>("operation", ALL);
 

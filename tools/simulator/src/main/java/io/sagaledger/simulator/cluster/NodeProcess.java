@@ -1,9 +1,5 @@
 package io.sagaledger.simulator.cluster;
 
-import io.sagaledger.replica.machine.ShardCapacity;
-
-import io.sagaledger.replica.NodeCapacity;
-
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 
 import io.sagaledger.codec.MalformedDataException;
@@ -27,9 +23,11 @@ import io.sagaledger.placement.PlacementAgent;
 import io.sagaledger.placement.PlacementEnvironment;
 import io.sagaledger.placement.PlacementException;
 import io.sagaledger.replica.HostConfig;
+import io.sagaledger.replica.NodeCapacity;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.ShardCapacity;
 import io.sagaledger.simulator.runtime.EventLoop;
 import io.sagaledger.simulator.runtime.TaskGroup;
 import io.sagaledger.simulator.runtime.TraceEvent;
@@ -71,7 +69,7 @@ public final class NodeProcess {
 
     NodeProcess(ClusterContext context, SimulatedNode node, TaskGroup tasks, long bootNonce) throws IOException {
         this.context = context;
-capacity = new NodeCapacity(ShardCapacity.UNLIMITED_BYTES, node::getFreeHistoryBytes);
+        capacity = new NodeCapacity(ShardCapacity.UNLIMITED_BYTES, node::getFreeHistoryBytes);
         this.node = node;
         this.tasks = tasks;
         walThread = createThread("wal");
@@ -401,10 +399,14 @@ capacity = new NodeCapacity(ShardCapacity.UNLIMITED_BYTES, node::getFreeHistoryB
         }
 
         @Override
-        public ConsensusCommands getConsensus() { return commands; }
+        public ConsensusCommands getConsensus() {
+            return commands;
+        }
 
-@Override
-public NodeCapacity getCapacity() { return capacity; }
+        @Override
+        public NodeCapacity getCapacity() {
+            return capacity;
+        }
 
         @Override
         public void sendFrame(int destination, int worker, byte[] frame) {

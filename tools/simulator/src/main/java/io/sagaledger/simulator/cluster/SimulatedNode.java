@@ -1,7 +1,5 @@
 package io.sagaledger.simulator.cluster;
 
-import io.sagaledger.replica.machine.ShardCapacity;
-
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 
 import io.sagaledger.codec.MalformedDataException;
@@ -9,6 +7,7 @@ import io.sagaledger.consensus.DiskState;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.placement.Footprint;
 import io.sagaledger.replica.FeatureLevelConfig;
+import io.sagaledger.replica.machine.ShardCapacity;
 import io.sagaledger.simulator.disk.InjectedIoException;
 import io.sagaledger.simulator.disk.SimulatedDisk;
 import io.sagaledger.simulator.disk.SimulatedWitness;
@@ -46,7 +45,7 @@ public final class SimulatedNode {
     private @Nullable TaskGroup tasks;
     private FeatureLevelConfig featureLevels = FeatureLevelConfig.DEFAULT;
     private long freeHistoryBytes = ShardCapacity.UNLIMITED_BYTES;
-private @Nullable NodeProcess process;
+    private @Nullable NodeProcess process;
     private Runnable transitionListener = () -> {};
     private Footprint capacity = Footprint.ZERO;
     private boolean recovered = true;
@@ -67,12 +66,16 @@ private @Nullable NodeProcess process;
         }
     }
 
-    public long getFreeHistoryBytes() { return freeHistoryBytes; }
+    public long getFreeHistoryBytes() {
+        return freeHistoryBytes;
+    }
 
-/** Sets the free disk space that the node reports, which does not change as it writes. */
-public void setFreeHistoryBytes(long freeHistoryBytes) { this.freeHistoryBytes = freeHistoryBytes; }
+    /** Sets the free disk space that the node reports, which does not change as it writes. */
+    public void setFreeHistoryBytes(long freeHistoryBytes) {
+        this.freeHistoryBytes = freeHistoryBytes;
+    }
 
-public FeatureLevelConfig getFeatureLevels() {
+    public FeatureLevelConfig getFeatureLevels() {
         return featureLevels;
     }
 

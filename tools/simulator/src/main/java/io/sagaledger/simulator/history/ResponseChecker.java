@@ -1,7 +1,5 @@
 package io.sagaledger.simulator.history;
 
-import io.sagaledger.replica.machine.WorkClass;
-
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
@@ -13,6 +11,7 @@ import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
+import io.sagaledger.replica.machine.WorkClass;
 import io.sagaledger.simulator.runtime.Invariant;
 import java.util.Collections;
 import java.util.HashMap;
@@ -46,7 +45,8 @@ final class ResponseChecker {
             case Response.CurrentSettings _,
                     Response.SettingsExcerpt _,
                     Response.AccruedFees _,
-                    Response.ReleasedHolds _, Response.SiteStatus _ -> {}
+                    Response.ReleasedHolds _,
+                    Response.SiteStatus _ -> {}
         }
     }
 
@@ -54,7 +54,7 @@ final class ResponseChecker {
         Request request = operation.getRequest();
         return switch (code) {
             case OVERLOADED, NO_QUORUM -> true;
-case CAPACITY_EXCEEDED -> request.getWorkClass() == WorkClass.NEW_WRITE;
+            case CAPACITY_EXCEEDED -> request.getWorkClass() == WorkClass.NEW_WRITE;
             case OUTCOME_UNKNOWN -> operation.isWrite();
             case UNAUTHORIZED, FORBIDDEN -> !operation.getPrincipal().isOperator();
             case STALE_EPOCH -> request instanceof SubmitVerdict;

@@ -1,11 +1,9 @@
 package io.sagaledger.model.operation.settings;
 
-import java.util.Objects;
-import io.sagaledger.model.Quotas;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.Patch;
+import io.sagaledger.model.Quotas;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.Tokens;
@@ -24,6 +22,7 @@ import io.sagaledger.replica.machine.WorkClass;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.List;
+import java.util.Objects;
 
 /** Creates or updates a participant. An existing participant keeps its signing secret. */
 public record PutParticipant(String name, Patch<String> approvalUrl, Patch<Quotas> quotas, String signingSecret)
@@ -47,9 +46,11 @@ public record PutParticipant(String name, Patch<String> approvalUrl, Patch<Quota
     private static final int MAX_URL_LENGTH = 2_048;
     private static final int MAX_PORT = 65_535;
 
-    public PutParticipant(String name, Patch<String> approvalUrl, String signingSecret) { this(name, approvalUrl, Patch.ofAbsent(), signingSecret); }
+    public PutParticipant(String name, Patch<String> approvalUrl, String signingSecret) {
+        this(name, approvalUrl, Patch.ofAbsent(), signingSecret);
+    }
 
-private static void executeRoute(RequestFields fields, RouteCall call) {
+    private static void executeRoute(RequestFields fields, RouteCall call) {
         Patch<String> approvalUrl = fields.getPatch(Field.APPROVAL_URL, () -> parseUrl(fields, Field.APPROVAL_URL));
         String name = FieldParsers.parseParticipantName(fields, Field.NAME);
         call.submitSettingsRequest(
@@ -58,11 +59,15 @@ private static void executeRoute(RequestFields fields, RouteCall call) {
     }
 
     private static Patch<Quotas> parseQuotas(RequestFields fields) {
-if (!fields.hasObject(Field.QUOTAS)) { return new Patch<>(fields.isPresent(Field.QUOTAS), null); }
-return Patch.of(new Quotas(fields.getIntegerOrDefault(Field.QUOTA_ACCOUNTS, 0, RequestFields.MAX_INTEGER, Quotas.UNLIMITED), fields.getIntegerOrDefault(Field.QUOTA_OPEN_SAGAS, 0, RequestFields.MAX_INTEGER, Quotas.UNLIMITED)));
-}
+        if (!fields.hasObject(Field.QUOTAS)) {
+            return new Patch<>(fields.isPresent(Field.QUOTAS), null);
+        }
+        return Patch.of(new Quotas(
+                fields.getIntegerOrDefault(Field.QUOTA_ACCOUNTS, 0, RequestFields.MAX_INTEGER, Quotas.UNLIMITED),
+                fields.getIntegerOrDefault(Field.QUOTA_OPEN_SAGAS, 0, RequestFields.MAX_INTEGER, Quotas.UNLIMITED)));
+    }
 
-private static String parseUrl(RequestFields fields, Field field) {
+    private static String parseUrl(RequestFields fields, Field field) {
         String url = fields.getText(field, 1, MAX_URL_LENGTH);
         if (!isHttpUrl(url)) {
             throw fields.createInvalidField(field, "must be an http or https URL with a host and without credentials");
@@ -86,7 +91,13 @@ private static String parseUrl(RequestFields fields, Field field) {
                 .getOrDefault(
                         name, new Settings.Participant(settings.participants().size() + 1, name, null, signingSecret));
         Quotas newQuotas = Objects.requireNonNullElse(quotas.applyTo(current.quotas()), Quotas.NONE);
-return settings.withParticipant(new Settings.Participant(current.id(), name, approvalUrl.applyTo(current.approvalUrl()), current.signingSecret(), newQuotas, newQuotas.equals(current.quotas()) ? current.quotasVersion() : settings.version()));
+        return settings.withParticipant(new Settings.Participant(
+                current.id(),
+                name,
+                approvalUrl.applyTo(current.approvalUrl()),
+                current.signingSecret(),
+                newQuotas,
+                newQuotas.equals(current.quotas()) ? current.quotasVersion() : settings.version()));
     }
 
     @Override
@@ -109,11 +120,15 @@ return settings.withParticipant(new Settings.Participant(current.id(), name, app
     public void writeFields(ByteWriter writer) {
         writer.writeString(name);
         approvalUrl.writeTo(writer, (value, target) -> target.writeString(value));
-        quotas.writeTo(writer, Quotas::writeTo); writer.writeString(signingSecret);
+        quotas.writeTo(writer, Quotas::writeTo);
+        writer.writeString(signingSecret);
     }
 
     private static PutParticipant readFields(ByteReader reader) {
         return new PutParticipant(
-                reader.readString(), Patch.readFrom(reader, ByteReader::readString), Patch.readFrom(reader, Quotas::readFrom), reader.readString());
+                reader.readString(),
+                Patch.readFrom(reader, ByteReader::readString),
+                Patch.readFrom(reader, Quotas::readFrom),
+                reader.readString());
     }
 }

@@ -1,29 +1,41 @@
 package io.sagaledger.model.operation.transfer;
 
-import io.sagaledger.model.api.ApiRoute;
-import io.sagaledger.model.api.Authorization;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.api.ApiRoute;
+import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
-import io.sagaledger.replica.machine.Idempotency;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.sagaledger.model.api.OperationSpec;
-import io.sagaledger.model.Request;
 import io.sagaledger.model.api.RequestFields;
-import io.sagaledger.model.Response;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Rejects a batch of the undecided holds on {@code shard} whose payer belongs to {@code participant}, from {@code firstSlot}. */
 public record ReleaseHolds(int shard, String participant, int firstSlot) implements Request.ForShard {
     public static final OperationSpec<ReleaseHolds> SPEC = new OperationSpec<>(
-            41, ReleaseHolds.class, Authorization.OPERATOR, WorkClass.DECISION, ShardKey.EXPLICIT, Idempotency.NATURAL, ReleaseHolds::readFields,
-            List.of(new ApiRoute("release_holds", "POST /v1/participants/{name}/holds/release", Field.toMask(Field.NAME), Field.toMask(), ResultShape.STORED_OBJECT, ReleaseHolds::executeRoute)));
+            41,
+            ReleaseHolds.class,
+            Authorization.OPERATOR,
+            WorkClass.DECISION,
+            ShardKey.EXPLICIT,
+            Idempotency.NATURAL,
+            ReleaseHolds::readFields,
+            List.of(new ApiRoute(
+                    "release_holds",
+                    "POST /v1/participants/{name}/holds/release",
+                    Field.toMask(Field.NAME),
+                    Field.toMask(),
+                    ResultShape.STORED_OBJECT,
+                    ReleaseHolds::executeRoute)));
 
     private static void executeRoute(RequestFields fields, RouteCall call) {
         String participant = FieldParsers.parseParticipantName(fields, Field.NAME);
@@ -87,7 +99,8 @@ public record ReleaseHolds(int shard, String participant, int firstSlot) impleme
                     ? failure
                     : new Response.Problem(
                             ErrorCode.OUTCOME_UNKNOWN,
-                            "%d holds were released, but a shard did not finish; repeat the request. %s".formatted(releasedCount, failure.detail()));
+                            "%d holds were released, but a shard did not finish; repeat the request. %s"
+                                    .formatted(releasedCount, failure.detail()));
         }
     }
 }
