@@ -37,7 +37,7 @@ final class ApprovalChecker {
     private void checkVerdict(Response.Transfer transfer, Step step) {
         var verdict = new SubmitVerdict(transfer.id(), transfer.reason() != Reason.DECLINED, step.epoch());
         Invariant.EPOCH_FENCING.checkCondition(
-                endpoint.hasAnswered(verdict) || writes.containsDecision(verdict),
+                endpoint.hasAnswered(verdict) || writes.containsDecision(transfer, verdict),
                 "%s needs %s, which nobody gave",
                 transfer,
                 verdict);

@@ -1,5 +1,7 @@
 package io.sagaledger.simulator.history;
 
+import io.sagaledger.model.operation.fee.GetAccruedFees;
+
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 
@@ -54,15 +56,11 @@ public final class HistoryChecker {
                 Response.Account.class);
         new LedgerChecker(ledger).checkLedger(finalAccounts, readAudit(node));
 
-        List<Operation> operations = client.awaitAllResponses();
-        WriteIndex writes = new WriteIndex(operations);
-        ResponseChecker responses = new ResponseChecker(ledger);
-        operations.forEach(responses::checkResponse);
-        OutcomeChecker outcomes = new OutcomeChecker(writes);
-        ledger.getTransfers().forEach(outcomes::checkOutcome);
-        new ReadOrderChecker(ledger).checkOrder(operations);
-        new SettingsChecker(operations, writes).checkEnforcement(ledger);
-        new ApprovalChecker(cluster, ledger, writes).checkApprovals();
+        client.executeAll(
+                node,
+                finalAccounts.stream().map(Response.Account::currency).distinct().map(GetAccruedFees::new).toList(),
+                Response.AccruedFees.class);
+        checkOperations(client.awaitAllResponses(), ledger);
         for (Response.Transfer transfer : ledger.getTransfers()) {
             boolean completed = transfer.state() == TransferState.COMPLETED;
             cluster.getTrace()
@@ -96,6 +94,24 @@ public final class HistoryChecker {
         scheduler.runFor(cluster.getNetwork().getLastReorderedArrivalNanos() + SECOND - scheduler.getNowNanos());
         awaitAllOutcomes(node);
         return accounts;
+    }
+
+    private void checkOperations(List<Operation> operations, FinalLedger ledger) {
+        var observations = new Observations(operations);
+        var writes = new WriteIndex(operations, observations);
+        var changes = new ChangeLog(operations);
+        operations.forEach(new ResponseChecker(ledger)::checkResponse);
+        ledger.getTransfers().forEach(new OutcomeChecker(writes)::checkOutcome);
+        new ReadOrderChecker(ledger).checkOrder(operations);
+        operations.forEach(new AccessChecker(ledger, observations, writes)::checkAccess);
+        var settings = new SettingsChecker(changes, writes);
+        operations.forEach(settings::checkToken);
+        ledger.getTransfers().forEach(settings::checkFee);
+        var accountRules = new AccountRuleChecker(changes, observations, writes);
+        operations.forEach(accountRules::checkOperation);
+        ledger.getTransfers().forEach(accountRules::checkTransfer);
+        new FeeChecker(ledger, observations, writes).checkFees(operations);
+        new ApprovalChecker(cluster, ledger, writes).checkApprovals();
     }
 
     private Response.Audit readAudit(SimulatedNode node) {

@@ -1,5 +1,7 @@
 package io.sagaledger.simulator.history;
 
+import io.sagaledger.model.TransferKind;
+
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
@@ -122,13 +124,13 @@ final class LedgerChecker {
                 .sum();
         long fees = ledger.getTransfers().stream()
                 .filter(transfer -> transfer.currency().equals(currency))
-                .mapToLong(Response.Transfer::fee)
+                .mapToLong(transfer -> transfer.kind() == TransferKind.FEE_SWEEP ? -transfer.capturedAmount() : transfer.fee())
                 .sum();
         long balances = accounts.stream().mapToLong(Response.Account::balance).sum();
         Response.Audit.Totals totals = audit.currencies().getOrDefault(currency, new Response.Audit.Totals(0, 0, 0));
         Invariant.P5_CONSERVATION.checkCondition(
-                balances + fees == issued && totals.equals(new Response.Audit.Totals(issued, issued, 0)),
-                "currency=%s has issued=%s, balances=%s, fees=%s and the audit %s",
+                fees >= 0 && balances + fees == issued && totals.equals(new Response.Audit.Totals(issued, issued, 0)),
+                "currency=%s has issued=%s, balances=%s, unswept fees=%s and the audit %s",
                 currency,
                 issued,
                 balances,

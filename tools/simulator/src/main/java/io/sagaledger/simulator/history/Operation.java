@@ -1,5 +1,7 @@
 package io.sagaledger.simulator.history;
 
+import java.util.List;
+
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -47,6 +49,15 @@ public final class Operation {
 
     public @Nullable Response getResponse() {
         return response;
+    }
+
+    List<Response.Transfer> listTransfers() {
+        return switch (response) {
+            case Response.Transfer transfer -> List.of(transfer);
+            case Response.EventPage page -> page.transfers();
+            case Response.HoldPage page -> page.holds();
+            case null, default -> List.of();
+        };
     }
 
     /** Returns whether the operation is answered or has lost its connection. */

@@ -33,11 +33,11 @@ final class OutcomeChecker {
 
     private boolean hasRequiredDecision(Response.Transfer transfer) {
         if (transfer.kind() == TransferKind.HOLD && transfer.state() == TransferState.COMPLETED) {
-            return writes.containsDecision(new AcceptHold(transfer.id(), transfer.capturedAmount()))
+            return writes.containsDecision(transfer, new AcceptHold(transfer.id(), transfer.capturedAmount()))
                     || (transfer.capturedAmount() == transfer.amount()
-                            && writes.containsDecision(new AcceptHold(transfer.id(), 0)));
+                            && writes.containsDecision(transfer, new AcceptHold(transfer.id(), 0)));
         }
-        return transfer.reason() != Reason.REJECTED || writes.containsDecision(new RejectHold(transfer.id()));
+        return transfer.reason() != Reason.REJECTED || writes.containsDecision(transfer, new RejectHold(transfer.id()));
     }
 
     private static void checkDeadline(Response.Transfer transfer, Step step) {

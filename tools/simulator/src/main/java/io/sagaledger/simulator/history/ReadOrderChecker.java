@@ -63,18 +63,17 @@ final class ReadOrderChecker {
 
     /** Returns the exact versions that the response shows. */
     private List<Version> listReadVersions(Operation operation) {
-        if (operation.hasError(ErrorCode.TRANSFER_NOT_FOUND)) {
-            ScopedKey key = operation.getRequest() instanceof FindTransfer read
-                    ? new ScopedKey(read.account(), read.key())
-                    : ScopedKey.of(ledger.getTransfer(((Request.ForTransfer) operation.getRequest()).id()));
-            return List.of(new Version(key, -1));
+        // AccessChecker decides whether a caller should have found a transfer by its id.
+        if (operation.hasError(ErrorCode.TRANSFER_NOT_FOUND) && operation.getRequest() instanceof FindTransfer read) {
+            return List.of(new Version(ScopedKey.of(read), -1));
         }
         return switch (operation.getResponse()) {
             case Response.Account account -> List.of(getVersion(account));
             case Response.Accounts(List<Response.Account> accounts) ->
                 accounts.stream().map(ReadOrderChecker::getVersion).toList();
             case Response.Transfer transfer ->
-                List.of(new Version(ScopedKey.of(transfer), transfer.state().ordinal()));
+                List.of(getVersion(transfer));
+            case Response.HoldPage page -> page.holds().stream().map(ReadOrderChecker::getVersion).toList();
             case Response.CurrentSettings(Settings settings) -> List.of(new Version(SETTINGS, settings.version()));
             case Response.SettingsExcerpt(Settings excerpt) -> List.of(new Version(SETTINGS, excerpt.version()));
             case Response.EntryPage page
@@ -105,6 +104,10 @@ final class ReadOrderChecker {
                 .filter(posting ->
                         transfer.state().isTerminal() || posting.entry().type() == AccountEntry.Type.HOLD)
                 .map(posting -> new Version(posting.account(), posting.entry().sequence()));
+    }
+
+    private static Version getVersion(Response.Transfer transfer) {
+        return new Version(ScopedKey.of(transfer), transfer.state().ordinal());
     }
 
     private static Version getVersion(Response.Account account) {

@@ -59,8 +59,8 @@ final class ResponseChecker {
             case UNAUTHORIZED, FORBIDDEN -> !operation.getPrincipal().isOperator();
             case STALE_EPOCH -> request instanceof SubmitVerdict;
             case INVALID_STATE -> request instanceof AcceptHold || request instanceof RejectHold;
-            // ReadOrderChecker decides whether a confirmed read should have found the transfer.
-            case TRANSFER_NOT_FOUND -> !operation.isWrite();
+            // ReadOrderChecker and AccessChecker decide whether the transfer should have been found.
+            case TRANSFER_NOT_FOUND -> !operation.isWrite() || !operation.getPrincipal().isOperator();
             case ACCOUNT_NOT_FOUND -> !request.confirmed();
             case IDEMPOTENCY_KEY_REUSED -> request instanceof Request.KeyedWrite write && isKeyOfOtherRequest(write);
             default -> false;
@@ -83,7 +83,7 @@ final class ResponseChecker {
     private static void checkAnswersRequest(Operation operation, Response.Transfer transfer) {
         boolean matches = switch (operation.getRequest()) {
             case Request.KeyedWrite write -> WriteIndex.isResultOf(write, transfer);
-            case FindTransfer read -> ScopedKey.of(transfer).equals(new ScopedKey(read.account(), read.key()));
+            case FindTransfer read -> ScopedKey.of(transfer).equals(ScopedKey.of(read));
             case Request.ForTransfer request -> request.id().equals(transfer.id());
             default -> false;
         };

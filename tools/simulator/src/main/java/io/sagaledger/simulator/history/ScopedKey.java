@@ -6,12 +6,13 @@ import io.sagaledger.model.TransferKind;
 
 /** An idempotency key with the account to which it is scoped. */
 record ScopedKey(long account, String key) {
-    static ScopedKey of(Request.KeyedWrite write) {
-        return new ScopedKey(write.account(), write.key());
+    /** The quoted form of a key names the same key as the bare form. No simulated key needs an escape. */
+    static ScopedKey of(Request.ForKey request) {
+        return new ScopedKey(request.account(), request.key().replace("\"", ""));
     }
 
     static ScopedKey of(Response.Transfer transfer) {
         return new ScopedKey(
-                transfer.kind() == TransferKind.DEPOSIT ? transfer.payee() : transfer.payer(), transfer.key());
+                transfer.payer() == 0 ? transfer.payee() : transfer.payer(), transfer.key());
     }
 }

@@ -1,5 +1,9 @@
 package io.sagaledger.simulator.history;
 
+import java.util.stream.Stream;
+import io.sagaledger.model.operation.transfer.SubmitVerdict;
+import io.sagaledger.model.TransferId;
+
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferKind;
@@ -17,16 +21,18 @@ import java.util.Set;
 /** The attempts that may have had an effect, by the transfer that they could have created or decided. */
 final class WriteIndex {
     private final Map<ScopedKey, List<Operation>> creationsByKey = new HashMap<>();
-    private final Set<Request> decisions = new HashSet<>();
+    private final Map<TransferId, List<Operation>> decisionsById = new HashMap<>();
+    private final Observations observations;
 
-    WriteIndex(List<Operation> operations) {
+    WriteIndex(List<Operation> operations, Observations observations) {
+ this.observations = observations;
         for (Operation operation : operations) {
             if (operation.mayHaveEffect() && operation.getRequest() instanceof Request.KeyedWrite write) {
                 creationsByKey
                         .computeIfAbsent(ScopedKey.of(write), _ -> new ArrayList<>())
                         .add(operation);
-            } else if (operation.mayHaveEffect() && operation.getRequest() instanceof Request.ForTransfer decision) {
-                decisions.add(decision);
+            } else if (operation.mayHaveEffect() && operation.isWrite() && operation.getRequest() instanceof Request.ForTransfer decision) {
+                decisionsById.computeIfAbsent(decision.id(), _ -> new ArrayList<>()).add(operation);
             }
         }
     }
@@ -38,8 +44,41 @@ final class WriteIndex {
                 .toList();
     }
 
-    boolean containsDecision(Request.ForTransfer decision) {
-        return decisions.contains(decision);
+    /** Returns the logical time before which {@code transfer} did not exist. */
+    long getStartTime(Response.Transfer transfer) {
+        return listCreations(transfer).getFirst().getStartTime();
+    }
+
+    /** Returns the logical time by which {@code transfer} existed. */
+    long getCreationDeadline(Response.Transfer transfer) {
+        return observations.findFirstTime(transfer.id(), _ -> true);
+    }
+
+    /** Returns whether a caller that is permitted to submitted {@code decision}. */
+    boolean containsDecision(Response.Transfer transfer, Request.ForTransfer decision) {
+        return streamDecisions(transfer).anyMatch(operation -> operation.getRequest().equals(decision));
+    }
+
+    /** Returns the logical time before which no accept or reject of {@code hold} was submitted. */
+    long findFirstDecisionTime(Response.Transfer hold) {
+        return streamDecisions(hold)
+                .filter(operation -> !(operation.getRequest() instanceof SubmitVerdict))
+                .mapToLong(Operation::getStartTime)
+                .min()
+                .orElse(Observations.NEVER);
+    }
+
+    /** Returns whether the caller holds the side of {@code transfer} that the request needs. A read needs neither. */
+    boolean isPermitted(Operation operation, Response.Transfer transfer) {
+        return !operation.isWrite()
+                || observations.actsFor(
+                        operation.getPrincipal(),
+                        operation.getRequest() instanceof SubmitVerdict ? transfer.payer() : transfer.payee());
+    }
+
+    private Stream<Operation> streamDecisions(Response.Transfer transfer) {
+        return decisionsById.getOrDefault(transfer.id(), List.of()).stream()
+                .filter(operation -> isPermitted(operation, transfer));
     }
 
     static boolean isResultOf(Request.KeyedWrite write, Response.Transfer transfer) {

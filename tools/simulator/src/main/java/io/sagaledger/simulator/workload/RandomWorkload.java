@@ -1,5 +1,11 @@
 package io.sagaledger.simulator.workload;
 
+import java.util.function.Consumer;
+import io.sagaledger.model.operation.account.GetAccount;
+import io.sagaledger.model.operation.transfer.GetTransfer;
+import io.sagaledger.model.operation.transfer.ListHolds;
+import io.sagaledger.model.operation.fee.SweepFees;
+
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 
@@ -92,25 +98,44 @@ public final class RandomWorkload {
     }
 
     private void scheduleRequest(long delayNanos, Request request) {
+        scheduleRequest(delayNanos, choosePrincipal(request), request, _ -> {});
+    }
+
+    /** {@code onResult} runs if this attempt gets a definite answer. */
+    private void scheduleRequest(long delayNanos, Principal principal, Request request, Consumer<Operation> onResult) {
         cluster.getScheduler().scheduleTask(Math.max(0, delayNanos), () -> {
             if (running) {
-                submitRequest(chooseNode(), request);
+                client.submitRequest(chooseNode(), principal, request, operation -> {
+                    onResponse(operation);
+                    if (operation.hasResult()) {
+                        onResult.accept(operation);
+                    }
+                });
             }
         });
     }
 
     private void submitRequest(SimulatedNode node, Request request) {
-        Principal principal = switch (request) {
-            case Deposit _, Withdraw _, UpdateAccount _ -> Principal.OPERATOR;
+        client.submitRequest(node, choosePrincipal(request), request, this::onResponse);
+    }
+
+    private Principal choosePrincipal(Request request) {
+        return switch (request) {
+            case Deposit _, Withdraw _, SweepFees _ -> Principal.OPERATOR;
             case Request.ForAccount forAccount -> fixture.choosePrincipal(forAccount.account());
+            case GetTransfer _, ListHolds _ -> random.nextInt(3) == 0 ? Principal.OPERATOR : fixture.chooseAnyToken();
             default -> Principal.OPERATOR;
         };
-        client.submitRequest(node, principal, request, this::onResponse);
     }
 
     private void onResponse(Operation operation) {
         Request request = operation.getRequest();
-        if (!operation.hasResult()) {
+        if (request instanceof UpdateAccount update && update.status() != null) {
+            // Every restriction is lifted soon, so that the workload keeps completing transfers.
+            if (update.status() != AccountStatus.OPEN || !(operation.getResponse() instanceof Response.Account)) {
+                scheduleRequest(random.nextLong(SECOND), new UpdateAccount(update.account(), AccountStatus.OPEN, null));
+            }
+        } else if (!operation.hasResult()) {
             if (operation.isWrite() && !(request instanceof Request.SettingsWrite) && random.nextBoolean()) {
                 scheduleRequest(random.nextLong(MAX_RETRY_DELAY_NANOS), request);
             }
@@ -119,12 +144,13 @@ public final class RandomWorkload {
         } else if (request instanceof CreateToken token
                 && operation.getResponse() instanceof Response.SettingsExcerpt(Settings settings)) {
             fixture.addToken(token, settings);
-        } else if (request instanceof UpdateAccount update && update.status() == AccountStatus.FROZEN) {
-            scheduleRequest(random.nextLong(2 * SECOND), new UpdateAccount(update.account(), AccountStatus.OPEN, null));
         }
     }
 
     private void onTransferWritten(Response.Transfer transfer) {
+        if (transfer.payer() != 0 && transfer.payee() != 0) {
+            scheduleProbe(transfer);
+        }
         if (random.nextInt(3) == 0) {
             scheduleRequest(0, generator.createDependentRead(transfer));
         }
@@ -143,18 +169,41 @@ public final class RandomWorkload {
         }
     }
 
-    /** Lets an accept, a reject and, for half of the holds, the deadline compete. */
+    /** Sends some sagas the request that is most likely to get a wrong answer in their present state. */
+    private void scheduleProbe(Response.Transfer transfer) {
+        Request read = new GetTransfer(transfer.id(), true);
+        long delayNanos = random.nextLong(DECISION_SPREAD_NANOS);
+        if (transfer.state() == TransferState.APPROVING && random.nextInt(4) == 0) {
+            var restriction = new UpdateAccount(transfer.payer(), generator.chooseRestrictedStatus(), null);
+            scheduleRequest(0, fixture.choosePrincipal(transfer.payer()), restriction, _ -> scheduleRequest(0, Principal.OPERATOR, read, _ -> {}));
+        } else if (transfer.state() == TransferState.CREDITING && fixture.containsAccount(transfer.payee())) {
+            // The payee's participant can see the credit before the payer's shard has learned of it.
+            Principal payee = fixture.chooseOwner(transfer.payee());
+            scheduleRequest(delayNanos / 2, payee, new GetAccount(transfer.payee(), false), _ -> scheduleRequest(0, payee, read, _ -> {}));
+        } else if (transfer.state() == TransferState.HELD && random.nextBoolean()) {
+            scheduleRequest(0, generator.createHoldQuery(transfer.id().shard(), transfer.payee()));
+        } else if (random.nextInt(6) == 0) {
+            scheduleRequest(delayNanos, fixture.chooseOwner(transfer.payee()), random.nextInt(4) == 0 ? new RejectHold(transfer.id()) : read, _ -> {});
+        }
+    }
+
+    /** Submits a decision as the operator or for {@code account}, and sometimes as any participant. */
+    private void scheduleDecision(long delayNanos, long account, Request decision) {
+        Principal principal = random.nextInt(5) == 0 ? fixture.chooseAnyToken() : fixture.choosePrincipal(account);
+        scheduleRequest(delayNanos, principal, decision, _ -> {});
+    }
+
+    /** Lets two accepts, a reject and, for half of the holds, the deadline compete. */
     private void scheduleDecisions(Response.Transfer hold) {
         long untilDeadlineNanos =
                 (hold.deadlineMillis() - cluster.getScheduler().getWallMillis()) * MILLISECOND;
         long delayNanos = random.nextBoolean() ? 0 : untilDeadlineNanos - DECISION_SPREAD_NANOS;
-        if (random.nextInt(4) != 0) {
-            scheduleRequest(
-                    delayNanos + random.nextLong(DECISION_SPREAD_NANOS),
+        for (int acceptCount = random.nextInt(4) == 0 ? 0 : random.nextInt(1, 3); acceptCount > 0; acceptCount--) {
+            scheduleDecision(delayNanos + random.nextLong(DECISION_SPREAD_NANOS), hold.payee(),
                     new AcceptHold(hold.id(), random.nextBoolean() ? 0 : 1 + random.nextLong(hold.amount())));
         }
         if (random.nextBoolean()) {
-            scheduleRequest(delayNanos + random.nextLong(DECISION_SPREAD_NANOS), new RejectHold(hold.id()));
+            scheduleDecision(delayNanos + random.nextLong(DECISION_SPREAD_NANOS), hold.payee(), new RejectHold(hold.id()));
         }
     }
 
@@ -165,7 +214,7 @@ public final class RandomWorkload {
         if (random.nextBoolean()) {
             return approved ? ApprovalBatch.Verdict.APPROVED : ApprovalBatch.Verdict.DECLINED;
         }
-        scheduleRequest(random.nextLong(MAX_VERDICT_DELAY_NANOS), new SubmitVerdict(id, approved, line.epoch()));
+        scheduleDecision(random.nextLong(MAX_VERDICT_DELAY_NANOS), line.task().payer(), new SubmitVerdict(id, approved, line.epoch()));
         return ApprovalBatch.Verdict.PENDING;
     }
 

@@ -1,5 +1,10 @@
 package io.sagaledger.simulator.workload;
 
+import io.sagaledger.model.operation.fee.GetAccruedFees;
+import io.sagaledger.model.Limits;
+import io.sagaledger.model.operation.transfer.ListHolds;
+import io.sagaledger.model.operation.fee.SweepFees;
+
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -36,6 +41,9 @@ final class RequestGenerator {
     private static final long MIN_TIMEOUT_MILLIS = 200;
     private static final long MAX_TIMEOUT_MILLIS = 5000;
 
+    private static final int HOLD_PAGE_SIZE = 100;
+    private static final List<Limits> LIMITS = List.of(Limits.NONE, new Limits(40, Limits.UNLIMITED), new Limits(50, Limits.UNLIMITED), new Limits(50, 400));
+
     private final SplittableRandom random;
     private final WorkloadFixture fixture;
     private final int shardCount;
@@ -56,14 +64,16 @@ final class RequestGenerator {
     private void addOptionalWrites() {
         addOptionalFactory(16, () -> createTransfer(true));
         addOptionalFactory(2, () -> new Withdraw(fixture.chooseAccount(), createKey(), generateAmount()));
-        addOptionalFactory(6, () -> deriveFromEarlierWrite(write -> write));
+        addOptionalFactory(6, () -> deriveFromEarlierWrite(this::createRetry));
+        addOptionalFactory(2, () -> new SweepFees(fixture.chooseAccount(), createKey(), WorkloadFixture.CURRENCY));
+        addOptionalFactory(2, () -> new UpdateAccount(fixture.chooseAccount(), null, Randoms.chooseElement(random, LIMITS)));
         addOptionalFactory(
                 2, () -> deriveFromEarlierWrite(write -> new Deposit(write.account(), write.key(), generateAmount())));
         addOptionalFactory(
                 2,
                 () -> new UpdateAccount(
                         fixture.chooseAccount(),
-                        random.nextInt(3) == 0 ? AccountStatus.FROZEN : AccountStatus.OPEN,
+                        random.nextInt(3) == 0 ? chooseRestrictedStatus() : AccountStatus.OPEN,
                         null));
         addOptionalFactory(
                 1,
@@ -84,9 +94,11 @@ final class RequestGenerator {
         addOptionalFactory(
                 4,
                 () -> deriveFromEarlierWrite(
-                        write -> new FindTransfer(write.account(), write.key(), chooseConfirmedRead())));
+                        write -> new FindTransfer(write.account(), chooseSpelling(write.key()), chooseConfirmedRead())));
         addOptionalFactory(
                 1, () -> new ListEvents(random.nextInt(shardCount), 0, random.nextInt(1, 30), chooseConfirmedRead()));
+        addOptionalFactory(2, () -> new GetAccruedFees(WorkloadFixture.CURRENCY));
+        addOptionalFactory(2, () -> createHoldQuery(random.nextInt(shardCount), fixture.chooseAccount()));
         addOptionalFactory(3, () -> new GetAccounts(fixture.chooseAccounts()));
         addOptionalFactory(2, () -> new GetAudit(random.nextBoolean()));
         addOptionalFactory(1, () -> random.nextBoolean() ? new GetSettings(true) : new GetStatus());
@@ -119,12 +131,31 @@ final class RequestGenerator {
                 : new GetTransfer(transfer.id(), true);
     }
 
+    /** Returns a query of all holds of {@code shard}, or of those of {@code account}. */
+    ListHolds createHoldQuery(int shard, long account) {
+        return new ListHolds(shard, 1, HOLD_PAGE_SIZE, random.nextBoolean() ? 0 : account, null, chooseConfirmedRead());
+    }
+
+    AccountStatus chooseRestrictedStatus() {
+        return random.nextInt(3) == 0 ? AccountStatus.CLOSED : AccountStatus.FROZEN;
+    }
+
+    private Request createRetry(Request.KeyedWrite write) {
+        return write instanceof CreateTransfer request
+                ? new CreateTransfer(request.account(), chooseSpelling(request.key()), request.payee(), request.amount(), request.timeoutMillis(), request.reference(), request.hold(), request.waitForOutcome())
+                : write;
+    }
+
+    /** Returns the bare or the quoted form of a key in either form. */
+    private String chooseSpelling(String spelling) {
+        String key = spelling.replace("\"", "");
+        return random.nextBoolean() ? key : '"' + key + '"';
+    }
+
     private Request createTransfer(boolean hold) {
         long payer = fixture.chooseAccount();
         long timeoutMillis = Randoms.generateLogUniform(random, MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
-        return new CreateTransfer(
-                payer,
-                createKey(),
+        return new CreateTransfer(payer, chooseSpelling(createKey()),
                 fixture.choosePayee(payer),
                 generateAmount(),
                 timeoutMillis,

@@ -1,5 +1,8 @@
 package io.sagaledger.simulator.workload;
 
+import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.operation.account.UpdateAccount;
+
 import static java.util.Objects.requireNonNull;
 
 import io.sagaledger.model.Limits;
@@ -28,9 +31,12 @@ final class WorkloadFixture {
     static final long MAX_AMOUNT = 60;
 
     private static final String APPROVING_PARTICIPANT = "approving";
+    private static final String THIRD_PARTICIPANT = "third";
+    private static final List<String> PARTICIPANTS = List.of(PLAIN_PARTICIPANT, APPROVING_PARTICIPANT, THIRD_PARTICIPANT);
     private static final long MAX_OPENING_BALANCE = 300;
     private static final long FOREIGN_CURRENCY_ACCOUNT = 1000;
     private static final long UNKNOWN_ACCOUNT = 1001;
+    private static final long CLOSED_ACCOUNT = 1002;
     private static final Limits LIMITS = new Limits(50, 400);
 
     private final SplittableRandom random;
@@ -42,7 +48,7 @@ final class WorkloadFixture {
         this.random = random;
         accounts = LongStream.rangeClosed(1, random.nextInt(3, 17)).boxed().toList();
         for (long account : accounts) {
-            String participant = random.nextInt(3) == 0 ? APPROVING_PARTICIPANT : PLAIN_PARTICIPANT;
+            String participant = Randoms.chooseElement(random, PARTICIPANTS);
             creations.add(new CreateAccount(
                     account,
                     CURRENCY,
@@ -50,12 +56,14 @@ final class WorkloadFixture {
                     random.nextLong(MAX_AMOUNT, MAX_OPENING_BALANCE),
                     random.nextInt(8) == 0 ? LIMITS : Limits.NONE));
         }
-        creations.add(new CreateAccount(FOREIGN_CURRENCY_ACCOUNT, "USD", null, 0, Limits.NONE));
+        creations.add(new CreateAccount(FOREIGN_CURRENCY_ACCOUNT, "USD", THIRD_PARTICIPANT, 0, Limits.NONE));
+ creations.add(new CreateAccount(CLOSED_ACCOUNT, CURRENCY, THIRD_PARTICIPANT, 0, Limits.NONE));
     }
 
     void createInCluster(RecordingClient client, SimulatedNode node) {
         List<PutParticipant> participants = List.of(
                 new PutParticipant(PLAIN_PARTICIPANT, Patch.ofAbsent(), "secret"),
+ new PutParticipant(THIRD_PARTICIPANT, Patch.ofAbsent(), "secret"),
                 new PutParticipant(APPROVING_PARTICIPANT, Patch.of(ApprovalEndpoint.URL), "secret"));
         client.executeAll(node, participants, Response.SettingsExcerpt.class);
         List<CreateToken> tokens = participants.stream()
@@ -66,6 +74,7 @@ final class WorkloadFixture {
             addToken(tokens.get(index), results.get(index).excerpt());
         }
         client.executeAll(node, creations, Response.Account.class);
+ client.executeRequest(node, new UpdateAccount(CLOSED_ACCOUNT, AccountStatus.CLOSED, null), Response.Account.class);
     }
 
     void addToken(CreateToken request, Settings settings) {
@@ -74,14 +83,18 @@ final class WorkloadFixture {
                 .add(requireNonNull(settings.tokens().get(request.tokenHash())));
     }
 
+    boolean containsAccount(long account) {
+        return accounts.contains(account);
+    }
+
     long chooseAccount() {
         return Randoms.chooseElement(random, accounts);
     }
 
     /** Returns another account, or rarely one whose shard refuses the credit. */
     long choosePayee(long payer) {
-        if (random.nextInt(20) == 0) {
-            return random.nextBoolean() ? FOREIGN_CURRENCY_ACCOUNT : UNKNOWN_ACCOUNT;
+        if (random.nextInt(12) == 0) {
+            return Randoms.chooseElement(random, List.of(FOREIGN_CURRENCY_ACCOUNT, UNKNOWN_ACCOUNT, CLOSED_ACCOUNT));
         }
         return 1 + (payer + random.nextInt(accounts.size() - 1)) % accounts.size();
     }
@@ -101,8 +114,19 @@ final class WorkloadFixture {
 
     /** Returns the operator or a token of the account's participant. */
     Principal choosePrincipal(long account) {
-        return random.nextBoolean()
-                ? Principal.OPERATOR
-                : chooseToken(requireNonNull(creations.get((int) account - 1).participant()));
+        return random.nextBoolean() ? Principal.OPERATOR : chooseOwner(account);
+    }
+
+    /** Returns a token of the account's participant, or of any participant if the account does not exist. */
+    Principal chooseOwner(long account) {
+        return creations.stream()
+                .filter(creation -> creation.account() == account)
+                .findFirst()
+                .map(creation -> chooseToken(requireNonNull(creation.participant())))
+                .orElseGet(this::chooseAnyToken);
+    }
+
+    Principal chooseAnyToken() {
+        return chooseToken(Randoms.chooseElement(random, PARTICIPANTS));
     }
 }

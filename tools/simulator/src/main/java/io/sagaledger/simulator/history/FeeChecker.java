@@ -1,0 +1,61 @@
+package io.sagaledger.simulator.history;
+
+import java.util.ArrayList;
+import io.sagaledger.simulator.runtime.Invariant;
+import java.util.List;
+import java.util.function.Predicate;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferKind;
+import io.sagaledger.model.TransferState;
+
+/** Checks that sweeps collect, and reads of the accrued fees count, each charged fee exactly once. */
+final class FeeChecker {
+    /** An amount that took effect between two logical times. */
+    private record Movement(String currency, long amount, long startTime, long endTime) {}
+
+    private final List<Movement> charges = new ArrayList<>();
+    private final List<Movement> sweeps = new ArrayList<>();
+
+    FeeChecker(FinalLedger ledger, Observations observations, WriteIndex writes) {
+        for (Response.Transfer transfer : ledger.getTransfers()) {
+            boolean sweep = transfer.kind() == TransferKind.FEE_SWEEP;
+            if (transfer.state() == TransferState.COMPLETED) {
+                (sweep ? sweeps : charges)
+                        .add(new Movement(
+                                transfer.currency(),
+                                sweep ? transfer.capturedAmount() : transfer.fee(),
+                                writes.getStartTime(transfer),
+                                observations.findTerminalTime(transfer.id())));
+            }
+        }
+    }
+
+    void checkFees(List<Operation> operations) {
+        for (Movement sweep : sweeps) {
+            long swept = sumStarted(sweeps, sweep.currency(), sweep.endTime());
+            long charged = sumEnded(charges, sweep.currency(), sweep.startTime());
+            Invariant.P5_CONSERVATION.checkCondition(
+                    swept >= charged, "after %s, sweeps total %s of the %s charged before it", sweep, swept, charged);
+        }
+        for (Operation read : operations) {
+            if (read.getResponse() instanceof Response.AccruedFees(String currency, long amount)) {
+                long minimum = sumEnded(charges, currency, read.getStartTime()) - sumStarted(sweeps, currency, read.getEndTime());
+                long maximum = sumStarted(charges, currency, read.getEndTime()) - sumEnded(sweeps, currency, read.getStartTime());
+                Invariant.P5_CONSERVATION.checkCondition(
+                        amount >= Math.max(0, minimum) && amount <= maximum, "%s, expected from %s to %s", read, minimum, maximum);
+            }
+        }
+    }
+
+    private static long sumStarted(List<Movement> movements, String currency, long time) {
+        return sumAmounts(movements, movement -> movement.currency().equals(currency) && movement.startTime() < time);
+    }
+
+    private static long sumEnded(List<Movement> movements, String currency, long time) {
+        return sumAmounts(movements, movement -> movement.currency().equals(currency) && movement.endTime() < time);
+    }
+
+    private static long sumAmounts(List<Movement> movements, Predicate<Movement> filter) {
+        return movements.stream().filter(filter).mapToLong(Movement::amount).sum();
+    }
+}
