@@ -112,8 +112,8 @@ final class ApiContractCheck implements Check {
     private static boolean mayBeInFlight(Request request, Transfer transfer) {
         return switch (request.operation()) {
             case TRANSFER -> "accepted".equals(request.query().get("wait"));
-            case HOLD -> !transfer.state().equals("approving");
-            case VERDICT, GET_TRANSFER, FIND_TRANSFER -> true;
+            case HOLD -> "accepted".equals(request.query().get("wait")) || !transfer.state().equals("approving");
+            case VERDICT, GET_TRANSFER, FIND_TRANSFER, LIST_HOLDS -> true;
             default -> false;
         };
     }
@@ -127,6 +127,9 @@ final class ApiContractCheck implements Check {
     private static boolean isStatusAllowed(History history, Call call) {
         Request request = call.request();
         Transfer transfer = history.finalTransfers.get(request.transferId());
+        if (request.operation().isCreation() && !request.hasPortableKey()) {
+            return call.status() == 400;
+        }
         if (!request.authorized()) {
             return switch (call.status()) {
                 case 401, 403, 404 -> true;
@@ -137,7 +140,7 @@ final class ApiContractCheck implements Check {
         }
         return switch (call.status()) {
             case 200 -> true;
-            case 404 -> request.operation() == Operation.FIND_TRANSFER || request.allowsStaleResult();
+            case 404 -> request.operation() == Operation.FIND_TRANSFER || request.operation() == Operation.GET_TRANSFER || request.allowsStaleResult();
             case 409 ->
                 request.operation() == Operation.VERDICT
                         || (transfer != null && isAcceptOfAnotherAmount(request, transfer));

@@ -74,11 +74,13 @@ final class ConfirmedReadCheck implements Check {
                 case GET_TRANSFER, ACCEPT, REJECT, VERDICT ->
                     versionsById.getMarkBefore(call.request().transferId(), call.startMicros());
                 // A retry must return the current state of its transfer.
-                case FIND_TRANSFER, TRANSFER, HOLD, REFUND, DEPOSIT, WITHDRAWAL ->
+                case FIND_TRANSFER, TRANSFER, HOLD, REFUND, DEPOSIT, WITHDRAWAL, FEE_SWEEP ->
                     versionsByKey.getMarkBefore(call.request().toScopedKey(), call.startMicros());
                 default -> 0;
             };
-            if (minimum > 0 && (call.hasSucceeded() || call.status() == 404)) {
+            // VisibilityCheck decides whether a caller should have found a transfer by its id.
+            boolean notFound = call.status() == 404 && call.request().operation() != Operation.GET_TRANSFER;
+            if (minimum > 0 && (call.hasSucceeded() || notFound)) {
                 violations.requireThat(
                         call.result().transfers().stream().anyMatch(transfer -> getVersion(transfer) >= minimum),
                         "a read misses an acknowledged transfer or step",

@@ -41,23 +41,22 @@ final class ConservationCheck implements Check {
                     sum,
                     closedGroup);
         }
-        Map<String, Long> acknowledgedMicros = new HashMap<>();
-        history.forEachObservation((call, transfer) -> acknowledgedMicros.putIfAbsent(transfer.id(), call.endMicros()));
+        
         for (AccountGroup group : history.setup.listGroups()) {
             List<Transfer> completed = history.finalTransfers.values().stream()
                     .filter(transfer -> transfer.hasCompleted()
                             && group.containsAccount(transfer.toScopedKey().account()))
                     .toList();
-            checkAudits(history, group, completed, acknowledgedMicros, violations);
+            checkAudits(history, group, completed, violations);
             long expected = group.sumOpeningBalances()
                     + completed.stream()
-                            .mapToLong(transfer -> getIssuedAmount(transfer) - transfer.fee())
+                            .mapToLong(transfer -> transfer.isFeeSweep() ? transfer.capturedAmount() : getIssuedAmount(transfer) - transfer.fee())
                             .sum();
             for (String site : history.setup.sites()) {
                 long sum = sumAccounts(history.listFinalReads(site, Operation.GET_ACCOUNT), group);
                 violations.requireThat(
                         sum == expected,
-                        "the final balances differ from the issued money less fees",
+                        "the final balances differ from the issued money less unswept fees",
                         site,
                         sum,
                         expected);
@@ -70,7 +69,7 @@ final class ConservationCheck implements Check {
             History history,
             AccountGroup group,
             List<Transfer> completed,
-            Map<String, Long> acknowledgedMicros,
+            
             Violations violations) {
         List<Transfer> issuances = completed.stream()
                 .filter(transfer -> !transfer.hasTwoAccounts())
@@ -80,7 +79,7 @@ final class ConservationCheck implements Check {
             long maximum = minimum;
             for (Transfer transfer : issuances) {
                 long amount = getIssuedAmount(transfer);
-                if (acknowledgedMicros.getOrDefault(transfer.id(), Long.MAX_VALUE) < audit.startMicros()) {
+                if (history.findAcknowledgedMicros(transfer.id()) < audit.startMicros()) {
                     minimum += amount;
                     maximum += amount;
                 } else if (history.listAttempts(transfer.toScopedKey()).stream()

@@ -36,6 +36,8 @@ final class History {
     private final Map<Long, NavigableMap<Long, Entry>> finalEntries = new HashMap<>();
     private final Map<ScopedKey, List<Call>> attemptsByKey;
     private final Map<String, List<Call>> callsByTransferId;
+    private final Map<String, Long> acknowledgedMicros = new HashMap<>();
+    private final Map<String, Long> terminalMicros = new HashMap<>();
 
     History(List<Event> events) {
         setup = selectEvents(events, Setup.class)
@@ -55,6 +57,12 @@ final class History {
         callsByTransferId = calls.stream()
                 .collect(Collectors.groupingBy(call -> call.request().transferId()));
         calls.stream().filter(Call::finalRead).forEach(this::addFinalState);
+        forEachObservation((call, transfer) -> {
+            acknowledgedMicros.putIfAbsent(transfer.id(), call.endMicros());
+            if (transfer.hasTerminated()) {
+                terminalMicros.putIfAbsent(transfer.id(), call.endMicros());
+            }
+        });
     }
 
     private static <T> Stream<T> selectEvents(List<Event> events, Class<T> type) {
@@ -83,12 +91,33 @@ final class History {
         return attemptsByKey.getOrDefault(key, List.of());
     }
 
-    /** Returns the requests of {@code operation} on {@code transfer} that may have been applied. */
+    /** Returns when a response first showed the transfer, or {@link Long#MAX_VALUE}. */
+    long findAcknowledgedMicros(String transferId) {
+        return acknowledgedMicros.getOrDefault(transferId, Long.MAX_VALUE);
+    }
+
+    /** Returns when a response first showed the transfer's outcome, or {@link Long#MAX_VALUE}. */
+    long findTerminalMicros(String transferId) {
+        return terminalMicros.getOrDefault(transferId, Long.MAX_VALUE);
+    }
+
+    /** Returns the authorized requests of {@code operation} on {@code transfer} that may have been applied. */
     Stream<Request> streamDecisions(Transfer transfer, Operation operation) {
+        return streamEffectiveCalls(transfer).map(Call::request).filter(request -> request.operation() == operation);
+    }
+
+    /** Returns when the first accept or reject that may have been applied was sent, or {@link Long#MAX_VALUE}. */
+    long findFirstDecisionMicros(Transfer hold) {
+        return streamEffectiveCalls(hold)
+                .filter(call -> call.request().operation() == Operation.ACCEPT || call.request().operation() == Operation.REJECT)
+                .mapToLong(Call::startMicros)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    private Stream<Call> streamEffectiveCalls(Transfer transfer) {
         return callsByTransferId.getOrDefault(transfer.id(), List.of()).stream()
-                .filter(Call::mayHaveEffect)
-                .map(Call::request)
-                .filter(request -> request.operation() == operation);
+                .filter(call -> call.request().authorized() && call.mayHaveEffect());
     }
 
     List<Call> listSuccesses(Operation operation) {

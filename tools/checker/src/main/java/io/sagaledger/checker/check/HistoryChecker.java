@@ -16,7 +16,10 @@ public final class HistoryChecker {
             new IdempotencyCheck(),
             new EntryOrderCheck(),
             new ApiContractCheck(),
-            new EventStreamCheck(),
+            new AccountRuleCheck(),
+ new FeeCheck(),
+ new VisibilityCheck(),
+ new EventStreamCheck(),
             new LogTimeCheck(),
             new NodeHealthCheck(),
             new WorkloadCoverageCheck());

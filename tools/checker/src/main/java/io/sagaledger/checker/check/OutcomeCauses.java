@@ -1,5 +1,8 @@
 package io.sagaledger.checker.check;
 
+import io.sagaledger.checker.history.Caller;
+import io.sagaledger.checker.history.Setup;
+
 import io.sagaledger.checker.history.Call;
 import io.sagaledger.checker.history.Entry;
 import io.sagaledger.checker.history.Micros;
@@ -17,7 +20,7 @@ import java.util.stream.Collectors;
 /** Decides whether the history justifies a transfer's outcome, so that cancelling a saga that could complete is a violation. */
 final class OutcomeCauses {
     private final History history;
-    private final Set<Long> possiblyFrozenAccounts;
+    private final List<Request> possibleFreezes;
     /** By original transfer, the sum of the refunds that ever reserved a part of it. */
     private final Map<String, Long> reservedRefundAmounts = new HashMap<>();
 
@@ -25,12 +28,7 @@ final class OutcomeCauses {
 
     OutcomeCauses(History history) {
         this.history = history;
-        possiblyFrozenAccounts = history.calls.stream()
-                .filter(Call::mayHaveEffect)
-                .map(Call::request)
-                .filter(request -> request.body().path("status").asText().equals("frozen"))
-                .map(Request::account)
-                .collect(Collectors.toSet());
+        possibleFreezes = history.calls.stream().filter(Call::mayHaveEffect).map(Call::request).filter(Request::isFreeze).toList();
         for (Transfer transfer : history.finalTransfers.values()) {
             if (transfer.refundOf() != null && transfer.findStep("hold").isPresent()) {
                 reservedRefundAmounts.merge(transfer.refundOf(), transfer.amount(), Long::sum);
@@ -48,17 +46,27 @@ final class OutcomeCauses {
             case "rejected" ->
                 history.streamDecisions(transfer, Operation.REJECT).findAny().isPresent();
             case "expired" -> transfer.steps().getLast().parseTimeMicros() >= transfer.parseDeadlineMicros();
-            case "payee_not_found" -> !history.setup.listAccounts().contains(transfer.payee());
+            case "payee_not_found" -> transfer.payee() == history.setup.selectMissingPayee();
+ case "payee_closed" -> transfer.payee() == history.setup.selectClosedPayee();
             case "currency_mismatch" ->
-                !history.setup.getGroup(transfer.payer()).containsAccount(transfer.payee());
+                transfer.payee() != history.setup.selectMissingPayee() && !history.setup.getGroup(transfer.payer()).equals(history.setup.getGroup(transfer.payee()));
             // FencingCheck compares this step with the verdicts of its epoch.
             case "declined" -> transfer.findStep("approve").isPresent();
-            case "payer_frozen" -> possiblyFrozenAccounts.contains(transfer.payer());
+            case "payer_frozen" -> mayHaveBeenFrozen(transfer);
+            case "limit_exceeded" -> transfer.isMetered() && transfer.payer() == history.setup.selectLimitedAccount() && transfer.amount() > Setup.PARTICIPANT_LIMIT;
             case "insufficient_funds" -> mayHaveExceededBalance(transfer);
             case "refund_exceeds_captured" -> mayHaveExceededCapturedAmount(transfer);
-            // The workload sets no limit and closes no account.
+            // The workload closes no payer, and issues little money.
             default -> false;
         };
+    }
+
+    /** Any freeze refuses a new debit. Only the operator's ends a saga that holds money, and only while it is approving. */
+    private boolean mayHaveBeenFrozen(Transfer transfer) {
+        boolean debited = transfer.findStep("hold").isPresent();
+        return !transfer.hasReachedPayee()
+                && possibleFreezes.stream()
+                        .anyMatch(freeze -> freeze.account() == transfer.payer() && (!debited || freeze.caller() == Caller.OPERATOR));
     }
 
     private boolean wasAcceptedInTime(Transfer hold) {

@@ -28,7 +28,7 @@ final class SingleOutcomeCheck implements Check {
         OutcomeCauses causes = new OutcomeCauses(history);
         for (Transfer transfer : history.finalTransfers.values()) {
             violations.requireThat(transfer.hasTerminated(), "a saga never ended", transfer);
-            if (transfer.hasTwoAccounts()) {
+            if (transfer.hasTwoAccounts() || transfer.isFeeSweep()) {
                 violations.requireThat(
                         transfer.steps().getLast().parseTimeMicros() <= computeLimit(history, transfer),
                         "a saga ended after its time limit",

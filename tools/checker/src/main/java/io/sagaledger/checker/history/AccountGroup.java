@@ -22,9 +22,9 @@ public record AccountGroup(
         return accountCount * openingBalance;
     }
 
-    /** Returns the fee for {@code amount} of {@code transfer}. Only transfers and holds have one. */
+    /** Returns the fee for {@code amount} of {@code transfer}. */
     public long computeFee(Transfer transfer, long amount) {
-        return transfer.kind().equals("transfer") || transfer.kind().equals("hold")
+        return transfer.isMetered()
                 ? fixedFee + (amount * feeBasisPoints + BASIS_POINTS_PER_UNIT / 2) / BASIS_POINTS_PER_UNIT
                 : 0;
     }

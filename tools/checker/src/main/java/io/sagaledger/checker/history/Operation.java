@@ -7,7 +7,8 @@ public enum Operation {
     REFUND("POST", "/v1/transfers/{transfer}/refunds"),
     DEPOSIT("POST", "/v1/accounts/{account}/deposits"),
     WITHDRAWAL("POST", "/v1/accounts/{account}/withdrawals"),
-    ACCEPT("POST", "/v1/transfers/{transfer}/accept"),
+    FEE_SWEEP("POST", "/v1/fees/{currency}/sweeps"),
+ ACCEPT("POST", "/v1/transfers/{transfer}/accept"),
     REJECT("POST", "/v1/transfers/{transfer}/reject"),
     VERDICT("POST", "/v1/transfers/{transfer}/verdict"),
     UPDATE_ACCOUNT("PATCH", "/v1/accounts/{account}"),
@@ -17,7 +18,9 @@ public enum Operation {
     GET_ACCOUNTS("GET", "/v1/accounts"),
     LIST_ENTRIES("GET", "/v1/accounts/{account}/entries"),
     LIST_EVENTS("GET", "/v1/events"),
-    AUDIT("GET", "/v1/audit");
+    LIST_HOLDS("GET", "/v1/holds"),
+ GET_ACCRUED_FEES("GET", "/v1/fees/{currency}/accrued"),
+ AUDIT("GET", "/v1/audit");
 
     private final String method;
     private final String pathTemplate;
@@ -31,14 +34,14 @@ public enum Operation {
         return method;
     }
 
-    public String formatPath(long account, String transferId) {
-        return pathTemplate.replace("{account}", Long.toString(account)).replace("{transfer}", transferId);
+    public String formatPath(Request request) {
+        return pathTemplate.replace("{account}", Long.toString(request.account())).replace("{transfer}", request.transferId()).replace("{currency}", request.currency());
     }
 
     /** Returns whether the operation creates a transfer under an idempotency key. */
     public boolean isCreation() {
         return switch (this) {
-            case TRANSFER, HOLD, REFUND, DEPOSIT, WITHDRAWAL -> true;
+            case TRANSFER, HOLD, REFUND, DEPOSIT, WITHDRAWAL, FEE_SWEEP -> true;
             default -> false;
         };
     }

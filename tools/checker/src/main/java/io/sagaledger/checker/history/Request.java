@@ -17,8 +17,7 @@ public record Request(
         Caller caller,
         boolean authorized,
         long account,
-        String key,
-        String transferId,
+        String key, KeyForm keyForm, String currency, String transferId,
         Map<String, String> query,
         ObjectNode body) {
     /** Creates a request of the operator. */
@@ -29,7 +28,7 @@ public record Request(
     /** Creates a request of the participant that owns {@code account}. */
     public static Request create(Operation operation, long account) {
         return new Request(
-                operation, Caller.getOwner(account), true, account, "", "", Map.of(), Json.MAPPER.createObjectNode());
+                operation, Caller.getOwner(account), true, account, "", KeyForm.BARE_HEADER, "", "", Map.of(), Json.MAPPER.createObjectNode());
     }
 
     public static Request createLookup(ScopedKey key) {
@@ -45,30 +44,38 @@ public record Request(
     }
 
     public Request withCaller(Caller newCaller) {
-        return new Request(operation, newCaller, true, account, key, transferId, query, body);
+        return new Request(operation, newCaller, true, account, key, keyForm, currency, transferId, query, body);
     }
 
     public Request withUnauthorizedCaller(Caller newCaller) {
-        return new Request(operation, newCaller, false, account, key, transferId, query, body);
+        return new Request(operation, newCaller, false, account, key, keyForm, currency, transferId, query, body);
     }
 
     public Request withKey(String newKey) {
-        return new Request(operation, caller, authorized, account, newKey, transferId, query, body);
+        return new Request(operation, caller, authorized, account, newKey, keyForm, currency, transferId, query, body);
+    }
+
+    public Request withKeyForm(KeyForm form) {
+        return new Request(operation, caller, authorized, account, key, form, currency, transferId, query, body);
+    }
+
+    public Request withCurrency(String code) {
+        return new Request(operation, caller, authorized, account, key, keyForm, code, transferId, query, body);
     }
 
     public Request withTransferId(String id) {
-        return new Request(operation, caller, authorized, account, key, id, query, body);
+        return new Request(operation, caller, authorized, account, key, keyForm, currency, id, query, body);
     }
 
     public Request withQuery(String name, Object value) {
         Map<String, String> newQuery = new HashMap<>(query);
         newQuery.put(name, value.toString());
-        return new Request(operation, caller, authorized, account, key, transferId, Map.copyOf(newQuery), body);
+        return new Request(operation, caller, authorized, account, key, keyForm, currency, transferId, Map.copyOf(newQuery), body);
     }
 
     public Request withField(String name, Object value) {
         ObjectNode newBody = body.deepCopy().set(name, Json.MAPPER.valueToTree(value));
-        return new Request(operation, caller, authorized, account, key, transferId, query, newBody);
+        return new Request(operation, caller, authorized, account, key, keyForm, currency, transferId, query, newBody);
     }
 
     /** Returns a numeric field of the body, or 0 if it is absent. */
@@ -78,6 +85,15 @@ public record Request(
 
     public long getAcceptedAmount(Transfer hold) {
         return body.path("amount").asLong(hold.amount());
+    }
+
+    /** Returns false if a header would trim or unquote the key. */
+    public boolean hasPortableKey() {
+        return key.equals(key.strip()) && !key.startsWith("\"");
+    }
+
+    public boolean isFreeze() {
+        return body.path("status").asText().equals("frozen");
     }
 
     public ScopedKey toScopedKey() {

@@ -12,6 +12,31 @@ import java.util.List;
 public record Setup(
         long seed, List<String> sites, AccountGroup closedGroup, AccountGroup openGroup, long outageAllowanceSeconds)
         implements Event {
+    /** The limit per transfer that the operator sets on the limited account. */
+    public static final long OPERATOR_LIMIT = 60;
+
+    /** The lower limit to which that account's participant may tighten it. */
+    public static final long PARTICIPANT_LIMIT = 40;
+
+    /** Returns an account that does not exist until the final state has been read. */
+    public long selectMissingPayee() {
+        return closedGroup.firstAccount() - 1;
+    }
+
+    /** Returns a closed account in the currency of {@code openGroup}, but outside it. */
+    public long selectClosedPayee() {
+        return openGroup.firstAccount() + openGroup.accountCount();
+    }
+
+    public long selectLimitedAccount() {
+        return selectClosedPayee() - 1;
+    }
+
+    /** Returns the account of the approving bank that only the operator, or only that bank, freezes. */
+    public long selectFreezableAccount(boolean byOperator) {
+        return (openGroup.firstAccount() | 1) + (byOperator ? 0 : 2);
+    }
+
     public List<AccountGroup> listGroups() {
         return List.of(closedGroup, openGroup);
     }

@@ -5,7 +5,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** A transfer as the API shows it. {@code payer} is 0 for a deposit and {@code payee} is 0 for a withdrawal. */
+/** A transfer as the API shows it. {@code payer} is 0 for a deposit or a fee sweep, and {@code payee} is 0 for a withdrawal. */
 public record Transfer(
         String id,
         String kind,
@@ -33,6 +33,15 @@ public record Transfer(
 
     public boolean hasTerminated() {
         return hasCompleted() || state.equals("compensated");
+    }
+
+    public boolean isFeeSweep() {
+        return kind.equals("fee_sweep");
+    }
+
+    /** Returns whether this kind of transfer costs a fee and uses the payer's limits. */
+    public boolean isMetered() {
+        return kind.equals("transfer") || kind.equals("hold");
     }
 
     public boolean hasTwoAccounts() {
@@ -66,7 +75,7 @@ public record Transfer(
     public boolean matchesRequest(Request request) {
         return request.operation().name().equalsIgnoreCase(kind)
                 && request.toScopedKey().equals(toScopedKey())
-                && request.getNumber("amount") == amount
+                && (isFeeSweep() || request.getNumber("amount") == amount)
                 && (!request.body().has("payee") || request.getNumber("payee") == payee)
                 && request.transferId().equals(Objects.requireNonNullElse(refundOf, ""));
     }

@@ -45,6 +45,10 @@ final class FinalStateReader {
         readRequired(site, Request.create(Operation.AUDIT).withQuery("deep", true));
     }
 
+    void readAccruedFees(String site, String currency) throws IOException, InterruptedException {
+        readRequired(site, Request.create(Operation.GET_ACCRUED_FEES).withCurrency(currency));
+    }
+
     void readAccount(String site, long account) throws IOException, InterruptedException {
         readRequired(site, Request.create(Operation.GET_ACCOUNT, account));
         Request firstPage = Request.create(Operation.LIST_ENTRIES, account).withQuery("limit", PAGE_SIZE);
@@ -85,8 +89,7 @@ final class FinalStateReader {
                                 .put("key", key.key())
                         + "\n")
                 .collect(Collectors.joining());
-        HttpRequest.Builder batch = api.createRequest(node, Caller.OPERATOR, "POST", "/v1/batch?steps=true", lines)
-                .setHeader("Content-Type", "application/x-ndjson");
+        HttpRequest.Builder batch = api.createBatch(node, Caller.OPERATOR, lines);
         Set<ScopedKey> remaining = new HashSet<>(keys);
         long startMicros = Micros.readClock();
         try {

@@ -56,6 +56,10 @@ public final class HttpApi implements AutoCloseable {
                 .method(method, HttpRequest.BodyPublishers.ofString(body));
     }
 
+    HttpRequest.Builder createBatch(ClusterFile.Node node, Caller caller, String lines) {
+        return createRequest(node, caller, "POST", "/v1/batch?steps=true", lines).setHeader("Content-Type", "application/x-ndjson");
+    }
+
     /** Returns the whole response; {@code timeout} covers its body too. */
     public HttpResponse<String> sendRequest(HttpRequest.Builder request, Duration timeout)
             throws IOException, InterruptedException {

@@ -1,5 +1,7 @@
 package io.sagaledger.checker.workload;
 
+import java.util.Map;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.sagaledger.checker.history.Call;
 import io.sagaledger.checker.history.HistoryFile;
@@ -28,13 +30,14 @@ final class RecordingClient {
     static final Duration RETRY_DELAY = Duration.ofMillis(300);
     static final long RETRY_TIMEOUT_MICROS = 90 * Micros.PER_SECOND;
 
-    private final HttpApi api;
+    private final RequestSender sender;
     private final HistoryFile history;
     private final boolean finalReads;
     private final Set<ScopedKey> usedKeys = ConcurrentHashMap.newKeySet();
+ private final Map<String, Long> payeesByTransferId = new ConcurrentHashMap<>();
 
     RecordingClient(HttpApi api, HistoryFile history, boolean finalReads) {
-        this.api = api;
+        this.sender = new RequestSender(api);
         this.history = history;
         this.finalReads = finalReads;
     }
@@ -43,14 +46,19 @@ final class RecordingClient {
         return List.copyOf(usedKeys);
     }
 
+    /** Returns the ids of the transfers to {@code payee} that a response has shown. */
+    List<String> listTransferIds(long payee) {
+        return payeesByTransferId.entrySet().stream().filter(entry -> entry.getValue() == payee).map(Map.Entry::getKey).toList();
+    }
+
     Call sendOnce(Request request, ClusterFile.Node node) throws InterruptedException {
         if (request.operation().isCreation()) {
             usedKeys.add(request.toScopedKey());
         }
         long startMicros = Micros.readClock();
         try {
-            HttpResponse<String> response = api.sendRequest(encodeRequest(request, node), HttpApi.REQUEST_TIMEOUT);
-            return recordResponse(request, node, startMicros, response.statusCode(), response.body());
+            RequestSender.Answer answer = sender.sendRequest(request, node);
+ return recordResponse(request, node, startMicros, answer.status(), answer.body());
         } catch (IOException exception) {
             int status = exception instanceof ConnectException ? Call.NOT_CONNECTED : Call.NO_RESPONSE;
             return recordCall(request, node, startMicros, status, Result.ofError(exception.toString()));
@@ -83,23 +91,9 @@ final class RecordingClient {
         Call call =
                 new Call(request, node.site(), node.id(), startMicros, Micros.readClock(), status, result, finalReads);
         history.appendEvent(call);
+ result.transfers().forEach(transfer -> payeesByTransferId.put(transfer.id(), transfer.payee()));
         return call;
     }
 
-    private HttpRequest.Builder encodeRequest(Request request, ClusterFile.Node node) {
-        Operation operation = request.operation();
-        String query = request.query().entrySet().stream()
-                .map(parameter ->
-                        parameter.getKey() + "=" + URLEncoder.encode(parameter.getValue(), StandardCharsets.UTF_8))
-                .collect(Collectors.joining("&"));
-        String path =
-                operation.formatPath(request.account(), request.transferId()) + (query.isEmpty() ? "" : "?" + query);
-        HttpRequest.Builder builder = api.createRequest(
-                node,
-                request.caller(),
-                operation.getMethod(),
-                path,
-                request.body().isEmpty() ? "" : request.body().toString());
-        return operation.isCreation() ? builder.header("Idempotency-Key", request.key()) : builder;
-    }
+    
 }

@@ -31,6 +31,11 @@ final class ResultParser {
                 Result.ofAccounts(Json.MAPPER.readValue(text, AccountList.class).accounts());
             case AUDIT ->
                 Result.ofAudit(Json.MAPPER.readValue(text, Audit.class).currencies());
+            case GET_ACCRUED_FEES -> Result.ofAccruedFees(Json.MAPPER.readValue(text, AccruedFees.class).amount());
+            case LIST_HOLDS -> {
+                HoldPage page = Json.MAPPER.readValue(text, HoldPage.class);
+                yield Result.ofTransfers(page.holds(), Objects.requireNonNullElse(page.nextCursor(), ""));
+            }
             case LIST_ENTRIES -> {
                 EntryPage page = Json.MAPPER.readValue(text, EntryPage.class);
                 yield Result.ofEntries(page.entries(), Objects.requireNonNullElse(page.nextCursor(), ""));
@@ -63,5 +68,9 @@ final class ResultParser {
 
     record Audit(Map<String, Result.Totals> currencies) {}
 
-    record EntryPage(List<Entry> entries, @Nullable String nextCursor) {}
+    record AccruedFees(long amount) {}
+
+ record HoldPage(List<Transfer> holds, @Nullable String nextCursor) {}
+
+ record EntryPage(List<Entry> entries, @Nullable String nextCursor) {}
 }

@@ -1,5 +1,8 @@
 package io.sagaledger.checker.workload;
 
+import io.sagaledger.checker.history.KeyForm;
+import java.util.Map;
+
 import io.sagaledger.checker.history.Call;
 import io.sagaledger.checker.history.Caller;
 import io.sagaledger.checker.history.HistoryFile;
@@ -50,13 +53,20 @@ final class Scenario {
         weighted.addAll(Collections.nCopies(5, this::readCut));
         weighted.addAll(Collections.nCopies(4, this::readAudit));
         weighted.addAll(Collections.nCopies(5, this::sendForbiddenRequests));
-        weighted.addAll(Collections.nCopies(2, this::freezeAccount));
+        weighted.addAll(Collections.nCopies(3, this::freezeApprovingPayer));
+        weighted.addAll(Collections.nCopies(2, this::changeLimit));
+        weighted.addAll(Collections.nCopies(3, this::sweepFees));
+        weighted.addAll(Collections.nCopies(3, this::readAccruedFees));
+        weighted.addAll(Collections.nCopies(3, () -> listHolds(chooseElement(setup.listAccounts()))));
         chooseElement(weighted).run();
     }
 
     private void runTransfer() throws InterruptedException {
         Request request = createSagaRequest(Operation.TRANSFER);
         for (Transfer transfer : submitCreation(sampleChance(25) ? request.withQuery("wait", "accepted") : request)) {
+            if (sampleChance(40)) {
+                readAsPayee(transfer);
+            }
             readEffects(transfer);
             if (transfer.hasCompleted() && sampleChance(20)) {
                 // Two refunds often exceed captured_amount together.
@@ -69,7 +79,13 @@ final class Scenario {
         Request request = createSagaRequest(Operation.HOLD);
         long startMicros = Micros.readClock();
         for (Transfer hold : submitCreation(request)) {
-            if (hold.state().equals("held") && setup.listAccounts().contains(hold.payee())) {
+            if (sampleChance(30)) {
+                readAsPayee(hold);
+            }
+            if (hold.state().equals("held")) {
+                if (sampleChance(25)) {
+                    listHolds(random.nextBoolean() ? hold.payer() : hold.payee());
+                }
                 if (sampleChance(40)) {
                     long elapsedMillis = TimeUnit.MICROSECONDS.toMillis(Micros.readClock() - startMicros);
                     Thread.sleep(Math.max(
@@ -96,7 +112,12 @@ final class Scenario {
                 Request variant =
                         sampleChance(15) ? request.withField("amount", request.getNumber("amount") + 1) : request;
                 ClusterFile.Node node = api.chooseNode(random, site);
-                tasks.startTask(() -> client.sendOnce(variant, node));
+                KeyForm form = chooseElement(List.of(KeyForm.values()));
+                tasks.startTask(() -> client.sendOnce(variant.withKeyForm(form), node));
+            }
+            if (sampleChance(25)) {
+                Request ambiguous = request.withKey(random.nextBoolean() ? request.key() + ' ' : '"' + request.key() + '"');
+                tasks.startTask(() -> sendOnce(ambiguous.withKeyForm(KeyForm.BATCH_LINE)));
             }
         }
     }
@@ -109,11 +130,67 @@ final class Scenario {
         }
     }
 
-    private void freezeAccount() throws InterruptedException {
-        Request update =
-                Request.create(Operation.UPDATE_ACCOUNT, setup.openGroup().firstAccount());
-        sendOnce(update.withField("status", "frozen"));
-        sendWithRetries(update.withField("status", "open"));
+    /** Sends a stranger's verdict and then a freeze while a saga is approving. Only the operator's freeze may end it. */
+    private void freezeApprovingPayer() throws InterruptedException {
+        boolean byOperator = sampleChance(65);
+        long payer = setup.selectFreezableAccount(byOperator);
+        Request update = Request.create(Operation.UPDATE_ACCOUNT, payer).withCaller(byOperator ? Caller.OPERATOR : Caller.APPROVING_BANK);
+        Request creation = createSagaRequest(random.nextBoolean() ? Operation.TRANSFER : Operation.HOLD, payer);
+        for (Transfer saga : sendOnce(creation.withQuery("wait", "accepted")).result().transfers()) {
+            Request verdict = Request.create(Operation.VERDICT)
+                    .withUnauthorizedCaller(Caller.PLAIN_BANK)
+                    .withTransferId(saga.id())
+                    .withField("approved", true)
+                    .withField("epoch", saga.steps().getFirst().epoch());
+            sendConcurrently(List.of(verdict, update.withField("status", "frozen")));
+            sendOnce(Request.create(Operation.GET_TRANSFER, payer).withTransferId(saga.id()));
+            sendWithRetries(update.withField("status", "open"));
+        }
+    }
+
+    private void changeLimit() throws InterruptedException {
+        long account = setup.selectLimitedAccount();
+        Request update = Request.create(Operation.UPDATE_ACCOUNT, account);
+        Request loosening = update.withUnauthorizedCaller(Caller.getOwner(account));
+        sendOnce(chooseElement(List.of(
+                update.withField("limits", Map.of("per_transfer", Setup.PARTICIPANT_LIMIT)),
+                update.withField("limits", Map.of("per_transfer", Setup.OPERATOR_LIMIT)),
+                loosening.withField("limits", Map.of("per_transfer", Setup.OPERATOR_LIMIT + 1)),
+                loosening.withField("limits", Map.of()))));
+    }
+
+    private void sweepFees() throws InterruptedException {
+        long account = chooseElement(setup.openGroup().listAccounts());
+        Request sweep = Request.create(Operation.FEE_SWEEP, account)
+                .withCaller(Caller.OPERATOR)
+                .withKey(createKey())
+                .withCurrency(setup.openGroup().currency())
+                .withField("account", account);
+        try (TaskGroup tasks = new TaskGroup(history)) {
+            tasks.startTask(() -> submitCreation(sweep));
+            Thread.sleep(random.nextInt(DEADLINE_RACE_MILLIS));
+            tasks.startTask(this::readAudit);
+            tasks.startTask(this::readAccruedFees);
+        }
+    }
+
+    private void readAccruedFees() throws InterruptedException {
+        sendOnce(Request.create(Operation.GET_ACCRUED_FEES).withCurrency(setup.openGroup().currency()));
+    }
+
+    private void listHolds(long account) throws InterruptedException {
+        Request request = Request.create(Operation.LIST_HOLDS, account).withQuery("limit", 1 + random.nextInt(MAX_PAGE_SIZE));
+        // Another participant may name the account too, and gets only the holds to which it is a party.
+        Request filtered = request.withQuery("account", account);
+        sendOnce(chooseElement(List.of(request, filtered, filtered.withCaller(Caller.getNonOwner(account)))));
+    }
+
+    /** The payee's participant can find a credit in its entries before the payer's shard has learned of it. */
+    private void readAsPayee(Transfer transfer) throws InterruptedException {
+        if (transfer.state().equals("crediting") && setup.listAccounts().contains(transfer.payee())) {
+            sendOnce(Request.create(Operation.LIST_ENTRIES, transfer.payee()).withQuery("limit", MAX_PAGE_SIZE).withQuery("consistency", "local"));
+        }
+        sendOnce(Request.create(Operation.GET_TRANSFER, transfer.payee()).withTransferId(transfer.id()));
     }
 
     private void sendForbiddenRequests() throws InterruptedException {
@@ -123,7 +200,8 @@ final class Scenario {
                 debit,
                 createIssuance(Operation.DEPOSIT),
                 Request.create(Operation.AUDIT),
-                Request.create(Operation.GET_ACCOUNT, debit.account()),
+ Request.create(Operation.GET_ACCRUED_FEES).withCurrency(setup.openGroup().currency()),
+ Request.create(Operation.GET_ACCOUNT, debit.account()),
                 Request.create(Operation.LIST_ENTRIES, debit.account()));
         sendOnce(chooseElement(requests).withUnauthorizedCaller(random.nextBoolean() ? nonOwner : Caller.REVOKED));
         for (Transfer hold : submitCreation(createSagaRequest(Operation.HOLD))) {
@@ -172,20 +250,23 @@ final class Scenario {
     /** Returns the transfer, if any. Some requests are never retried, which shows whether a refusal had an effect. */
     private List<Transfer> submitCreation(Request request) throws InterruptedException {
         Call call = sampleChance(30) ? sendOnce(request) : sendWithRetries(request);
-        return (call.hasSucceeded() && sampleChance(15) ? sendWithRetries(request) : call)
+        return (call.hasSucceeded() && sampleChance(15) ? sendWithRetries(request.withKeyForm(KeyForm.QUOTED_HEADER)) : call)
                 .result()
                 .transfers();
     }
 
     private Request createSagaRequest(Operation operation) {
-        long payer = chooseElement(setup.listAccounts());
+        return createSagaRequest(operation, chooseElement(setup.listAccounts()));
+    }
+
+    private Request createSagaRequest(Operation operation, long payer) {
         List<Long> payees = new ArrayList<>(
                 sampleChance(5) ? setup.listAccounts() : setup.getGroup(payer).listAccounts());
         payees.remove(payer);
-        long unknownAccount = setup.closedGroup().firstAccount() - 1;
+        List<Long> invalidPayees = List.of(setup.selectMissingPayee(), setup.selectClosedPayee());
         Request request = createKeyedRequest(operation, payer, MAX_AMOUNT)
                 .withField("payer", payer)
-                .withField("payee", sampleChance(3) ? unknownAccount : chooseElement(payees));
+                .withField("payee", chooseElement(sampleChance(6) ? invalidPayees : payees));
         return operation == Operation.HOLD || sampleChance(15)
                 ? request.withField("timeout_ms", 1 + random.nextInt(MAX_HOLD_TIMEOUT_MILLIS))
                 : request;
@@ -203,8 +284,12 @@ final class Scenario {
 
     private Request createKeyedRequest(Operation operation, long account, long maxAmount) {
         return Request.create(operation, account)
-                .withKey(Long.toHexString(random.nextLong()))
+                .withKey(createKey())
                 .withField("amount", 1 + random.nextLong(maxAmount));
+    }
+
+    private String createKey() {
+        return Long.toHexString(random.nextLong());
     }
 
     private void sendConcurrently(List<Request> requests) {

@@ -1,5 +1,7 @@
 package io.sagaledger.checker.workload;
 
+import io.sagaledger.checker.history.Operation;
+
 import io.sagaledger.checker.history.Call;
 import io.sagaledger.checker.history.Caller;
 import io.sagaledger.checker.history.HistoryFile;
@@ -52,6 +54,8 @@ public final class Workload {
             runClients(setup, followers, faults);
             waitUntilNothingIsHeld(setup);
             readFinalState(setup);
+            provisioner.createAccount(setup.selectMissingPayee(), setup.closedGroup().currency(), 0);
+            readTransfersAsPayee(setup.selectMissingPayee());
             readEventsToEnd(followers);
         }
     }
@@ -113,7 +117,17 @@ public final class Workload {
         try (TaskGroup tasks = new TaskGroup(history)) {
             for (String site : setup.sites()) {
                 tasks.startTask(() -> reader.readSite(site, client.listUsedKeys()));
+ tasks.startTask(() -> reader.readAccruedFees(site, setup.openGroup().currency()));
                 setup.listAccounts().forEach(account -> tasks.startTask(() -> reader.readAccount(site, account)));
+            }
+        }
+    }
+
+    private void readTransfersAsPayee(long payee) {
+        try (TaskGroup tasks = new TaskGroup(history)) {
+            for (String id : client.listTransferIds(payee)) {
+                Request read = Request.create(Operation.GET_TRANSFER, payee).withTransferId(id);
+                tasks.startTask(() -> client.sendWithRetries(read, () -> api.chooseNode(random)));
             }
         }
     }

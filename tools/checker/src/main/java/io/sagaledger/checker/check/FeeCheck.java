@@ -1,0 +1,62 @@
+package io.sagaledger.checker.check;
+
+import io.sagaledger.checker.history.Call;
+import java.util.List;
+import io.sagaledger.checker.history.Operation;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import io.sagaledger.checker.history.Transfer;
+
+/** Sweeps collect, and reads of the accrued fees count, each charged fee exactly once. Only the open group has fees. */
+final class FeeCheck implements Check {
+    /** An amount that took effect between two times. */
+    private record Movement(long amount, long startMicros, long endMicros) {}
+
+    @Override
+    public String getName() {
+        return "Fees are accrued and swept once";
+    }
+
+    @Override
+    public void checkHistory(History history, Violations violations) {
+        List<Movement> charges = listMovements(history, transfer -> transfer.fee() > 0, Transfer::fee);
+        List<Movement> sweeps = listMovements(history, Transfer::isFeeSweep, Transfer::capturedAmount);
+        for (Movement sweep : sweeps) {
+            long swept = sumStarted(sweeps, sweep.endMicros());
+            long charged = sumEnded(charges, sweep.startMicros());
+            violations.requireThat(swept >= charged, "a sweep left fees that were charged before it", sweep, swept, charged);
+        }
+        for (Call read : history.listSuccesses(Operation.GET_ACCRUED_FEES)) {
+            // Every transfer has ended before a final read, even one that no response has shown yet.
+            long startMicros = read.finalRead() ? Long.MAX_VALUE : read.startMicros();
+            long minimum = sumEnded(charges, startMicros) - sumStarted(sweeps, read.endMicros());
+            long maximum = sumStarted(charges, read.endMicros()) - sumEnded(sweeps, startMicros);
+            long amount = read.result().accruedFees();
+            violations.requireThat(
+                    amount >= Math.max(0, minimum) && amount <= maximum,
+                    "the accrued fees are outside their bounds",
+                    read,
+                    amount,
+                    minimum,
+                    maximum);
+        }
+    }
+
+    private static List<Movement> listMovements(History history, Predicate<Transfer> filter, ToLongFunction<Transfer> amount) {
+        return history.finalTransfers.values().stream()
+                .filter(filter.and(Transfer::hasCompleted))
+                .map(transfer -> new Movement(
+                        amount.applyAsLong(transfer),
+                        history.listAttempts(transfer.toScopedKey()).stream().mapToLong(Call::startMicros).min().orElse(0),
+                        history.findTerminalMicros(transfer.id())))
+                .toList();
+    }
+
+    private static long sumStarted(List<Movement> movements, long timeMicros) {
+        return movements.stream().filter(movement -> movement.startMicros() <= timeMicros).mapToLong(Movement::amount).sum();
+    }
+
+    private static long sumEnded(List<Movement> movements, long timeMicros) {
+        return movements.stream().filter(movement -> movement.endMicros() < timeMicros).mapToLong(Movement::amount).sum();
+    }
+}

@@ -1,0 +1,94 @@
+package io.sagaledger.checker.check;
+
+import io.sagaledger.checker.history.Call;
+import io.sagaledger.checker.history.Caller;
+import io.sagaledger.checker.history.Entry;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import io.sagaledger.checker.history.Operation;
+import java.util.function.Predicate;
+import io.sagaledger.checker.history.Request;
+import java.util.Set;
+import java.util.stream.Stream;
+import io.sagaledger.checker.history.Transfer;
+
+/** A participant sees a transfer, by id, in events and in the list of holds, exactly if it is the payer's or the transfer has reached it. */
+final class VisibilityCheck implements Check {
+    private record Viewer(String transferId, Caller caller) {}
+
+    @Override
+    public String getName() {
+        return "Visibility follows the participants";
+    }
+
+    @Override
+    public void checkHistory(History history, Violations violations) {
+        history.forEachObservation((call, transfer) -> violations.requireThat(
+                transfer.isVisibleTo(call.request().caller()),
+                "a response reveals a transfer that has not reached the caller",
+                call,
+                transfer));
+        Map<Viewer, Long> visibleMicros = collectVisibleTimes(history);
+        for (Call call : history.calls) {
+            Request request = call.request();
+            Predicate<String> wasVisible =
+                    id -> visibleMicros.getOrDefault(new Viewer(id, request.caller()), Long.MAX_VALUE) < call.startMicros();
+            if (request.operation() == Operation.GET_TRANSFER && call.status() == 404 && !request.allowsStaleResult()) {
+                violations.requireThat(
+                        !wasVisible.test(request.transferId()), "a transfer that has reached the caller is hidden", call, request);
+            } else if (request.operation() == Operation.LIST_HOLDS && call.hasSucceeded()) {
+                checkHoldList(history, call, wasVisible, violations);
+            }
+        }
+    }
+
+    /** Returns when a response first proved that a caller may see a transfer. A credit shows in the payee's entries first. */
+    private static Map<Viewer, Long> collectVisibleTimes(History history) {
+        Map<Viewer, Long> visibleMicros = new HashMap<>();
+        for (Call call : history.calls) {
+            for (Transfer transfer : call.result().transfers()) {
+                Stream.of(Caller.values())
+                        .filter(transfer::isVisibleTo)
+                        .forEach(caller -> visibleMicros.putIfAbsent(new Viewer(transfer.id(), caller), call.endMicros()));
+            }
+            for (Entry entry : call.result().entries()) {
+                if (entry.transferId() != null) {
+                    visibleMicros.putIfAbsent(
+                            new Viewer(entry.transferId(), Caller.getOwner(call.request().account())), call.endMicros());
+                }
+            }
+        }
+        return visibleMicros;
+    }
+
+    private static void checkHoldList(History history, Call call, Predicate<String> wasVisible, Violations violations) {
+        Set<String> listedIds = new HashSet<>();
+        for (Transfer hold : call.result().transfers()) {
+            violations.requireThat(
+                    listedIds.add(hold.id())
+                            && matchesQuery(hold, call.request())
+                            && !hold.hasTerminated()
+                            && history.findTerminalMicros(hold.id()) >= call.startMicros(),
+                    "a list has a hold that is repeated, ended or not asked for",
+                    call,
+                    hold);
+        }
+        for (Transfer hold : history.finalTransfers.values()) {
+            boolean decided = hold.findStep("accept").isPresent() || "rejected".equals(hold.reason());
+            if (decided
+                    && matchesQuery(hold, call.request())
+                    && wasVisible.test(hold.id())
+                    && history.findFirstDecisionMicros(hold) > call.endMicros()) {
+                violations.requireThat(listedIds.contains(hold.id()), "a list omits an open hold", call, call.request(), hold);
+            }
+        }
+    }
+
+    private static boolean matchesQuery(Transfer transfer, Request query) {
+        return transfer.kind().equals("hold")
+                && (!query.query().containsKey("account")
+                        || transfer.payer() == query.account()
+                        || transfer.payee() == query.account());
+    }
+}
