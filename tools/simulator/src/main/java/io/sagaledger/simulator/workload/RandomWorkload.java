@@ -1,5 +1,8 @@
 package io.sagaledger.simulator.workload;
 
+import io.sagaledger.model.operation.fee.GetAccruedFees;
+import io.sagaledger.model.operation.cluster.GetAudit;
+
 import java.util.function.Consumer;
 import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.model.operation.transfer.GetTransfer;
@@ -90,6 +93,11 @@ public final class RandomWorkload {
             return;
         }
         Request request = generator.createRequest();
+        if (request instanceof SweepFees sweep) {
+            // These cuts are likely to find fees in a channel.
+            scheduleRequest(random.nextLong(DECISION_SPREAD_NANOS), new GetAudit(random.nextBoolean()));
+            scheduleRequest(random.nextLong(DECISION_SPREAD_NANOS), new GetAccruedFees(sweep.currency()));
+        }
         if (request instanceof Request.KeyedWrite && random.nextInt(8) == 0) {
             cluster.getNodes().subList(0, NodeIds.SITE_COUNT).forEach(node -> submitRequest(node, request));
         } else {

@@ -1,5 +1,7 @@
 package io.sagaledger.simulator.workload;
 
+import io.sagaledger.model.operation.settings.PutFee;
+
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.operation.account.UpdateAccount;
 
@@ -37,7 +39,8 @@ final class WorkloadFixture {
     private static final long FOREIGN_CURRENCY_ACCOUNT = 1000;
     private static final long UNKNOWN_ACCOUNT = 1001;
     private static final long CLOSED_ACCOUNT = 1002;
-    private static final Limits LIMITS = new Limits(50, 400);
+    private static final Settings.FeeSchedule INITIAL_FEES = new Settings.FeeSchedule(1, 250);
+ private static final Limits LIMITS = new Limits(50, 400);
 
     private final SplittableRandom random;
     private final List<CreateAccount> creations = new ArrayList<>();
@@ -72,6 +75,9 @@ final class WorkloadFixture {
         List<Response.SettingsExcerpt> results = client.executeAll(node, tokens, Response.SettingsExcerpt.class);
         for (int index = 0; index < tokens.size(); index++) {
             addToken(tokens.get(index), results.get(index).excerpt());
+        }
+        if (random.nextInt(4) != 0) {
+            client.executeRequest(node, new PutFee(CURRENCY, INITIAL_FEES), Response.SettingsExcerpt.class);
         }
         client.executeAll(node, creations, Response.Account.class);
  client.executeRequest(node, new UpdateAccount(CLOSED_ACCOUNT, AccountStatus.CLOSED, null), Response.Account.class);
