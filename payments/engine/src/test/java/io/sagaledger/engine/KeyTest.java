@@ -1,5 +1,7 @@
 package io.sagaledger.engine;
 
+import org.junit.jupiter.params.provider.CsvSource;
+
 import static io.sagaledger.engine.TestCluster.PAYEE;
 import static io.sagaledger.engine.TestCluster.PAYER;
 import static io.sagaledger.engine.TestCluster.assertProblem;
@@ -72,6 +74,32 @@ class KeyTest {
         assertThat(pay("\"both\"")).isEqualTo(quoted);
         assertThat(pay("quoted")).isEqualTo(onlyQuoted);
         assertThat(pay("\"bare\"")).isEqualTo(onlyBare);
+    }
+
+    @ParameterizedTest
+    @CsvSource(quoteCharacter = '\'', value = {"both, \"both\"", "\"both\", both"})
+    void matchesEachSpellingOfLevel1WhileOnlyOneIsInFlight(String finishedSpelling, String heldSpelling) {
+        Response.Transfer finished = pay(finishedSpelling);
+        var holdRequest = createRequest(heldSpelling, PAYEE, 2, true);
+        TransferId holdId = cluster.runSaga(holdRequest).id();
+        cluster.activateLevel2();
+
+        assertThat(cluster.submitRequest(new FindTransfer(PAYER, finishedSpelling, true))).isEqualTo(finished);
+        assertThat(pay(finishedSpelling)).isEqualTo(finished);
+        assertThat(cluster.runSaga(holdRequest).id()).isEqualTo(holdId);
+    }
+
+    @Test
+    void waitsForSagaOfLevel1ThatIsRetriedInItsOtherSpelling() {
+        TransferId id = ((Response.Transfer) cluster.submitRequest(createRequest("\"key\"", PAYEE, 1, false))).id();
+        cluster.activateLevel2();
+
+        // The first answer may be null, which stands for a resubmission.
+        Response first = cluster.awaitResponse(Principal.OPERATOR, createRequest("key", PAYEE, 1, false));
+
+        assertThat(first).isIn(null, cluster.getTransfer(id));
+        assertThat(pay("key").id()).isEqualTo(id);
+        cluster.assertBalances(PAYEE, 1, 0);
     }
 
     @Test

@@ -82,21 +82,26 @@ public final class KeyLookup {
     /** Passes the key's transfer, or null, to {@code responder}, which runs off the apply thread unless the transfer is in memory. */
     ApplyResult findTransfer(Request.ForKey request, Function<@Nullable TransferRecord, ApplyResult> responder) {
         List<Probe> probes = createProbes(request, hashKey(request));
-        for (Probe probe : probes) {
-            Saga saga = findInFlight(probe);
-            if (saga != null) {
-                return responder.apply(saga);
-            }
+        Probe ownSpelling = probes.getFirst();
+        Saga saga = findInFlight(ownSpelling);
+        Saga otherSaga = saga == null && probes.size() > 1 ? findInFlight(probes.getLast()) : null;
+        // Only level 1 can have stored a finished transfer under the request's own spelling as well.
+        if (otherSaga != null && !state.level1Keys.containsSequence(otherSaga.id.sequence())) {
+            saga = otherSaga;
         }
-        TransferRecord recent = history.findRecentTransfer(probes.getFirst().keyHash(), probes.getFirst());
-        if (recent != null) {
-            return responder.apply(recent);
+        TransferRecord inMemory = saga != null ? saga : history.findRecentTransfer(ownSpelling.keyHash(), ownSpelling);
+        if (inMemory != null) {
+            return responder.apply(inMemory);
         }
-        return new ApplyResult.Deferred(reader -> responder.apply(probes.stream()
-                .map(probe -> probe.findInHistory(reader))
-                .filter(Objects::nonNull)
-                .findFirst()
-                .orElse(null)));
+        return new ApplyResult.Deferred(reader -> {
+            ApplyResult result = responder.apply(probes.stream()
+                    .map(probe -> probe.equals(ownSpelling) || otherSaga == null ? probe.findInHistory(reader) : otherSaga)
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .orElse(null));
+            // A waiter that started now could have missed the saga's last change.
+            return result instanceof ApplyResult.Pending ? new ApplyResult.Resubmit(true) : result;
+        });
     }
 
     private @Nullable Saga findInFlight(Probe probe) {

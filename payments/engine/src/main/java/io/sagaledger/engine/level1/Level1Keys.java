@@ -18,6 +18,11 @@ public final class Level1Keys {
         return lastSequence > 0 && (inFlightCount > 0 || lastEndMillis >= keyCutoffMillis);
     }
 
+    /** Returns whether level 1 created the transfer with {@code sequence}. */
+    public boolean containsSequence(long sequence) {
+        return sequence <= lastSequence;
+    }
+
     void onLevelEnded(long lastLevel1Sequence, long sagaCount, long timeMillis) {
         lastSequence = lastLevel1Sequence;
         inFlightCount = sagaCount;
@@ -25,7 +30,7 @@ public final class Level1Keys {
     }
 
     public void onSagaEnded(long sequence, long timeMillis) {
-        if (inFlightCount > 0 && sequence <= lastSequence) {
+        if (inFlightCount > 0 && containsSequence(sequence)) {
             inFlightCount--;
             lastEndMillis = timeMillis;
         }
