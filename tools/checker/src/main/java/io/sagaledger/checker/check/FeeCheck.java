@@ -1,5 +1,8 @@
 package io.sagaledger.checker.check;
 
+import java.util.Set;
+import java.util.TreeSet;
+
 import io.sagaledger.checker.history.Call;
 import java.util.List;
 import io.sagaledger.checker.history.Operation;
@@ -29,16 +32,13 @@ final class FeeCheck implements Check {
         for (Call read : history.listSuccesses(Operation.GET_ACCRUED_FEES)) {
             // Every transfer has ended before a final read, even one that no response has shown yet.
             long startMicros = read.finalRead() ? Long.MAX_VALUE : read.startMicros();
-            long minimum = sumEnded(charges, startMicros) - sumStarted(sweeps, read.endMicros());
-            long maximum = sumStarted(charges, read.endMicros()) - sumEnded(sweeps, startMicros);
+            long minimum = sumEnded(charges, startMicros);
+            long maximum = sumStarted(charges, read.endMicros());
+            Set<Long> sweptTotals = listSweptTotals(sweeps, startMicros, read.endMicros());
             long amount = read.result().accruedFees();
             violations.requireThat(
-                    amount >= Math.max(0, minimum) && amount <= maximum,
-                    "the accrued fees are outside their bounds",
-                    read,
-                    amount,
-                    minimum,
-                    maximum);
+                    amount >= 0 && sweptTotals.stream().anyMatch(swept -> amount + swept >= minimum && amount + swept <= maximum),
+                    "the accrued fees are outside their bounds", read, amount, minimum, maximum, sweptTotals);
         }
     }
 
@@ -50,6 +50,17 @@ final class FeeCheck implements Check {
                         history.listAttempts(transfer.toScopedKey()).stream().mapToLong(Call::startMicros).min().orElse(0),
                         history.findTerminalMicros(transfer.id())))
                 .toList();
+    }
+
+    /** A cut between the two times contains all of a concurrent sweep or none of it. */
+    private static Set<Long> listSweptTotals(List<Movement> sweeps, long startMicros, long endMicros) {
+        Set<Long> totals = new TreeSet<>(Set.of(sumEnded(sweeps, startMicros)));
+        for (Movement sweep : sweeps) {
+            if (sweep.startMicros() <= endMicros && sweep.endMicros() >= startMicros) {
+                totals.addAll(totals.stream().map(total -> total + sweep.amount()).toList());
+            }
+        }
+        return totals;
     }
 
     private static long sumStarted(List<Movement> movements, long timeMicros) {

@@ -1,5 +1,8 @@
 package io.sagaledger.simulator.history;
 
+import java.util.Set;
+import java.util.TreeSet;
+
 import java.util.ArrayList;
 import io.sagaledger.simulator.runtime.Invariant;
 import java.util.List;
@@ -39,12 +42,25 @@ final class FeeChecker {
         }
         for (Operation read : operations) {
             if (read.getResponse() instanceof Response.AccruedFees(String currency, long amount)) {
-                long minimum = sumEnded(charges, currency, read.getStartTime()) - sumStarted(sweeps, currency, read.getEndTime());
-                long maximum = sumStarted(charges, currency, read.getEndTime()) - sumEnded(sweeps, currency, read.getStartTime());
+                long minimum = sumEnded(charges, currency, read.getStartTime());
+                long maximum = sumStarted(charges, currency, read.getEndTime());
+                Set<Long> sweptTotals = listSweptTotals(currency, read);
                 Invariant.P5_CONSERVATION.checkCondition(
-                        amount >= Math.max(0, minimum) && amount <= maximum, "%s, expected from %s to %s", read, minimum, maximum);
+                        amount >= 0 && sweptTotals.stream().anyMatch(swept -> amount + swept >= minimum && amount + swept <= maximum),
+                        "%s, expected from %s to %s less one of %s", read, minimum, maximum, sweptTotals);
             }
         }
+    }
+
+    /** A cut contains all of a concurrent sweep or none of it. */
+    private Set<Long> listSweptTotals(String currency, Operation read) {
+        Set<Long> totals = new TreeSet<>(Set.of(sumEnded(sweeps, currency, read.getStartTime())));
+        for (Movement sweep : sweeps) {
+            if (sweep.currency().equals(currency) && sweep.startTime() < read.getEndTime() && sweep.endTime() > read.getStartTime()) {
+                totals.addAll(totals.stream().map(total -> total + sweep.amount()).toList());
+            }
+        }
+        return totals;
     }
 
     private static long sumStarted(List<Movement> movements, String currency, long time) {
