@@ -1,7 +1,5 @@
 package io.sagaledger.engine;
 
-import org.junit.jupiter.params.provider.CsvSource;
-
 import static io.sagaledger.engine.TestCluster.PAYEE;
 import static io.sagaledger.engine.TestCluster.PAYER;
 import static io.sagaledger.engine.TestCluster.assertProblem;
@@ -25,6 +23,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class KeyTest {
@@ -77,14 +76,17 @@ class KeyTest {
     }
 
     @ParameterizedTest
-    @CsvSource(quoteCharacter = '\'', value = {"both, \"both\"", "\"both\", both"})
+    @CsvSource(
+            quoteCharacter = '\'',
+            value = {"both, \"both\"", "\"both\", both"})
     void matchesEachSpellingOfLevel1WhileOnlyOneIsInFlight(String finishedSpelling, String heldSpelling) {
         Response.Transfer finished = pay(finishedSpelling);
         var holdRequest = createRequest(heldSpelling, PAYEE, 2, true);
         TransferId holdId = cluster.runSaga(holdRequest).id();
         cluster.activateLevel2();
 
-        assertThat(cluster.submitRequest(new FindTransfer(PAYER, finishedSpelling, true))).isEqualTo(finished);
+        assertThat(cluster.submitRequest(new FindTransfer(PAYER, finishedSpelling, true)))
+                .isEqualTo(finished);
         assertThat(pay(finishedSpelling)).isEqualTo(finished);
         assertThat(cluster.runSaga(holdRequest).id()).isEqualTo(holdId);
     }

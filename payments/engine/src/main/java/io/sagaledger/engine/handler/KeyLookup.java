@@ -95,7 +95,8 @@ public final class KeyLookup {
         }
         return new ApplyResult.Deferred(reader -> {
             ApplyResult result = responder.apply(probes.stream()
-                    .map(probe -> probe.equals(ownSpelling) || otherSaga == null ? probe.findInHistory(reader) : otherSaga)
+                    .map(probe ->
+                            probe.equals(ownSpelling) || otherSaga == null ? probe.findInHistory(reader) : otherSaga)
                     .filter(Objects::nonNull)
                     .findFirst()
                     .orElse(null));

@@ -2,10 +2,10 @@ package io.sagaledger.checker.check;
 
 import io.sagaledger.checker.history.Call;
 import io.sagaledger.checker.history.Caller;
-import java.util.List;
 import io.sagaledger.checker.history.Operation;
 import io.sagaledger.checker.history.Setup;
 import io.sagaledger.checker.history.Transfer;
+import java.util.List;
 
 /** A hold is held only for a valid payee, and the operator's limits and freezes prevail. */
 final class AccountRuleCheck implements Check {
@@ -20,7 +20,9 @@ final class AccountRuleCheck implements Check {
                 .filter(call -> call.request().isFreeze() && call.request().caller() == Caller.OPERATOR)
                 .toList();
         history.forEachObservation((call, transfer) -> {
-            if (transfer.state().equals("held") || transfer.findStep("accept").isPresent() || transfer.findStep("resolve_payee").isPresent()) {
+            if (transfer.state().equals("held")
+                    || transfer.findStep("accept").isPresent()
+                    || transfer.findStep("resolve_payee").isPresent()) {
                 violations.requireThat(
                         transfer.findStep("resolve_payee").isPresent()
                                 && history.setup.getGroup(transfer.payer()).containsAccount(transfer.payee()),
@@ -42,7 +44,8 @@ final class AccountRuleCheck implements Check {
         for (Transfer transfer : history.finalTransfers.values()) {
             if (transfer.payer() == history.setup.selectLimitedAccount() && transfer.isMetered()) {
                 violations.requireThat(
-                        transfer.amount() <= Setup.OPERATOR_LIMIT || transfer.findStep("hold").isEmpty(),
+                        transfer.amount() <= Setup.OPERATOR_LIMIT
+                                || transfer.findStep("hold").isEmpty(),
                         "a debit exceeds the operator's limit",
                         transfer);
             }

@@ -112,7 +112,9 @@ final class ApiContractCheck implements Check {
     private static boolean mayBeInFlight(Request request, Transfer transfer) {
         return switch (request.operation()) {
             case TRANSFER -> "accepted".equals(request.query().get("wait"));
-            case HOLD -> "accepted".equals(request.query().get("wait")) || !transfer.state().equals("approving");
+            case HOLD ->
+                "accepted".equals(request.query().get("wait"))
+                        || !transfer.state().equals("approving");
             case VERDICT, GET_TRANSFER, FIND_TRANSFER, LIST_HOLDS -> true;
             default -> false;
         };
@@ -140,7 +142,10 @@ final class ApiContractCheck implements Check {
         }
         return switch (call.status()) {
             case 200 -> true;
-            case 404 -> request.operation() == Operation.FIND_TRANSFER || request.operation() == Operation.GET_TRANSFER || request.allowsStaleResult();
+            case 404 ->
+                request.operation() == Operation.FIND_TRANSFER
+                        || request.operation() == Operation.GET_TRANSFER
+                        || request.allowsStaleResult();
             case 409 ->
                 request.operation() == Operation.VERDICT
                         || (transfer != null && isAcceptOfAnotherAmount(request, transfer));

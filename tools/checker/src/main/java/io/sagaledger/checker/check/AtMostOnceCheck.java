@@ -47,7 +47,9 @@ final class AtMostOnceCheck implements Check {
     private static List<Effect> listPayeeEffects(Transfer transfer) {
         String type = transfer.kind().equals("deposit") ? "deposit" : "credit";
         // A sweep that finds no fees writes no entry.
-        return transfer.hasCompleted() && transfer.capturedAmount() > 0 ? List.of(new Effect(type, transfer.capturedAmount())) : List.of();
+        return transfer.hasCompleted() && transfer.capturedAmount() > 0
+                ? List.of(new Effect(type, transfer.capturedAmount()))
+                : List.of();
     }
 
     private static List<Effect> listPayerEffects(Transfer transfer, AccountGroup group) {

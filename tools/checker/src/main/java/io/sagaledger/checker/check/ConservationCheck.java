@@ -5,9 +5,7 @@ import io.sagaledger.checker.history.Call;
 import io.sagaledger.checker.history.Operation;
 import io.sagaledger.checker.history.Result;
 import io.sagaledger.checker.history.Transfer;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /** P5: every audit and multi-account read sums correctly, and no balance is negative. */
 final class ConservationCheck implements Check {
@@ -41,7 +39,7 @@ final class ConservationCheck implements Check {
                     sum,
                     closedGroup);
         }
-        
+
         for (AccountGroup group : history.setup.listGroups()) {
             List<Transfer> completed = history.finalTransfers.values().stream()
                     .filter(transfer -> transfer.hasCompleted()
@@ -50,7 +48,9 @@ final class ConservationCheck implements Check {
             checkAudits(history, group, completed, violations);
             long expected = group.sumOpeningBalances()
                     + completed.stream()
-                            .mapToLong(transfer -> transfer.isFeeSweep() ? transfer.capturedAmount() : getIssuedAmount(transfer) - transfer.fee())
+                            .mapToLong(transfer -> transfer.isFeeSweep()
+                                    ? transfer.capturedAmount()
+                                    : getIssuedAmount(transfer) - transfer.fee())
                             .sum();
             for (String site : history.setup.sites()) {
                 long sum = sumAccounts(history.listFinalReads(site, Operation.GET_ACCOUNT), group);
@@ -66,11 +66,8 @@ final class ConservationCheck implements Check {
 
     /** An audit must count each deposit or withdrawal that ended before it, and may count a concurrent one. */
     private static void checkAudits(
-            History history,
-            AccountGroup group,
-            List<Transfer> completed,
-            
-            Violations violations) {
+            History history, AccountGroup group, List<Transfer> completed, Violations violations) {
+
         List<Transfer> issuances = completed.stream()
                 .filter(transfer -> !transfer.hasTwoAccounts())
                 .toList();

@@ -26,7 +26,6 @@ final class EventStreamCheck implements Check {
                             "an event is repeated or not terminal",
                             call,
                             transfer);
-                    
                 }
             });
             for (Transfer transfer : history.finalTransfers.values()) {

@@ -1,14 +1,13 @@
 package io.sagaledger.checker.check;
 
+import io.sagaledger.checker.history.Call;
+import io.sagaledger.checker.history.Operation;
+import io.sagaledger.checker.history.Transfer;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-
-import io.sagaledger.checker.history.Call;
-import java.util.List;
-import io.sagaledger.checker.history.Operation;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
-import io.sagaledger.checker.history.Transfer;
 
 /** Sweeps collect, and reads of the accrued fees count, each charged fee exactly once. Only the open group has fees. */
 final class FeeCheck implements Check {
@@ -27,7 +26,8 @@ final class FeeCheck implements Check {
         for (Movement sweep : sweeps) {
             long swept = sumStarted(sweeps, sweep.endMicros());
             long charged = sumEnded(charges, sweep.startMicros());
-            violations.requireThat(swept >= charged, "a sweep left fees that were charged before it", sweep, swept, charged);
+            violations.requireThat(
+                    swept >= charged, "a sweep left fees that were charged before it", sweep, swept, charged);
         }
         for (Call read : history.listSuccesses(Operation.GET_ACCRUED_FEES)) {
             // Every transfer has ended before a final read, even one that no response has shown yet.
@@ -37,17 +37,28 @@ final class FeeCheck implements Check {
             Set<Long> sweptTotals = listSweptTotals(sweeps, startMicros, read.endMicros());
             long amount = read.result().accruedFees();
             violations.requireThat(
-                    amount >= 0 && sweptTotals.stream().anyMatch(swept -> amount + swept >= minimum && amount + swept <= maximum),
-                    "the accrued fees are outside their bounds", read, amount, minimum, maximum, sweptTotals);
+                    amount >= 0
+                            && sweptTotals.stream()
+                                    .anyMatch(swept -> amount + swept >= minimum && amount + swept <= maximum),
+                    "the accrued fees are outside their bounds",
+                    read,
+                    amount,
+                    minimum,
+                    maximum,
+                    sweptTotals);
         }
     }
 
-    private static List<Movement> listMovements(History history, Predicate<Transfer> filter, ToLongFunction<Transfer> amount) {
+    private static List<Movement> listMovements(
+            History history, Predicate<Transfer> filter, ToLongFunction<Transfer> amount) {
         return history.finalTransfers.values().stream()
                 .filter(filter.and(Transfer::hasCompleted))
                 .map(transfer -> new Movement(
                         amount.applyAsLong(transfer),
-                        history.listAttempts(transfer.toScopedKey()).stream().mapToLong(Call::startMicros).min().orElse(0),
+                        history.listAttempts(transfer.toScopedKey()).stream()
+                                .mapToLong(Call::startMicros)
+                                .min()
+                                .orElse(0),
                         history.findTerminalMicros(transfer.id())))
                 .toList();
     }
@@ -57,17 +68,24 @@ final class FeeCheck implements Check {
         Set<Long> totals = new TreeSet<>(Set.of(sumEnded(sweeps, startMicros)));
         for (Movement sweep : sweeps) {
             if (sweep.startMicros() <= endMicros && sweep.endMicros() >= startMicros) {
-                totals.addAll(totals.stream().map(total -> total + sweep.amount()).toList());
+                totals.addAll(
+                        totals.stream().map(total -> total + sweep.amount()).toList());
             }
         }
         return totals;
     }
 
     private static long sumStarted(List<Movement> movements, long timeMicros) {
-        return movements.stream().filter(movement -> movement.startMicros() <= timeMicros).mapToLong(Movement::amount).sum();
+        return movements.stream()
+                .filter(movement -> movement.startMicros() <= timeMicros)
+                .mapToLong(Movement::amount)
+                .sum();
     }
 
     private static long sumEnded(List<Movement> movements, long timeMicros) {
-        return movements.stream().filter(movement -> movement.endMicros() < timeMicros).mapToLong(Movement::amount).sum();
+        return movements.stream()
+                .filter(movement -> movement.endMicros() < timeMicros)
+                .mapToLong(Movement::amount)
+                .sum();
     }
 }

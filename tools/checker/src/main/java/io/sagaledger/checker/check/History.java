@@ -109,7 +109,8 @@ final class History {
     /** Returns when the first accept or reject that may have been applied was sent, or {@link Long#MAX_VALUE}. */
     long findFirstDecisionMicros(Transfer hold) {
         return streamEffectiveCalls(hold)
-                .filter(call -> call.request().operation() == Operation.ACCEPT || call.request().operation() == Operation.REJECT)
+                .filter(call -> call.request().operation() == Operation.ACCEPT
+                        || call.request().operation() == Operation.REJECT)
                 .mapToLong(Call::startMicros)
                 .min()
                 .orElse(Long.MAX_VALUE);

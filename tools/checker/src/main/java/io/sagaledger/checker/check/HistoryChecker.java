@@ -17,9 +17,9 @@ public final class HistoryChecker {
             new EntryOrderCheck(),
             new ApiContractCheck(),
             new AccountRuleCheck(),
- new FeeCheck(),
- new VisibilityCheck(),
- new EventStreamCheck(),
+            new FeeCheck(),
+            new VisibilityCheck(),
+            new EventStreamCheck(),
             new LogTimeCheck(),
             new NodeHealthCheck(),
             new WorkloadCoverageCheck());

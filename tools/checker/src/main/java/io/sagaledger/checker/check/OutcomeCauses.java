@@ -1,19 +1,17 @@
 package io.sagaledger.checker.check;
 
-import io.sagaledger.checker.history.Caller;
-import io.sagaledger.checker.history.Setup;
-
 import io.sagaledger.checker.history.Call;
+import io.sagaledger.checker.history.Caller;
 import io.sagaledger.checker.history.Entry;
 import io.sagaledger.checker.history.Micros;
 import io.sagaledger.checker.history.Operation;
 import io.sagaledger.checker.history.Request;
+import io.sagaledger.checker.history.Setup;
 import io.sagaledger.checker.history.Transfer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -28,7 +26,11 @@ final class OutcomeCauses {
 
     OutcomeCauses(History history) {
         this.history = history;
-        possibleFreezes = history.calls.stream().filter(Call::mayHaveEffect).map(Call::request).filter(Request::isFreeze).toList();
+        possibleFreezes = history.calls.stream()
+                .filter(Call::mayHaveEffect)
+                .map(Call::request)
+                .filter(Request::isFreeze)
+                .toList();
         for (Transfer transfer : history.finalTransfers.values()) {
             if (transfer.refundOf() != null && transfer.findStep("hold").isPresent()) {
                 reservedRefundAmounts.merge(transfer.refundOf(), transfer.amount(), Long::sum);
@@ -47,13 +49,17 @@ final class OutcomeCauses {
                 history.streamDecisions(transfer, Operation.REJECT).findAny().isPresent();
             case "expired" -> transfer.steps().getLast().parseTimeMicros() >= transfer.parseDeadlineMicros();
             case "payee_not_found" -> transfer.payee() == history.setup.selectMissingPayee();
- case "payee_closed" -> transfer.payee() == history.setup.selectClosedPayee();
+            case "payee_closed" -> transfer.payee() == history.setup.selectClosedPayee();
             case "currency_mismatch" ->
-                transfer.payee() != history.setup.selectMissingPayee() && !history.setup.getGroup(transfer.payer()).equals(history.setup.getGroup(transfer.payee()));
+                transfer.payee() != history.setup.selectMissingPayee()
+                        && !history.setup.getGroup(transfer.payer()).equals(history.setup.getGroup(transfer.payee()));
             // FencingCheck compares this step with the verdicts of its epoch.
             case "declined" -> transfer.findStep("approve").isPresent();
             case "payer_frozen" -> mayHaveBeenFrozen(transfer);
-            case "limit_exceeded" -> transfer.isMetered() && transfer.payer() == history.setup.selectLimitedAccount() && transfer.amount() > Setup.PARTICIPANT_LIMIT;
+            case "limit_exceeded" ->
+                transfer.isMetered()
+                        && transfer.payer() == history.setup.selectLimitedAccount()
+                        && transfer.amount() > Setup.PARTICIPANT_LIMIT;
             case "insufficient_funds" -> mayHaveExceededBalance(transfer);
             case "refund_exceeds_captured" -> mayHaveExceededCapturedAmount(transfer);
             // The workload closes no payer, and issues little money.
@@ -66,7 +72,8 @@ final class OutcomeCauses {
         boolean debited = transfer.findStep("hold").isPresent();
         return !transfer.hasReachedPayee()
                 && possibleFreezes.stream()
-                        .anyMatch(freeze -> freeze.account() == transfer.payer() && (!debited || freeze.caller() == Caller.OPERATOR));
+                        .anyMatch(freeze -> freeze.account() == transfer.payer()
+                                && (!debited || freeze.caller() == Caller.OPERATOR));
     }
 
     private boolean wasAcceptedInTime(Transfer hold) {

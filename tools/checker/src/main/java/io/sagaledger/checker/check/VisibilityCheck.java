@@ -3,15 +3,15 @@ package io.sagaledger.checker.check;
 import io.sagaledger.checker.history.Call;
 import io.sagaledger.checker.history.Caller;
 import io.sagaledger.checker.history.Entry;
+import io.sagaledger.checker.history.Operation;
+import io.sagaledger.checker.history.Request;
+import io.sagaledger.checker.history.Transfer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import io.sagaledger.checker.history.Operation;
-import java.util.function.Predicate;
-import io.sagaledger.checker.history.Request;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
-import io.sagaledger.checker.history.Transfer;
 
 /** A participant sees a transfer, by id, in events and in the list of holds, exactly if it is the payer's or the transfer has reached it. */
 final class VisibilityCheck implements Check {
@@ -32,11 +32,14 @@ final class VisibilityCheck implements Check {
         Map<Viewer, Long> visibleMicros = collectVisibleTimes(history);
         for (Call call : history.calls) {
             Request request = call.request();
-            Predicate<String> wasVisible =
-                    id -> visibleMicros.getOrDefault(new Viewer(id, request.caller()), Long.MAX_VALUE) < call.startMicros();
+            Predicate<String> wasVisible = id ->
+                    visibleMicros.getOrDefault(new Viewer(id, request.caller()), Long.MAX_VALUE) < call.startMicros();
             if (request.operation() == Operation.GET_TRANSFER && call.status() == 404 && !request.allowsStaleResult()) {
                 violations.requireThat(
-                        !wasVisible.test(request.transferId()), "a transfer that has reached the caller is hidden", call, request);
+                        !wasVisible.test(request.transferId()),
+                        "a transfer that has reached the caller is hidden",
+                        call,
+                        request);
             } else if (request.operation() == Operation.LIST_HOLDS && call.hasSucceeded()) {
                 checkHoldList(history, call, wasVisible, violations);
             }
@@ -50,12 +53,16 @@ final class VisibilityCheck implements Check {
             for (Transfer transfer : call.result().transfers()) {
                 Stream.of(Caller.values())
                         .filter(transfer::isVisibleTo)
-                        .forEach(caller -> visibleMicros.putIfAbsent(new Viewer(transfer.id(), caller), call.endMicros()));
+                        .forEach(caller ->
+                                visibleMicros.putIfAbsent(new Viewer(transfer.id(), caller), call.endMicros()));
             }
             for (Entry entry : call.result().entries()) {
                 if (entry.transferId() != null) {
                     visibleMicros.putIfAbsent(
-                            new Viewer(entry.transferId(), Caller.getOwner(call.request().account())), call.endMicros());
+                            new Viewer(
+                                    entry.transferId(),
+                                    Caller.getOwner(call.request().account())),
+                            call.endMicros());
                 }
             }
         }
@@ -80,7 +87,8 @@ final class VisibilityCheck implements Check {
                     && matchesQuery(hold, call.request())
                     && wasVisible.test(hold.id())
                     && history.findFirstDecisionMicros(hold) > call.endMicros()) {
-                violations.requireThat(listedIds.contains(hold.id()), "a list omits an open hold", call, call.request(), hold);
+                violations.requireThat(
+                        listedIds.contains(hold.id()), "a list omits an open hold", call, call.request(), hold);
             }
         }
     }

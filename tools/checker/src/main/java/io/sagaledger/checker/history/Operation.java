@@ -8,7 +8,7 @@ public enum Operation {
     DEPOSIT("POST", "/v1/accounts/{account}/deposits"),
     WITHDRAWAL("POST", "/v1/accounts/{account}/withdrawals"),
     FEE_SWEEP("POST", "/v1/fees/{currency}/sweeps"),
- ACCEPT("POST", "/v1/transfers/{transfer}/accept"),
+    ACCEPT("POST", "/v1/transfers/{transfer}/accept"),
     REJECT("POST", "/v1/transfers/{transfer}/reject"),
     VERDICT("POST", "/v1/transfers/{transfer}/verdict"),
     UPDATE_ACCOUNT("PATCH", "/v1/accounts/{account}"),
@@ -19,8 +19,8 @@ public enum Operation {
     LIST_ENTRIES("GET", "/v1/accounts/{account}/entries"),
     LIST_EVENTS("GET", "/v1/events"),
     LIST_HOLDS("GET", "/v1/holds"),
- GET_ACCRUED_FEES("GET", "/v1/fees/{currency}/accrued"),
- AUDIT("GET", "/v1/audit");
+    GET_ACCRUED_FEES("GET", "/v1/fees/{currency}/accrued"),
+    AUDIT("GET", "/v1/audit");
 
     private final String method;
     private final String pathTemplate;
@@ -35,7 +35,10 @@ public enum Operation {
     }
 
     public String formatPath(Request request) {
-        return pathTemplate.replace("{account}", Long.toString(request.account())).replace("{transfer}", request.transferId()).replace("{currency}", request.currency());
+        return pathTemplate
+                .replace("{account}", Long.toString(request.account()))
+                .replace("{transfer}", request.transferId())
+                .replace("{currency}", request.currency());
     }
 
     /** Returns whether the operation creates a transfer under an idempotency key. */

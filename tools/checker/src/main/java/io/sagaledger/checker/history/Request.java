@@ -17,7 +17,10 @@ public record Request(
         Caller caller,
         boolean authorized,
         long account,
-        String key, KeyForm keyForm, String currency, String transferId,
+        String key,
+        KeyForm keyForm,
+        String currency,
+        String transferId,
         Map<String, String> query,
         ObjectNode body) {
     /** Creates a request of the operator. */
@@ -28,7 +31,16 @@ public record Request(
     /** Creates a request of the participant that owns {@code account}. */
     public static Request create(Operation operation, long account) {
         return new Request(
-                operation, Caller.getOwner(account), true, account, "", KeyForm.BARE_HEADER, "", "", Map.of(), Json.MAPPER.createObjectNode());
+                operation,
+                Caller.getOwner(account),
+                true,
+                account,
+                "",
+                KeyForm.BARE_HEADER,
+                "",
+                "",
+                Map.of(),
+                Json.MAPPER.createObjectNode());
     }
 
     public static Request createLookup(ScopedKey key) {
@@ -70,7 +82,8 @@ public record Request(
     public Request withQuery(String name, Object value) {
         Map<String, String> newQuery = new HashMap<>(query);
         newQuery.put(name, value.toString());
-        return new Request(operation, caller, authorized, account, key, keyForm, currency, transferId, Map.copyOf(newQuery), body);
+        return new Request(
+                operation, caller, authorized, account, key, keyForm, currency, transferId, Map.copyOf(newQuery), body);
     }
 
     public Request withField(String name, Object value) {

@@ -12,7 +12,9 @@ public record Result(
         List<Transfer> transfers,
         List<Account> accounts,
         List<Entry> entries,
-        Map<String, Totals> currencies, long accruedFees, String cursor,
+        Map<String, Totals> currencies,
+        long accruedFees,
+        String cursor,
         String error) {
     /** An account; {@code sequence} is 0 in a multi-account read. */
     public record Account(long id, String status, long balance, long held, long sequence) {}
@@ -21,19 +23,19 @@ public record Result(
     public record Totals(long issued, long balances, long openHolds) {}
 
     public static Result ofError(String error) {
-        return new Result(List.of(), List.of(), List.of(), Map.of(), 0,  "", error);
+        return new Result(List.of(), List.of(), List.of(), Map.of(), 0, "", error);
     }
 
     public static Result ofTransfers(List<Transfer> transfers, String cursor) {
-        return new Result(transfers, List.of(), List.of(), Map.of(), 0,  cursor, "");
+        return new Result(transfers, List.of(), List.of(), Map.of(), 0, cursor, "");
     }
 
     public static Result ofAccounts(List<Account> accounts) {
-        return new Result(List.of(), accounts, List.of(), Map.of(), 0,  "", "");
+        return new Result(List.of(), accounts, List.of(), Map.of(), 0, "", "");
     }
 
     public static Result ofEntries(List<Entry> entries, String cursor) {
-        return new Result(List.of(), List.of(), entries, Map.of(), 0,  cursor, "");
+        return new Result(List.of(), List.of(), entries, Map.of(), 0, cursor, "");
     }
 
     public static Result ofAudit(Map<String, Totals> currencies) {

@@ -57,7 +57,8 @@ public final class HttpApi implements AutoCloseable {
     }
 
     HttpRequest.Builder createBatch(ClusterFile.Node node, Caller caller, String lines) {
-        return createRequest(node, caller, "POST", "/v1/batch?steps=true", lines).setHeader("Content-Type", "application/x-ndjson");
+        return createRequest(node, caller, "POST", "/v1/batch?steps=true", lines)
+                .setHeader("Content-Type", "application/x-ndjson");
     }
 
     /** Returns the whole response; {@code timeout} covers its body too. */

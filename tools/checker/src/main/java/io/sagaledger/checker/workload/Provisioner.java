@@ -50,13 +50,19 @@ final class Provisioner {
         Setup setup = new Setup(seed, api.listSites(), closedGroup, openGroup, outageAllowanceSeconds);
         createAccount(setup.selectClosedPayee(), openGroup.currency(), 0);
         sendRequest("PATCH", "/v1/accounts/" + setup.selectClosedPayee(), Map.of("status", "closed"));
-        sendRequest("PATCH", "/v1/accounts/" + setup.selectLimitedAccount(), Map.of("limits", Map.of("per_transfer", Setup.OPERATOR_LIMIT)));
+        sendRequest(
+                "PATCH",
+                "/v1/accounts/" + setup.selectLimitedAccount(),
+                Map.of("limits", Map.of("per_transfer", Setup.OPERATOR_LIMIT)));
         return setup;
     }
 
     void createAccount(long id, String currency, long openingBalance) throws IOException, InterruptedException {
         String participant = getParticipantName(Caller.getOwner(id));
-        sendRequest("POST", "/v1/accounts", Map.of("id", id, "currency", currency, "participant", participant, "opening_balance", openingBalance));
+        sendRequest(
+                "POST",
+                "/v1/accounts",
+                Map.of("id", id, "currency", currency, "participant", participant, "opening_balance", openingBalance));
     }
 
     private long createToken(String participantPath, Caller caller) throws IOException, InterruptedException {
@@ -70,7 +76,9 @@ final class Provisioner {
         AccountGroup group = new AccountGroup(
                 chooseUnusedCurrency(), firstId, ACCOUNTS_PER_GROUP, OPENING_BALANCE, fixedFee, basisPoints);
         sendRequest("PUT", "/v1/fees/" + group.currency(), Map.of("fixed", fixedFee, "basis_points", basisPoints));
-        for (long account : group.listAccounts()) { createAccount(account, group.currency(), OPENING_BALANCE); }
+        for (long account : group.listAccounts()) {
+            createAccount(account, group.currency(), OPENING_BALANCE);
+        }
         return group;
     }
 

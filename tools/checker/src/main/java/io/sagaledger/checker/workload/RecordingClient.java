@@ -1,12 +1,9 @@
 package io.sagaledger.checker.workload;
 
-import java.util.Map;
-
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.sagaledger.checker.history.Call;
 import io.sagaledger.checker.history.HistoryFile;
 import io.sagaledger.checker.history.Micros;
-import io.sagaledger.checker.history.Operation;
 import io.sagaledger.checker.history.Request;
 import io.sagaledger.checker.history.Result;
 import io.sagaledger.checker.history.RunFailure;
@@ -14,16 +11,12 @@ import io.sagaledger.checker.history.ScopedKey;
 import io.sagaledger.devcluster.ClusterFile;
 import java.io.IOException;
 import java.net.ConnectException;
-import java.net.URLEncoder;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 
 /** Sends requests and appends each attempt to the history. */
 final class RecordingClient {
@@ -34,7 +27,7 @@ final class RecordingClient {
     private final HistoryFile history;
     private final boolean finalReads;
     private final Set<ScopedKey> usedKeys = ConcurrentHashMap.newKeySet();
- private final Map<String, Long> payeesByTransferId = new ConcurrentHashMap<>();
+    private final Map<String, Long> payeesByTransferId = new ConcurrentHashMap<>();
 
     RecordingClient(HttpApi api, HistoryFile history, boolean finalReads) {
         this.sender = new RequestSender(api);
@@ -48,7 +41,10 @@ final class RecordingClient {
 
     /** Returns the ids of the transfers to {@code payee} that a response has shown. */
     List<String> listTransferIds(long payee) {
-        return payeesByTransferId.entrySet().stream().filter(entry -> entry.getValue() == payee).map(Map.Entry::getKey).toList();
+        return payeesByTransferId.entrySet().stream()
+                .filter(entry -> entry.getValue() == payee)
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     Call sendOnce(Request request, ClusterFile.Node node) throws InterruptedException {
@@ -58,7 +54,7 @@ final class RecordingClient {
         long startMicros = Micros.readClock();
         try {
             RequestSender.Answer answer = sender.sendRequest(request, node);
- return recordResponse(request, node, startMicros, answer.status(), answer.body());
+            return recordResponse(request, node, startMicros, answer.status(), answer.body());
         } catch (IOException exception) {
             int status = exception instanceof ConnectException ? Call.NOT_CONNECTED : Call.NO_RESPONSE;
             return recordCall(request, node, startMicros, status, Result.ofError(exception.toString()));
@@ -91,9 +87,7 @@ final class RecordingClient {
         Call call =
                 new Call(request, node.site(), node.id(), startMicros, Micros.readClock(), status, result, finalReads);
         history.appendEvent(call);
- result.transfers().forEach(transfer -> payeesByTransferId.put(transfer.id(), transfer.payee()));
+        result.transfers().forEach(transfer -> payeesByTransferId.put(transfer.id(), transfer.payee()));
         return call;
     }
-
-    
 }

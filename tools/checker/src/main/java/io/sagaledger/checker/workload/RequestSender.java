@@ -1,20 +1,20 @@
 package io.sagaledger.checker.workload;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import io.sagaledger.devcluster.ClusterFile;
-import java.util.stream.Collectors;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.io.IOException;
-import io.sagaledger.checker.history.Json;
 import com.fasterxml.jackson.databind.JsonNode;
-import io.sagaledger.checker.history.KeyForm;
-import java.util.Locale;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sagaledger.checker.history.Json;
+import io.sagaledger.checker.history.KeyForm;
 import io.sagaledger.checker.history.Operation;
 import io.sagaledger.checker.history.Request;
-import java.nio.charset.StandardCharsets;
+import io.sagaledger.devcluster.ClusterFile;
+import java.io.IOException;
 import java.net.URLEncoder;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.util.Locale;
+import java.util.stream.Collectors;
 
 /** Sends one attempt of a request in its key form, and returns the answer without recording it. */
 final class RequestSender {
@@ -46,7 +46,8 @@ final class RequestSender {
             if (!page.hasNonNull("next_cursor")) {
                 return new Answer(200, list.toString());
             }
-            answer = sendHttpRequest(encodeRequest(request.withQuery("cursor", page.get("next_cursor").asText()), node));
+            answer = sendHttpRequest(encodeRequest(
+                    request.withQuery("cursor", page.get("next_cursor").asText()), node));
         }
         return answer;
     }

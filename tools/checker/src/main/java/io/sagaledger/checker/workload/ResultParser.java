@@ -31,7 +31,9 @@ final class ResultParser {
                 Result.ofAccounts(Json.MAPPER.readValue(text, AccountList.class).accounts());
             case AUDIT ->
                 Result.ofAudit(Json.MAPPER.readValue(text, Audit.class).currencies());
-            case GET_ACCRUED_FEES -> Result.ofAccruedFees(Json.MAPPER.readValue(text, AccruedFees.class).amount());
+            case GET_ACCRUED_FEES ->
+                Result.ofAccruedFees(
+                        Json.MAPPER.readValue(text, AccruedFees.class).amount());
             case LIST_HOLDS -> {
                 HoldPage page = Json.MAPPER.readValue(text, HoldPage.class);
                 yield Result.ofTransfers(page.holds(), Objects.requireNonNullElse(page.nextCursor(), ""));
@@ -70,7 +72,7 @@ final class ResultParser {
 
     record AccruedFees(long amount) {}
 
- record HoldPage(List<Transfer> holds, @Nullable String nextCursor) {}
+    record HoldPage(List<Transfer> holds, @Nullable String nextCursor) {}
 
- record EntryPage(List<Entry> entries, @Nullable String nextCursor) {}
+    record EntryPage(List<Entry> entries, @Nullable String nextCursor) {}
 }

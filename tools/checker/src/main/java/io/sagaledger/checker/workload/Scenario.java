@@ -1,11 +1,9 @@
 package io.sagaledger.checker.workload;
 
-import io.sagaledger.checker.history.KeyForm;
-import java.util.Map;
-
 import io.sagaledger.checker.history.Call;
 import io.sagaledger.checker.history.Caller;
 import io.sagaledger.checker.history.HistoryFile;
+import io.sagaledger.checker.history.KeyForm;
 import io.sagaledger.checker.history.Micros;
 import io.sagaledger.checker.history.Operation;
 import io.sagaledger.checker.history.Request;
@@ -16,6 +14,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -116,7 +115,8 @@ final class Scenario {
                 tasks.startTask(() -> client.sendOnce(variant.withKeyForm(form), node));
             }
             if (sampleChance(25)) {
-                Request ambiguous = request.withKey(random.nextBoolean() ? request.key() + ' ' : '"' + request.key() + '"');
+                Request ambiguous =
+                        request.withKey(random.nextBoolean() ? request.key() + ' ' : '"' + request.key() + '"');
                 tasks.startTask(() -> sendOnce(ambiguous.withKeyForm(KeyForm.BATCH_LINE)));
             }
         }
@@ -134,9 +134,11 @@ final class Scenario {
     private void freezeApprovingPayer() throws InterruptedException {
         boolean byOperator = sampleChance(65);
         long payer = setup.selectFreezableAccount(byOperator);
-        Request update = Request.create(Operation.UPDATE_ACCOUNT, payer).withCaller(byOperator ? Caller.OPERATOR : Caller.APPROVING_BANK);
+        Request update = Request.create(Operation.UPDATE_ACCOUNT, payer)
+                .withCaller(byOperator ? Caller.OPERATOR : Caller.APPROVING_BANK);
         Request creation = createSagaRequest(random.nextBoolean() ? Operation.TRANSFER : Operation.HOLD, payer);
-        for (Transfer saga : sendOnce(creation.withQuery("wait", "accepted")).result().transfers()) {
+        for (Transfer saga :
+                sendOnce(creation.withQuery("wait", "accepted")).result().transfers()) {
             Request verdict = Request.create(Operation.VERDICT)
                     .withUnauthorizedCaller(Caller.PLAIN_BANK)
                     .withTransferId(saga.id())
@@ -175,11 +177,13 @@ final class Scenario {
     }
 
     private void readAccruedFees() throws InterruptedException {
-        sendOnce(Request.create(Operation.GET_ACCRUED_FEES).withCurrency(setup.openGroup().currency()));
+        sendOnce(Request.create(Operation.GET_ACCRUED_FEES)
+                .withCurrency(setup.openGroup().currency()));
     }
 
     private void listHolds(long account) throws InterruptedException {
-        Request request = Request.create(Operation.LIST_HOLDS, account).withQuery("limit", 1 + random.nextInt(MAX_PAGE_SIZE));
+        Request request =
+                Request.create(Operation.LIST_HOLDS, account).withQuery("limit", 1 + random.nextInt(MAX_PAGE_SIZE));
         // Another participant may name the account too, and gets only the holds to which it is a party.
         Request filtered = request.withQuery("account", account);
         sendOnce(chooseElement(List.of(request, filtered, filtered.withCaller(Caller.getNonOwner(account)))));
@@ -188,7 +192,9 @@ final class Scenario {
     /** The payee's participant can find a credit in its entries before the payer's shard has learned of it. */
     private void readAsPayee(Transfer transfer) throws InterruptedException {
         if (transfer.state().equals("crediting") && setup.listAccounts().contains(transfer.payee())) {
-            sendOnce(Request.create(Operation.LIST_ENTRIES, transfer.payee()).withQuery("limit", MAX_PAGE_SIZE).withQuery("consistency", "local"));
+            sendOnce(Request.create(Operation.LIST_ENTRIES, transfer.payee())
+                    .withQuery("limit", MAX_PAGE_SIZE)
+                    .withQuery("consistency", "local"));
         }
         sendOnce(Request.create(Operation.GET_TRANSFER, transfer.payee()).withTransferId(transfer.id()));
     }
@@ -200,8 +206,9 @@ final class Scenario {
                 debit,
                 createIssuance(Operation.DEPOSIT),
                 Request.create(Operation.AUDIT),
- Request.create(Operation.GET_ACCRUED_FEES).withCurrency(setup.openGroup().currency()),
- Request.create(Operation.GET_ACCOUNT, debit.account()),
+                Request.create(Operation.GET_ACCRUED_FEES)
+                        .withCurrency(setup.openGroup().currency()),
+                Request.create(Operation.GET_ACCOUNT, debit.account()),
                 Request.create(Operation.LIST_ENTRIES, debit.account()));
         sendOnce(chooseElement(requests).withUnauthorizedCaller(random.nextBoolean() ? nonOwner : Caller.REVOKED));
         for (Transfer hold : submitCreation(createSagaRequest(Operation.HOLD))) {
@@ -250,7 +257,9 @@ final class Scenario {
     /** Returns the transfer, if any. Some requests are never retried, which shows whether a refusal had an effect. */
     private List<Transfer> submitCreation(Request request) throws InterruptedException {
         Call call = sampleChance(30) ? sendOnce(request) : sendWithRetries(request);
-        return (call.hasSucceeded() && sampleChance(15) ? sendWithRetries(request.withKeyForm(KeyForm.QUOTED_HEADER)) : call)
+        return (call.hasSucceeded() && sampleChance(15)
+                        ? sendWithRetries(request.withKeyForm(KeyForm.QUOTED_HEADER))
+                        : call)
                 .result()
                 .transfers();
     }

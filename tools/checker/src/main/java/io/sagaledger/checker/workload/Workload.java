@@ -1,11 +1,10 @@
 package io.sagaledger.checker.workload;
 
-import io.sagaledger.checker.history.Operation;
-
 import io.sagaledger.checker.history.Call;
 import io.sagaledger.checker.history.Caller;
 import io.sagaledger.checker.history.HistoryFile;
 import io.sagaledger.checker.history.Micros;
+import io.sagaledger.checker.history.Operation;
 import io.sagaledger.checker.history.Request;
 import io.sagaledger.checker.history.Setup;
 import java.io.IOException;
@@ -54,7 +53,8 @@ public final class Workload {
             runClients(setup, followers, faults);
             waitUntilNothingIsHeld(setup);
             readFinalState(setup);
-            provisioner.createAccount(setup.selectMissingPayee(), setup.closedGroup().currency(), 0);
+            provisioner.createAccount(
+                    setup.selectMissingPayee(), setup.closedGroup().currency(), 0);
             readTransfersAsPayee(setup.selectMissingPayee());
             readEventsToEnd(followers);
         }
@@ -117,7 +117,8 @@ public final class Workload {
         try (TaskGroup tasks = new TaskGroup(history)) {
             for (String site : setup.sites()) {
                 tasks.startTask(() -> reader.readSite(site, client.listUsedKeys()));
- tasks.startTask(() -> reader.readAccruedFees(site, setup.openGroup().currency()));
+                tasks.startTask(
+                        () -> reader.readAccruedFees(site, setup.openGroup().currency()));
                 setup.listAccounts().forEach(account -> tasks.startTask(() -> reader.readAccount(site, account)));
             }
         }

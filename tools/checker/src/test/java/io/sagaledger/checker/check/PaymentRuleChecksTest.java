@@ -1,22 +1,22 @@
 package io.sagaledger.checker.check;
 
-import io.sagaledger.checker.history.Caller;
-import io.sagaledger.checker.history.Entry;
-import org.junit.jupiter.params.provider.EnumSource;
-import io.sagaledger.checker.history.KeyForm;
-import java.util.List;
-import io.sagaledger.checker.history.Operation;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.sagaledger.checker.history.Request;
-import io.sagaledger.checker.history.Result;
-import org.junit.jupiter.api.Test;
-import io.sagaledger.checker.history.Transfer;
-import org.junit.jupiter.params.provider.ValueSource;
-
 import static io.sagaledger.checker.check.ForgedHistory.FINAL_SECOND;
 import static io.sagaledger.checker.check.ForgedHistory.PAYEE;
 import static io.sagaledger.checker.check.ForgedHistory.PAYER;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.checker.history.Caller;
+import io.sagaledger.checker.history.Entry;
+import io.sagaledger.checker.history.KeyForm;
+import io.sagaledger.checker.history.Operation;
+import io.sagaledger.checker.history.Request;
+import io.sagaledger.checker.history.Result;
+import io.sagaledger.checker.history.Transfer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Forges responses about a second transfer, {@code t2}, that break one payment rule each. */
 class PaymentRuleChecksTest {
@@ -25,15 +25,19 @@ class PaymentRuleChecksTest {
     private static final long MISSING_PAYEE = 1;
     private static final long LIMITED_ACCOUNT = 9;
     private static final Result PROBLEM = Result.ofError("problem");
-    private static final Request PAYER_READ = Request.create(Operation.GET_TRANSFER, PAYER).withTransferId("t2");
-    private static final Request PAYEE_READ = Request.create(Operation.GET_TRANSFER, PAYEE).withTransferId("t2");
-    private static final Request ACCEPT = Request.create(Operation.ACCEPT, PAYEE).withTransferId("t2");
+    private static final Request PAYER_READ =
+            Request.create(Operation.GET_TRANSFER, PAYER).withTransferId("t2");
+    private static final Request PAYEE_READ =
+            Request.create(Operation.GET_TRANSFER, PAYEE).withTransferId("t2");
+    private static final Request ACCEPT =
+            Request.create(Operation.ACCEPT, PAYEE).withTransferId("t2");
     private static final Request LIST_HOLDS = Request.create(Operation.LIST_HOLDS, PAYEE);
-    private static final Request FREEZE = Request.create(Operation.UPDATE_ACCOUNT, PAYER).withField("status", "frozen");
+    private static final Request FREEZE =
+            Request.create(Operation.UPDATE_ACCOUNT, PAYER).withField("status", "frozen");
     private static final Transfer APPROVING = createTransfer("hold", PAYER, PAYEE, "approving", "hold", "check");
     private static final Transfer HELD = createTransfer("hold", PAYER, PAYEE, "held", "hold", "check", "resolve_payee");
-    private static final Transfer CAPTURED =
-            createTransfer("hold", PAYER, PAYEE, "completed", "hold", "check", "resolve_payee", "accept", "credit", "settle");
+    private static final Transfer CAPTURED = createTransfer(
+            "hold", PAYER, PAYEE, "completed", "hold", "check", "resolve_payee", "accept", "credit", "settle");
 
     private final ForgedHistory history = new ForgedHistory(ForgedHistory.COMPLETED);
 
@@ -56,7 +60,8 @@ class PaymentRuleChecksTest {
     void detectsTransferThatIsHiddenAfterItsCreditWasListed() {
         history.addCall(PAYEE_READ, "s1", 14, 404, PROBLEM);
         Result page = Result.ofEntries(List.of(new Entry(3, "t2", "credit", 70, 200, 0, "")), "");
-        assertViolationAfter("is hidden", () -> history.addCall(Request.create(Operation.LIST_ENTRIES, PAYEE), "s1", 13, 200, page));
+        assertViolationAfter(
+                "is hidden", () -> history.addCall(Request.create(Operation.LIST_ENTRIES, PAYEE), "s1", 13, 200, page));
     }
 
     @Test
@@ -90,7 +95,8 @@ class PaymentRuleChecksTest {
     @Test
     void detectsSuccessfulAcceptOfAnotherAmount() {
         addResponse(ACCEPT, 11, CAPTURED);
-        assertViolationAfter("an accept of another amount", () -> addResponse(ACCEPT.withField("amount", 1), 12, CAPTURED));
+        assertViolationAfter(
+                "an accept of another amount", () -> addResponse(ACCEPT.withField("amount", 1), 12, CAPTURED));
     }
 
     @Test
@@ -121,7 +127,10 @@ class PaymentRuleChecksTest {
     @Test
     void detectsSagaThatAParticipantsFreezeEnds() {
         addResponse(FREEZE, 11);
-        addResponse(PAYER_READ, FINAL_SECOND, createTransfer("hold", PAYER, PAYEE, "payer_frozen", "hold", "check", "release"));
+        addResponse(
+                PAYER_READ,
+                FINAL_SECOND,
+                createTransfer("hold", PAYER, PAYEE, "payer_frozen", "hold", "check", "release"));
         assertThat(history.formatViolations()).contains("no request or deadline caused");
 
         addResponse(FREEZE.withCaller(Caller.OPERATOR), 11);
@@ -153,12 +162,15 @@ class PaymentRuleChecksTest {
         addChargedFee();
         Request read = Request.create(Operation.GET_ACCRUED_FEES);
         history.addCall(read, "s1", 12, 200, Result.ofAccruedFees(FEE));
-        assertViolationAfter("the accrued fees are outside", () -> history.addCall(read, "s1", 12, 200, Result.ofAccruedFees(amount)));
+        assertViolationAfter(
+                "the accrued fees are outside",
+                () -> history.addCall(read, "s1", 12, 200, Result.ofAccruedFees(amount)));
     }
 
     @Test
     void detectsSweepThatLeavesFees() {
-        var sweep = new Transfer("t3", "fee_sweep", "sweep", 0, PAYEE, 0, 0, "completed", 0, null, HELD.deadline(), null, HELD.steps());
+        var sweep = new Transfer(
+                "t3", "fee_sweep", "sweep", 0, PAYEE, 0, 0, "completed", 0, null, HELD.deadline(), null, HELD.steps());
         addResponse(Request.create(Operation.FEE_SWEEP, PAYEE).withKey("sweep"), 12, sweep);
         addResponse(PAYEE_READ, FINAL_SECOND, sweep);
         assertViolationAfter("a sweep left fees", this::addChargedFee);
@@ -174,8 +186,20 @@ class PaymentRuleChecksTest {
         boolean compensated = !List.of("approving", "held", "completed").contains(outcome);
         boolean completed = outcome.equals("completed");
         Transfer timing = ForgedHistory.createTransfer("t2", outcome, 10, stepNames);
-        return new Transfer("t2", kind, "second", payer, payee, AMOUNT, completed ? FEE : 0, compensated ? "compensated" : outcome,
-                completed ? AMOUNT : 0, compensated ? outcome : null, timing.deadline(), null, timing.steps());
+        return new Transfer(
+                "t2",
+                kind,
+                "second",
+                payer,
+                payee,
+                AMOUNT,
+                completed ? FEE : 0,
+                compensated ? "compensated" : outcome,
+                completed ? AMOUNT : 0,
+                compensated ? outcome : null,
+                timing.deadline(),
+                null,
+                timing.steps());
     }
 
     private void addResponse(Request request, long second, Transfer... transfers) {

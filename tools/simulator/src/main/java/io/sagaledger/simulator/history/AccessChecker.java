@@ -1,20 +1,20 @@
 package io.sagaledger.simulator.history;
 
-import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.ErrorCode;
-import java.util.HashSet;
-import io.sagaledger.simulator.runtime.Invariant;
-import java.util.List;
-import io.sagaledger.model.operation.transfer.ListHolds;
-import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
-import java.util.Set;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.ListHolds;
+import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.simulator.runtime.Invariant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /** Checks that a participant sees exactly the transfers that have reached it, and decides only its own. */
 final class AccessChecker {
@@ -115,7 +115,10 @@ final class AccessChecker {
         long time = observations.findFirstTime(transfer.id(), view -> isVisible(view, principal));
         for (FinalLedger.Posting posting : ledger.getPostings(transfer.id())) {
             if (observations.actsFor(principal, posting.account())) {
-                time = Math.min(time, observations.findEntryTime(posting.account(), posting.entry().sequence()));
+                time = Math.min(
+                        time,
+                        observations.findEntryTime(
+                                posting.account(), posting.entry().sequence()));
             }
         }
         return time;

@@ -1,20 +1,20 @@
 package io.sagaledger.simulator.history;
 
 import io.sagaledger.model.AccountStatus;
-import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.ErrorCode;
-import java.util.function.Function;
-import io.sagaledger.simulator.runtime.Invariant;
 import io.sagaledger.model.Limits;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.UpdateAccount;
+import io.sagaledger.simulator.runtime.Invariant;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Checks that the existence, currency, status and limits of accounts decide the outcomes, and that the operator's settings prevail. */
 final class AccountRuleChecker {
@@ -39,7 +39,8 @@ final class AccountRuleChecker {
     }
 
     void checkOperation(Operation operation) {
-        if (operation.getRequest() instanceof UpdateAccount update && !operation.getPrincipal().isOperator()) {
+        if (operation.getRequest() instanceof UpdateAccount update
+                && !operation.getPrincipal().isOperator()) {
             checkParticipantUpdate(operation, update);
         }
         if (operation.isConfirmedRead() || operation.isWrite()) {
@@ -56,11 +57,13 @@ final class AccountRuleChecker {
                 ? AccountStatus.FROZEN
                 : transfer.reason() == Reason.PAYER_CLOSED ? AccountStatus.CLOSED : null;
         if (!Observations.hasStep(transfer, Step.Name.HOLD)) {
-            checkRule(blamedStatus == null || statuses.contains(blamedStatus), transfer, "the payer's status", statuses);
+            checkRule(
+                    blamedStatus == null || statuses.contains(blamedStatus), transfer, "the payer's status", statuses);
             return;
         }
         boolean ignoresFreeze = transfer.kind() == TransferKind.REFUND
-                && writes.listCreations(transfer).stream().anyMatch(creation -> creation.getPrincipal().isOperator());
+                && writes.listCreations(transfer).stream()
+                        .anyMatch(creation -> creation.getPrincipal().isOperator());
         checkRule(
                 statuses.contains(AccountStatus.OPEN) || (ignoresFreeze && statuses.contains(AccountStatus.FROZEN)),
                 transfer,
@@ -99,7 +102,8 @@ final class AccountRuleChecker {
                 change -> getLimits(change, transfer.payer()));
         Predicate<Limits> permitsAmount = limits -> isWithin(transfer.amount(), limits.perTransfer());
         if (transfer.reason() == Reason.LIMIT_EXCEEDED) {
-            boolean possible = candidates.stream().anyMatch(permitsAmount.negate().or(limits -> limits.daily() != Limits.UNLIMITED));
+            boolean possible = candidates.stream()
+                    .anyMatch(permitsAmount.negate().or(limits -> limits.daily() != Limits.UNLIMITED));
             checkRule(limited && possible, transfer, "the payer's limits", candidates);
         } else if (limited && Observations.hasStep(transfer, Step.Name.HOLD)) {
             checkRule(candidates.stream().anyMatch(permitsAmount), transfer, "the payer's limits", candidates);
@@ -109,8 +113,8 @@ final class AccountRuleChecker {
     private void checkPayee(Response.Transfer transfer) {
         Response.Account payee = observations.findAccount(transfer.payee());
         boolean sameCurrency = payee != null && payee.currency().equals(transfer.currency());
-        List<AccountStatus> statuses =
-                listStatuses(transfer.payee(), writes.getStartTime(transfer), observations.findTerminalTime(transfer.id()));
+        List<AccountStatus> statuses = listStatuses(
+                transfer.payee(), writes.getStartTime(transfer), observations.findTerminalTime(transfer.id()));
         boolean confirmed = Observations.hasStep(transfer, Step.Name.RESOLVE_PAYEE);
         if (confirmed || transfer.state() == TransferState.COMPLETED) {
             boolean mayBeOpen = statuses.stream().anyMatch(status -> status != AccountStatus.CLOSED);
@@ -133,7 +137,8 @@ final class AccountRuleChecker {
         }
         long account = update.account();
         List<Limits> ceilings = listOperatorValues(operation, Limits.NONE, change -> getLimits(change, account));
-        List<AccountStatus> locks = listOperatorValues(operation, AccountStatus.OPEN, change -> getStatus(change, account));
+        List<AccountStatus> locks =
+                listOperatorValues(operation, AccountStatus.OPEN, change -> getStatus(change, account));
         Limits limits = update.limits();
         Predicate<Limits> permitsLimits = ceiling -> limits == null
                 || (isWithin(limits.perTransfer(), ceiling.perTransfer()) && isWithin(limits.daily(), ceiling.daily()));
@@ -167,7 +172,9 @@ final class AccountRuleChecker {
     }
 
     private static @Nullable AccountStatus getStatus(Operation change, long account) {
-        return change.getRequest() instanceof UpdateAccount update && update.account() == account ? update.status() : null;
+        return change.getRequest() instanceof UpdateAccount update && update.account() == account
+                ? update.status()
+                : null;
     }
 
     private static @Nullable Limits getLimits(Operation change, long account) {

@@ -1,14 +1,14 @@
 package io.sagaledger.simulator.history;
 
-import io.sagaledger.model.operation.account.CreateAccount;
-import java.util.function.Function;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.function.Predicate;
 import io.sagaledger.model.Request;
-import java.util.stream.Stream;
+import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.UpdateAccount;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The attempts that may have changed a setting or an account. */
 final class ChangeLog {

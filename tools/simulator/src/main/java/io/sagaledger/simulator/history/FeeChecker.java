@@ -1,15 +1,14 @@
 package io.sagaledger.simulator.history;
 
-import java.util.Set;
-import java.util.TreeSet;
-
-import java.util.ArrayList;
-import io.sagaledger.simulator.runtime.Invariant;
-import java.util.List;
-import java.util.function.Predicate;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.simulator.runtime.Invariant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /** Checks that sweeps collect, and reads of the accrued fees count, each charged fee exactly once. */
 final class FeeChecker {
@@ -46,8 +45,14 @@ final class FeeChecker {
                 long maximum = sumStarted(charges, currency, read.getEndTime());
                 Set<Long> sweptTotals = listSweptTotals(currency, read);
                 Invariant.P5_CONSERVATION.checkCondition(
-                        amount >= 0 && sweptTotals.stream().anyMatch(swept -> amount + swept >= minimum && amount + swept <= maximum),
-                        "%s, expected from %s to %s less one of %s", read, minimum, maximum, sweptTotals);
+                        amount >= 0
+                                && sweptTotals.stream()
+                                        .anyMatch(swept -> amount + swept >= minimum && amount + swept <= maximum),
+                        "%s, expected from %s to %s less one of %s",
+                        read,
+                        minimum,
+                        maximum,
+                        sweptTotals);
             }
         }
     }
@@ -56,8 +61,11 @@ final class FeeChecker {
     private Set<Long> listSweptTotals(String currency, Operation read) {
         Set<Long> totals = new TreeSet<>(Set.of(sumEnded(sweeps, currency, read.getStartTime())));
         for (Movement sweep : sweeps) {
-            if (sweep.currency().equals(currency) && sweep.startTime() < read.getEndTime() && sweep.endTime() > read.getStartTime()) {
-                totals.addAll(totals.stream().map(total -> total + sweep.amount()).toList());
+            if (sweep.currency().equals(currency)
+                    && sweep.startTime() < read.getEndTime()
+                    && sweep.endTime() > read.getStartTime()) {
+                totals.addAll(
+                        totals.stream().map(total -> total + sweep.amount()).toList());
             }
         }
         return totals;

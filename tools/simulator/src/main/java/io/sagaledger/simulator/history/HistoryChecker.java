@@ -1,7 +1,5 @@
 package io.sagaledger.simulator.history;
 
-import io.sagaledger.model.operation.fee.GetAccruedFees;
-
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 
@@ -10,6 +8,7 @@ import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.model.operation.cluster.GetAudit;
+import io.sagaledger.model.operation.fee.GetAccruedFees;
 import io.sagaledger.simulator.cluster.SimulatedCluster;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.runtime.Invariant;
@@ -58,7 +57,11 @@ public final class HistoryChecker {
 
         client.executeAll(
                 node,
-                finalAccounts.stream().map(Response.Account::currency).distinct().map(GetAccruedFees::new).toList(),
+                finalAccounts.stream()
+                        .map(Response.Account::currency)
+                        .distinct()
+                        .map(GetAccruedFees::new)
+                        .toList(),
                 Response.AccruedFees.class);
         checkOperations(client.awaitAllResponses(), ledger);
         for (Response.Transfer transfer : ledger.getTransfers()) {

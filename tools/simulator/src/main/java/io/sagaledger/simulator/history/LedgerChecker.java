@@ -1,10 +1,9 @@
 package io.sagaledger.simulator.history;
 
-import io.sagaledger.model.TransferKind;
-
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferKind;
 import io.sagaledger.simulator.runtime.Invariant;
 import java.util.HashMap;
 import java.util.List;
@@ -124,7 +123,8 @@ final class LedgerChecker {
                 .sum();
         long fees = ledger.getTransfers().stream()
                 .filter(transfer -> transfer.currency().equals(currency))
-                .mapToLong(transfer -> transfer.kind() == TransferKind.FEE_SWEEP ? -transfer.capturedAmount() : transfer.fee())
+                .mapToLong(transfer ->
+                        transfer.kind() == TransferKind.FEE_SWEEP ? -transfer.capturedAmount() : transfer.fee())
                 .sum();
         long balances = accounts.stream().mapToLong(Response.Account::balance).sum();
         Response.Audit.Totals totals = audit.currencies().getOrDefault(currency, new Response.Audit.Totals(0, 0, 0));

@@ -1,17 +1,16 @@
 package io.sagaledger.simulator.history;
 
-import io.sagaledger.ledger.Account;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import io.sagaledger.model.operation.account.ListEntries;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.operation.account.ListEntries;
+import io.sagaledger.replica.machine.Principal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** What the responses have shown about accounts and transfers, and the logical times at which they first did. */
 final class Observations {
@@ -27,7 +26,9 @@ final class Observations {
         for (Operation operation : operations) {
             long time = operation.getEndTime();
             for (Response.Transfer transfer : operation.listTransfers()) {
-                transfersById.computeIfAbsent(transfer.id(), _ -> new ArrayList<>()).add(new Sighting<>(transfer, time));
+                transfersById
+                        .computeIfAbsent(transfer.id(), _ -> new ArrayList<>())
+                        .add(new Sighting<>(transfer, time));
             }
             if (operation.getResponse() instanceof Response.Account account) {
                 accountsById.putIfAbsent(account.id(), account);

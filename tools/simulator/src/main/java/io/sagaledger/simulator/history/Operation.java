@@ -1,7 +1,5 @@
 package io.sagaledger.simulator.history;
 
-import java.util.List;
-
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -10,6 +8,7 @@ import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.simulator.cluster.NodeProcess;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.runtime.Invariant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt of a request, and its response. The times are logical: they order all submissions and responses. */

@@ -2,7 +2,6 @@ package io.sagaledger.simulator.history;
 
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.account.ListEntries;
@@ -71,9 +70,9 @@ final class ReadOrderChecker {
             case Response.Account account -> List.of(getVersion(account));
             case Response.Accounts(List<Response.Account> accounts) ->
                 accounts.stream().map(ReadOrderChecker::getVersion).toList();
-            case Response.Transfer transfer ->
-                List.of(getVersion(transfer));
-            case Response.HoldPage page -> page.holds().stream().map(ReadOrderChecker::getVersion).toList();
+            case Response.Transfer transfer -> List.of(getVersion(transfer));
+            case Response.HoldPage page ->
+                page.holds().stream().map(ReadOrderChecker::getVersion).toList();
             case Response.CurrentSettings(Settings settings) -> List.of(new Version(SETTINGS, settings.version()));
             case Response.SettingsExcerpt(Settings excerpt) -> List.of(new Version(SETTINGS, excerpt.version()));
             case Response.EntryPage page

@@ -60,7 +60,8 @@ final class ResponseChecker {
             case STALE_EPOCH -> request instanceof SubmitVerdict;
             case INVALID_STATE -> request instanceof AcceptHold || request instanceof RejectHold;
             // ReadOrderChecker and AccessChecker decide whether the transfer should have been found.
-            case TRANSFER_NOT_FOUND -> !operation.isWrite() || !operation.getPrincipal().isOperator();
+            case TRANSFER_NOT_FOUND ->
+                !operation.isWrite() || !operation.getPrincipal().isOperator();
             case ACCOUNT_NOT_FOUND -> !request.confirmed();
             case IDEMPOTENCY_KEY_REUSED -> request instanceof Request.KeyedWrite write && isKeyOfOtherRequest(write);
             default -> false;

@@ -2,7 +2,6 @@ package io.sagaledger.simulator.history;
 
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
-import io.sagaledger.model.TransferKind;
 
 /** An idempotency key with the account to which it is scoped. */
 record ScopedKey(long account, String key) {
@@ -12,7 +11,6 @@ record ScopedKey(long account, String key) {
     }
 
     static ScopedKey of(Response.Transfer transfer) {
-        return new ScopedKey(
-                transfer.payer() == 0 ? transfer.payee() : transfer.payer(), transfer.key());
+        return new ScopedKey(transfer.payer() == 0 ? transfer.payee() : transfer.payer(), transfer.key());
     }
 }

@@ -1,14 +1,14 @@
 package io.sagaledger.simulator.history;
 
 import io.sagaledger.model.ErrorCode;
-import io.sagaledger.simulator.runtime.Invariant;
-import java.util.List;
-import io.sagaledger.model.operation.settings.PutFee;
 import io.sagaledger.model.Response;
-import io.sagaledger.model.operation.settings.RevokeToken;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.settings.PutFee;
+import io.sagaledger.model.operation.settings.RevokeToken;
+import io.sagaledger.simulator.runtime.Invariant;
+import java.util.List;
 
 /** Checks that fees and token revocations apply from their acknowledgement, and never after a refusal. */
 final class SettingsChecker {
@@ -48,7 +48,8 @@ final class SettingsChecker {
                     writes.getStartTime(transfer),
                     writes.getCreationDeadline(transfer),
                     new Settings.FeeSchedule(0, 0),
-                    change -> change.getRequest() instanceof PutFee fee && fee.currency().equals(transfer.currency())
+                    change -> change.getRequest() instanceof PutFee fee
+                                    && fee.currency().equals(transfer.currency())
                             ? fee.schedule()
                             : null);
             boolean possible = candidates.stream()

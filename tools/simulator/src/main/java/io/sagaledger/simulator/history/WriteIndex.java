@@ -1,22 +1,19 @@
 package io.sagaledger.simulator.history;
 
-import java.util.stream.Stream;
-import io.sagaledger.model.operation.transfer.SubmitVerdict;
-import io.sagaledger.model.TransferId;
-
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.Withdraw;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.stream.Stream;
 
 /** The attempts that may have had an effect, by the transfer that they could have created or decided. */
 final class WriteIndex {
@@ -25,14 +22,18 @@ final class WriteIndex {
     private final Observations observations;
 
     WriteIndex(List<Operation> operations, Observations observations) {
- this.observations = observations;
+        this.observations = observations;
         for (Operation operation : operations) {
             if (operation.mayHaveEffect() && operation.getRequest() instanceof Request.KeyedWrite write) {
                 creationsByKey
                         .computeIfAbsent(ScopedKey.of(write), _ -> new ArrayList<>())
                         .add(operation);
-            } else if (operation.mayHaveEffect() && operation.isWrite() && operation.getRequest() instanceof Request.ForTransfer decision) {
-                decisionsById.computeIfAbsent(decision.id(), _ -> new ArrayList<>()).add(operation);
+            } else if (operation.mayHaveEffect()
+                    && operation.isWrite()
+                    && operation.getRequest() instanceof Request.ForTransfer decision) {
+                decisionsById
+                        .computeIfAbsent(decision.id(), _ -> new ArrayList<>())
+                        .add(operation);
             }
         }
     }
@@ -56,7 +57,8 @@ final class WriteIndex {
 
     /** Returns whether a caller that is permitted to submitted {@code decision}. */
     boolean containsDecision(Response.Transfer transfer, Request.ForTransfer decision) {
-        return streamDecisions(transfer).anyMatch(operation -> operation.getRequest().equals(decision));
+        return streamDecisions(transfer)
+                .anyMatch(operation -> operation.getRequest().equals(decision));
     }
 
     /** Returns the logical time before which no accept or reject of {@code hold} was submitted. */

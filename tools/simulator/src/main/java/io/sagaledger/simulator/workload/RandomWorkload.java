@@ -1,14 +1,5 @@
 package io.sagaledger.simulator.workload;
 
-import io.sagaledger.model.operation.fee.GetAccruedFees;
-import io.sagaledger.model.operation.cluster.GetAudit;
-
-import java.util.function.Consumer;
-import io.sagaledger.model.operation.account.GetAccount;
-import io.sagaledger.model.operation.transfer.GetTransfer;
-import io.sagaledger.model.operation.transfer.ListHolds;
-import io.sagaledger.model.operation.fee.SweepFees;
-
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 
@@ -22,10 +13,16 @@ import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.Deposit;
+import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.account.Withdraw;
+import io.sagaledger.model.operation.cluster.GetAudit;
+import io.sagaledger.model.operation.fee.GetAccruedFees;
+import io.sagaledger.model.operation.fee.SweepFees;
 import io.sagaledger.model.operation.settings.CreateToken;
 import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.GetTransfer;
+import io.sagaledger.model.operation.transfer.ListHolds;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.replica.machine.Principal;
@@ -39,6 +36,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 
 /** Clients at all sites. They send random requests at a fixed rate, retry, and react to what they are told. */
 public final class RandomWorkload {
@@ -183,15 +181,27 @@ public final class RandomWorkload {
         long delayNanos = random.nextLong(DECISION_SPREAD_NANOS);
         if (transfer.state() == TransferState.APPROVING && random.nextInt(4) == 0) {
             var restriction = new UpdateAccount(transfer.payer(), generator.chooseRestrictedStatus(), null);
-            scheduleRequest(0, fixture.choosePrincipal(transfer.payer()), restriction, _ -> scheduleRequest(0, Principal.OPERATOR, read, _ -> {}));
+            scheduleRequest(
+                    0,
+                    fixture.choosePrincipal(transfer.payer()),
+                    restriction,
+                    _ -> scheduleRequest(0, Principal.OPERATOR, read, _ -> {}));
         } else if (transfer.state() == TransferState.CREDITING && fixture.containsAccount(transfer.payee())) {
             // The payee's participant can see the credit before the payer's shard has learned of it.
             Principal payee = fixture.chooseOwner(transfer.payee());
-            scheduleRequest(delayNanos / 2, payee, new GetAccount(transfer.payee(), false), _ -> scheduleRequest(0, payee, read, _ -> {}));
+            scheduleRequest(
+                    delayNanos / 2,
+                    payee,
+                    new GetAccount(transfer.payee(), false),
+                    _ -> scheduleRequest(0, payee, read, _ -> {}));
         } else if (transfer.state() == TransferState.HELD && random.nextBoolean()) {
             scheduleRequest(0, generator.createHoldQuery(transfer.id().shard(), transfer.payee()));
         } else if (random.nextInt(6) == 0) {
-            scheduleRequest(delayNanos, fixture.chooseOwner(transfer.payee()), random.nextInt(4) == 0 ? new RejectHold(transfer.id()) : read, _ -> {});
+            scheduleRequest(
+                    delayNanos,
+                    fixture.chooseOwner(transfer.payee()),
+                    random.nextInt(4) == 0 ? new RejectHold(transfer.id()) : read,
+                    _ -> {});
         }
     }
 
@@ -207,11 +217,14 @@ public final class RandomWorkload {
                 (hold.deadlineMillis() - cluster.getScheduler().getWallMillis()) * MILLISECOND;
         long delayNanos = random.nextBoolean() ? 0 : untilDeadlineNanos - DECISION_SPREAD_NANOS;
         for (int acceptCount = random.nextInt(4) == 0 ? 0 : random.nextInt(1, 3); acceptCount > 0; acceptCount--) {
-            scheduleDecision(delayNanos + random.nextLong(DECISION_SPREAD_NANOS), hold.payee(),
+            scheduleDecision(
+                    delayNanos + random.nextLong(DECISION_SPREAD_NANOS),
+                    hold.payee(),
                     new AcceptHold(hold.id(), random.nextBoolean() ? 0 : 1 + random.nextLong(hold.amount())));
         }
         if (random.nextBoolean()) {
-            scheduleDecision(delayNanos + random.nextLong(DECISION_SPREAD_NANOS), hold.payee(), new RejectHold(hold.id()));
+            scheduleDecision(
+                    delayNanos + random.nextLong(DECISION_SPREAD_NANOS), hold.payee(), new RejectHold(hold.id()));
         }
     }
 
@@ -222,7 +235,10 @@ public final class RandomWorkload {
         if (random.nextBoolean()) {
             return approved ? ApprovalBatch.Verdict.APPROVED : ApprovalBatch.Verdict.DECLINED;
         }
-        scheduleDecision(random.nextLong(MAX_VERDICT_DELAY_NANOS), line.task().payer(), new SubmitVerdict(id, approved, line.epoch()));
+        scheduleDecision(
+                random.nextLong(MAX_VERDICT_DELAY_NANOS),
+                line.task().payer(),
+                new SubmitVerdict(id, approved, line.epoch()));
         return ApprovalBatch.Verdict.PENDING;
     }
 

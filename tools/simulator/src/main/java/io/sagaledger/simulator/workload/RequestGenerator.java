@@ -1,11 +1,7 @@
 package io.sagaledger.simulator.workload;
 
-import io.sagaledger.model.operation.fee.GetAccruedFees;
-import io.sagaledger.model.Limits;
-import io.sagaledger.model.operation.transfer.ListHolds;
-import io.sagaledger.model.operation.fee.SweepFees;
-
 import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.Limits;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
@@ -19,6 +15,8 @@ import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.account.Withdraw;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.cluster.GetStatus;
+import io.sagaledger.model.operation.fee.GetAccruedFees;
+import io.sagaledger.model.operation.fee.SweepFees;
 import io.sagaledger.model.operation.settings.CreateToken;
 import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.model.operation.settings.PutFee;
@@ -28,6 +26,7 @@ import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.model.operation.transfer.ListEvents;
+import io.sagaledger.model.operation.transfer.ListHolds;
 import io.sagaledger.simulator.runtime.Randoms;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -42,7 +41,8 @@ final class RequestGenerator {
     private static final long MAX_TIMEOUT_MILLIS = 5000;
 
     private static final int HOLD_PAGE_SIZE = 100;
-    private static final List<Limits> LIMITS = List.of(Limits.NONE, new Limits(40, Limits.UNLIMITED), new Limits(50, Limits.UNLIMITED), new Limits(50, 400));
+    private static final List<Limits> LIMITS = List.of(
+            Limits.NONE, new Limits(40, Limits.UNLIMITED), new Limits(50, Limits.UNLIMITED), new Limits(50, 400));
 
     private final SplittableRandom random;
     private final WorkloadFixture fixture;
@@ -66,7 +66,8 @@ final class RequestGenerator {
         addOptionalFactory(2, () -> new Withdraw(fixture.chooseAccount(), createKey(), generateAmount()));
         addOptionalFactory(6, () -> deriveFromEarlierWrite(this::createRetry));
         addOptionalFactory(2, () -> new SweepFees(fixture.chooseAccount(), createKey(), WorkloadFixture.CURRENCY));
-        addOptionalFactory(2, () -> new UpdateAccount(fixture.chooseAccount(), null, Randoms.chooseElement(random, LIMITS)));
+        addOptionalFactory(
+                2, () -> new UpdateAccount(fixture.chooseAccount(), null, Randoms.chooseElement(random, LIMITS)));
         addOptionalFactory(
                 2, () -> deriveFromEarlierWrite(write -> new Deposit(write.account(), write.key(), generateAmount())));
         addOptionalFactory(
@@ -93,8 +94,8 @@ final class RequestGenerator {
                 3, () -> new ListEntries(fixture.chooseAccount(), random.nextInt(1, 30), 0, chooseConfirmedRead()));
         addOptionalFactory(
                 4,
-                () -> deriveFromEarlierWrite(
-                        write -> new FindTransfer(write.account(), chooseSpelling(write.key()), chooseConfirmedRead())));
+                () -> deriveFromEarlierWrite(write ->
+                        new FindTransfer(write.account(), chooseSpelling(write.key()), chooseConfirmedRead())));
         addOptionalFactory(
                 1, () -> new ListEvents(random.nextInt(shardCount), 0, random.nextInt(1, 30), chooseConfirmedRead()));
         addOptionalFactory(2, () -> new GetAccruedFees(WorkloadFixture.CURRENCY));
@@ -142,7 +143,15 @@ final class RequestGenerator {
 
     private Request createRetry(Request.KeyedWrite write) {
         return write instanceof CreateTransfer request
-                ? new CreateTransfer(request.account(), chooseSpelling(request.key()), request.payee(), request.amount(), request.timeoutMillis(), request.reference(), request.hold(), request.waitForOutcome())
+                ? new CreateTransfer(
+                        request.account(),
+                        chooseSpelling(request.key()),
+                        request.payee(),
+                        request.amount(),
+                        request.timeoutMillis(),
+                        request.reference(),
+                        request.hold(),
+                        request.waitForOutcome())
                 : write;
     }
 
@@ -155,7 +164,9 @@ final class RequestGenerator {
     private Request createTransfer(boolean hold) {
         long payer = fixture.chooseAccount();
         long timeoutMillis = Randoms.generateLogUniform(random, MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
-        return new CreateTransfer(payer, chooseSpelling(createKey()),
+        return new CreateTransfer(
+                payer,
+                chooseSpelling(createKey()),
                 fixture.choosePayee(payer),
                 generateAmount(),
                 timeoutMillis,

@@ -1,18 +1,16 @@
 package io.sagaledger.simulator.workload;
 
-import io.sagaledger.model.operation.settings.PutFee;
-
-import io.sagaledger.model.AccountStatus;
-import io.sagaledger.model.operation.account.UpdateAccount;
-
 import static java.util.Objects.requireNonNull;
 
+import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.Limits;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.account.CreateAccount;
+import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.settings.CreateToken;
+import io.sagaledger.model.operation.settings.PutFee;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.simulator.cluster.ApprovalEndpoint;
@@ -34,13 +32,14 @@ final class WorkloadFixture {
 
     private static final String APPROVING_PARTICIPANT = "approving";
     private static final String THIRD_PARTICIPANT = "third";
-    private static final List<String> PARTICIPANTS = List.of(PLAIN_PARTICIPANT, APPROVING_PARTICIPANT, THIRD_PARTICIPANT);
+    private static final List<String> PARTICIPANTS =
+            List.of(PLAIN_PARTICIPANT, APPROVING_PARTICIPANT, THIRD_PARTICIPANT);
     private static final long MAX_OPENING_BALANCE = 300;
     private static final long FOREIGN_CURRENCY_ACCOUNT = 1000;
     private static final long UNKNOWN_ACCOUNT = 1001;
     private static final long CLOSED_ACCOUNT = 1002;
     private static final Settings.FeeSchedule INITIAL_FEES = new Settings.FeeSchedule(1, 250);
- private static final Limits LIMITS = new Limits(50, 400);
+    private static final Limits LIMITS = new Limits(50, 400);
 
     private final SplittableRandom random;
     private final List<CreateAccount> creations = new ArrayList<>();
@@ -60,13 +59,13 @@ final class WorkloadFixture {
                     random.nextInt(8) == 0 ? LIMITS : Limits.NONE));
         }
         creations.add(new CreateAccount(FOREIGN_CURRENCY_ACCOUNT, "USD", THIRD_PARTICIPANT, 0, Limits.NONE));
- creations.add(new CreateAccount(CLOSED_ACCOUNT, CURRENCY, THIRD_PARTICIPANT, 0, Limits.NONE));
+        creations.add(new CreateAccount(CLOSED_ACCOUNT, CURRENCY, THIRD_PARTICIPANT, 0, Limits.NONE));
     }
 
     void createInCluster(RecordingClient client, SimulatedNode node) {
         List<PutParticipant> participants = List.of(
                 new PutParticipant(PLAIN_PARTICIPANT, Patch.ofAbsent(), "secret"),
- new PutParticipant(THIRD_PARTICIPANT, Patch.ofAbsent(), "secret"),
+                new PutParticipant(THIRD_PARTICIPANT, Patch.ofAbsent(), "secret"),
                 new PutParticipant(APPROVING_PARTICIPANT, Patch.of(ApprovalEndpoint.URL), "secret"));
         client.executeAll(node, participants, Response.SettingsExcerpt.class);
         List<CreateToken> tokens = participants.stream()
@@ -80,7 +79,8 @@ final class WorkloadFixture {
             client.executeRequest(node, new PutFee(CURRENCY, INITIAL_FEES), Response.SettingsExcerpt.class);
         }
         client.executeAll(node, creations, Response.Account.class);
- client.executeRequest(node, new UpdateAccount(CLOSED_ACCOUNT, AccountStatus.CLOSED, null), Response.Account.class);
+        client.executeRequest(
+                node, new UpdateAccount(CLOSED_ACCOUNT, AccountStatus.CLOSED, null), Response.Account.class);
     }
 
     void addToken(CreateToken request, Settings settings) {
