@@ -1,5 +1,7 @@
 package io.sagaledger.gateway;
 
+import io.sagaledger.replica.machine.WorkClass;
+
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
@@ -31,8 +33,11 @@ public interface Backend {
 
     ClusterView getClusterView();
 
-    /** Returns the fraction of new writes that the gateway must refuse without submitting them. Called for every request. */
-    double getRefusedFraction();
+    /** Returns whether {@link #admitOperation} may refuse anything at present. Called for every batch line. */
+boolean isLimiting();
+
+/** Decides at random whether to execute an operation that costs as much as {@code cost} transfers. Called once for each. */
+boolean admitOperation(Principal principal, WorkClass workClass, int cost);
 
     /** Returns whether this node is worth sending requests to. */
     boolean isReady();

@@ -1,5 +1,7 @@
 package io.sagaledger.gateway;
 
+import io.sagaledger.replica.machine.WorkClass;
+
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
@@ -75,9 +77,10 @@ final class WarmUpBackend implements Backend {
     }
 
     @Override
-    public double getRefusedFraction() {
-        return 0;
-    }
+    public boolean isLimiting() { return false; }
+
+@Override
+public boolean admitOperation(Principal principal, WorkClass workClass, int cost) { return true; }
 
     @Override
     public boolean isReady() {

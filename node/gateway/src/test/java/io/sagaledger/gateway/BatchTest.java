@@ -71,7 +71,7 @@ class BatchTest extends GatewayTestBase {
 
     @Test
     void overloadRefusesNewOperationsInAnyLayoutButNotDecisions() throws Exception {
-        backend.refusedFraction = 1;
+        backend.refusesNewWork = true;
         DuplexClient batch = openBatch("");
         String verdictLine = "{'op':'submit_verdict','id':'%s','approved':true,'epoch':1}\n"
                 .formatted(FakeBackend.TRANSFER_ID.toApiString());

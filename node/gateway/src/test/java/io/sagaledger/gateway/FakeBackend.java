@@ -1,5 +1,7 @@
 package io.sagaledger.gateway;
 
+import io.sagaledger.replica.machine.WorkClass;
+
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.sagaledger.memory.MemoryBudget;
@@ -90,7 +92,7 @@ class FakeBackend implements Backend {
     volatile Settings confirmedSettings = INITIAL_SETTINGS;
     volatile boolean hasQuorum = true;
     volatile boolean caughtUp = true;
-    volatile double refusedFraction;
+    volatile boolean refusesNewWork;
     volatile Predicate<Request> deferredRequests = _ -> false;
     /** Returns null for the canned response. */
     volatile Function<Request, Response> override = _ -> null;
@@ -220,9 +222,10 @@ class FakeBackend implements Backend {
     }
 
     @Override
-    public double getRefusedFraction() {
-        return refusedFraction;
-    }
+    public boolean isLimiting() { return refusesNewWork; }
+
+@Override
+public boolean admitOperation(Principal principal, WorkClass workClass, int cost) { return !refusesNewWork || workClass == WorkClass.DECISION; }
 
     @Override
     public boolean isReady() {

@@ -29,7 +29,7 @@ import io.sagaledger.server.adapter.QueuedStorageListener;
 import io.sagaledger.server.adapter.SystemClock;
 import io.sagaledger.server.adapter.WorkerEnvironment;
 import io.sagaledger.server.admission.LoadReporter;
-import io.sagaledger.server.admission.LoadShedder;
+import io.sagaledger.server.admission.AdmissionController;
 import io.sagaledger.server.admission.RequestDispatcher;
 import io.sagaledger.server.approval.ApprovalPoster;
 import io.sagaledger.server.backup.BackupRoutes;
@@ -101,7 +101,7 @@ public final class Node implements AutoCloseable {
     private final Membership membership;
     private final ApprovalPoster approvals;
     private final EventLoopGroup apiLoops;
-    private final LoadShedder shedder;
+    private final AdmissionController admission;
     private final RequestDispatcher requests;
     private final HealthMonitor health;
     private final NodeMetrics metrics = new NodeMetrics();
@@ -131,8 +131,8 @@ public final class Node implements AutoCloseable {
                 ApprovalPoster.DEFAULT_TIMEOUT,
                 config.approvalHosts()::includesHost);
         apiLoops = EventLoops.createGroup("api", config.tuning().apiThreadCount(), threads::getApiPollIntervalNanos);
-        shedder = new LoadShedder(node, topology.workerCount(), System.nanoTime());
-        requests = new RequestDispatcher(topology, threads.workers, shedder);
+        admission = new AdmissionController(node, topology.workerCount(), System.nanoTime());
+        requests = new RequestDispatcher(topology, threads.workers, admission);
         health = new HealthMonitor(config, threads, transport, requests, membership);
         latencies = new LatencyCollector(node, createSender(Lane.CONSOLE), health::getClusterView);
         backend = new NodeBackend(
@@ -247,7 +247,7 @@ public final class Node implements AutoCloseable {
         DiskState diskState = storage.replayWal(consensus::replayWalRecord);
         LOG.info("Opened data_directory={} with disk_state={}", config.dataDirectory(), diskState);
 
-        FrameDispatcher frames = new FrameDispatcher(threads, storage, latencies, shedder);
+        FrameDispatcher frames = new FrameDispatcher(threads, storage, latencies, admission);
         NodePlacement placement = new NodePlacement(
                 config.dataDirectory(), heapPlan.getReplicaBytes(), threads, transport, membership, onFatalError);
         PlacementAgent agent = new PlacementAgent(
@@ -316,7 +316,7 @@ public final class Node implements AutoCloseable {
     /** A long backlog waits in the log instead of the worker's queue. That of a node that still catches up is no overload. */
     private void recordWorkerDelay(int worker, long queueDelayNanos, long applyLagNanos) {
         long delayNanos = health.isReady() ? Math.max(queueDelayNanos, applyLagNanos) : 0;
-        shedder.recordQueueDelay(worker, delayNanos, System.nanoTime());
+        admission.recordQueueDelay(worker, delayNanos, System.nanoTime());
     }
 
     private void onSettings(Settings settings) {
@@ -329,7 +329,7 @@ public final class Node implements AutoCloseable {
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, health::pollHealth);
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, new ChangeLogger(health)::logChanges);
         threads.scheduleTask(Duration.ofNanos(config.tuning().auditIntervalNanos()), audit::startAudit);
-        LoadReporter reporter = new LoadReporter(node, shedder, transport);
+        LoadReporter reporter = new LoadReporter(node, admission, transport);
         threads.scheduleTask(LoadReporter.INTERVAL, () -> reporter.reportLoad(membership.getMap()));
         RecoveryMonitor recovery = new RecoveryMonitor(threads.consensus, storage);
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, recovery::pollState);

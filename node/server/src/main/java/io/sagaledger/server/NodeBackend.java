@@ -1,5 +1,7 @@
 package io.sagaledger.server;
 
+import io.sagaledger.replica.machine.WorkClass;
+
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.sagaledger.gateway.Backend;
 import io.sagaledger.gateway.ClusterView;
@@ -87,9 +89,10 @@ final class NodeBackend implements Backend {
     }
 
     @Override
-    public double getRefusedFraction() {
-        return requests.getGatewayRefusedFraction();
-    }
+    public boolean isLimiting() { return requests.getAdmission().isLimiting(); }
+
+@Override
+public boolean admitOperation(Principal principal, WorkClass workClass, int cost) { return requests.getAdmission().admitOperation(principal.participantId(), workClass, cost); }
 
     @Override
     public boolean isReady() {

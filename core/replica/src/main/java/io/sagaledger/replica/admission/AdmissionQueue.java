@@ -1,10 +1,15 @@
 package io.sagaledger.replica.admission;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
 /**
  * The new writes that wait for capacity in the {@link WriteWindow}. A burst, such as a large batch, waits here, where it holds no state
- * and delays no admitted work. When the wait grows long, further writes are refused on arrival and the queued ones are still served.
+ * and delays no admitted work. Each participant has its own queue, and the queues take turns. When a participant's wait grows long, its
+ * further writes are refused on arrival and its queued ones are still served.
  */
 final class AdmissionQueue {
     /** Exceeds a takeover. */
@@ -16,38 +21,67 @@ final class AdmissionQueue {
     /** An overload has ended after this long without a refusal. */
     private static final long RECOVERY_NANOS = 5_000_000_000L;
 
-    /** Bounded by the gateways' limit on outstanding operations. */
-    private final ArrayDeque<PendingWrite> writes = new ArrayDeque<>();
+    private static final class ParticipantQueue {
+        /** Bounded by the gateways' memory budgets. */
+        final ArrayDeque<PendingWrite> writes = new ArrayDeque<>();
 
-    private long overloadedUntilNanos = Long.MIN_VALUE;
+        long overloadedUntilNanos = Long.MIN_VALUE;
 
-    void addOrRefuse(PendingWrite write, long nowNanos) {
-        if (getWaitNanos(nowNanos) > (nowNanos < overloadedUntilNanos ? OVERLOADED_WAIT_NANOS : BURST_WAIT_NANOS)) {
-            overloadedUntilNanos = nowNanos + RECOVERY_NANOS;
-            write.callback.accept(WriteForwarder.OVERLOADED);
-        } else {
-            writes.add(write);
+        long getWaitNanos(long nowNanos) {
+            return writes.isEmpty() ? 0 : nowNanos - writes.element().timerStartNanos;
         }
     }
 
-    /** Removes the oldest write, whose commit timeout then starts. */
+    private final Map<Integer, ParticipantQueue> queuesByParticipantId = new HashMap<>();
+
+    /** The queues that are not empty, in the order of their turns. */
+    private final ArrayDeque<ParticipantQueue> turns = new ArrayDeque<>();
+
+    private int size;
+
+    void addOrRefuse(PendingWrite write, long nowNanos) {
+        ParticipantQueue queue = queuesByParticipantId.computeIfAbsent(write.principal.participantId(), _ -> new ParticipantQueue());
+        if (queue.getWaitNanos(nowNanos) > (nowNanos < queue.overloadedUntilNanos ? OVERLOADED_WAIT_NANOS : BURST_WAIT_NANOS)) {
+            queue.overloadedUntilNanos = nowNanos + RECOVERY_NANOS;
+            write.callback.accept(WriteForwarder.OVERLOADED);
+            return;
+        }
+        if (queue.writes.isEmpty()) {
+            turns.add(queue);
+        }
+        queue.writes.add(write);
+        size++;
+    }
+
+    /** Removes the oldest write of the participant whose turn it is. Its commit timeout then starts. */
     PendingWrite admitWrite(long nowNanos) {
-        PendingWrite write = writes.remove();
+        ParticipantQueue queue = turns.remove();
+        PendingWrite write = queue.writes.remove();
+        if (!queue.writes.isEmpty()) {
+            turns.add(queue);
+        }
+        size--;
         write.timerStartNanos = nowNanos;
         return write;
     }
 
     int size() {
-        return writes.size();
+        return size;
     }
 
     void expireWrites(long nowNanos) {
-        while (getWaitNanos(nowNanos) > TIMEOUT_NANOS) {
-            writes.remove().callback.accept(WriteForwarder.OVERLOADED);
+        if (queuesByParticipantId.isEmpty()) {
+            return;
         }
-    }
-
-    private long getWaitNanos(long nowNanos) {
-        return writes.isEmpty() ? 0 : nowNanos - writes.element().timerStartNanos;
+        List<PendingWrite> expired = new ArrayList<>();
+        for (ParticipantQueue queue : turns) {
+            while (queue.getWaitNanos(nowNanos) > TIMEOUT_NANOS) {
+                expired.add(queue.writes.remove());
+            }
+        }
+        size -= expired.size();
+        turns.removeIf(queue -> queue.writes.isEmpty());
+        queuesByParticipantId.values().removeIf(queue -> queue.writes.isEmpty() && nowNanos >= queue.overloadedUntilNanos);
+        expired.forEach(write -> write.callback.accept(WriteForwarder.OVERLOADED));
     }
 }

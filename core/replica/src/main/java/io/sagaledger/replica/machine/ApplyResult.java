@@ -10,7 +10,10 @@ public sealed interface ApplyResult {
     /** Runs off the apply thread, so {@code task} uses only the history and immutable values. Its result is not {@link Pending}. */
     record Deferred(Function<HistoryReader, ApplyResult> task) implements ApplyResult {}
 
-    /** Waits for the first {@link Effect.NotifyWaiter} of {@code waitKey} from which {@code resolver} derives a response. */
+    /** A {@code read} of many records. Those of one participant run one after another, so that they delay nobody else. */
+record BulkRead(int participantId, Deferred read) implements ApplyResult {}
+
+/** Waits for the first {@link Effect.NotifyWaiter} of {@code waitKey} from which {@code resolver} derives a response. */
     record Pending(long waitKey, Function<MachineResponse, @Nullable MachineResponse> resolver)
             implements ApplyResult {}
 

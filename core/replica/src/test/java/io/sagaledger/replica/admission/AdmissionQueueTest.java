@@ -1,5 +1,7 @@
 package io.sagaledger.replica.admission;
 
+import java.util.stream.IntStream;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.replica.TestRequest;
@@ -53,7 +55,19 @@ class AdmissionQueueTest {
         assertThat(queue.admitWrite(11 * SECOND).timerStartNanos).isEqualTo(11 * SECOND);
     }
 
-    private void addWrite(long nowNanos) {
+    @Test
+void neitherDelaysNorRefusesAParticipantBehindAnothersBacklog() {
+IntStream.range(0, 100).forEach(_ -> addWrite(0));
+addWrite(3 * SECOND);
+var light = new PendingWrite(new Principal(7, 1), new TestRequest(1), replies::add, 3 * SECOND);
+
+queue.addOrRefuse(light, 3 * SECOND);
+
+assertThat(replies).hasSize(1);
+assertThat(List.of(queue.admitWrite(3 * SECOND), queue.admitWrite(3 * SECOND))).contains(light);
+}
+
+private void addWrite(long nowNanos) {
         queue.addOrRefuse(new PendingWrite(Principal.OPERATOR, new TestRequest(1), replies::add, nowNanos), nowNanos);
     }
 }

@@ -185,7 +185,7 @@ final class BatchStream implements ExchangeListener {
         }
         OverloadFilter filter = context.overloadFilter();
         Operation peekedOperation = revoked ? null : filter.peekOperation(bytes, length);
-        if (peekedOperation != null && filter.shouldRefuse(peekedOperation)) {
+        if (peekedOperation != null && filter.shouldRefuse(credential.principal(), peekedOperation)) {
             sendResult(lineCount++, OperationExecutor.OVERLOADED);
             return true;
         }
@@ -197,7 +197,7 @@ final class BatchStream implements ExchangeListener {
             throw ApiException.of(Credential.INVALID_TOKEN);
         }
         Operation operation = Operation.resolveBatchLine(fields);
-        if (peekedOperation == null && filter.shouldRefuse(operation)) {
+        if (peekedOperation == null && filter.shouldRefuse(credential.principal(), operation)) {
             sendResult(lineCount++, OperationExecutor.OVERLOADED);
             return true;
         }

@@ -222,14 +222,14 @@ final class EventStream implements ExchangeListener {
         void requestPage() {
             pageInFlight = true;
             Request request = new ListEvents(shard, offsets[shard], PAGE_TRANSFER_COUNT, false);
-            context.backendClient().submitRequest(Principal.OPERATOR, request, this::onResponse);
+            context.backendClient().submitRequest(credential.principal(), request, this::onResponse);
         }
 
         /** Ignores the response, because the next poll meets any failure that lasts. */
         void renewLease() {
             if (!isFinished()) {
                 context.backendClient()
-                        .submitRequest(Principal.OPERATOR, createPositionQuery(shard, offsets[shard], false), _ -> {});
+                        .submitRequest(credential.principal(), createPositionQuery(shard, offsets[shard], false), _ -> {});
             }
         }
 

@@ -30,7 +30,7 @@ final class OperationEndpoint {
     void serveRequest(ApiRequest request) {
         Exchange exchange = request.exchange();
         BodyAggregator.readBody(context, exchange, body -> {
-            if (context.overloadFilter().shouldRefuse(operation)) {
+            if (context.overloadFilter().shouldRefuse(request.credential().principal(), operation)) {
                 context.responder().sendResult(exchange, OperationExecutor.OVERLOADED);
                 return;
             }

@@ -1,5 +1,7 @@
 package io.sagaledger.gateway.api;
 
+import io.sagaledger.replica.machine.Principal;
+
 import io.sagaledger.gateway.Backend;
 import io.sagaledger.gateway.operation.Operation;
 import java.nio.charset.StandardCharsets;
@@ -8,7 +10,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Refuses the {@link Backend#getRefusedFraction} of new operations, where possible before they are parsed. */
+/** Asks the backend to admit each operation, where possible before they are parsed. */
 record OverloadFilter(Backend backend) {
     private static final Operation[] FREQUENT_OPERATIONS = Stream.of(
                     "create_transfer", "get_transfer", "get_account", "create_hold")
@@ -21,7 +23,7 @@ record OverloadFilter(Backend backend) {
     /** Returns the operation with which a batch line starts, or null if it starts otherwise or nothing is being refused. */
     @Nullable
     Operation peekOperation(byte[] line, int length) {
-        if (backend.getRefusedFraction() == 0) {
+        if (!backend.isLimiting()) {
             return null;
         }
         for (int index = 0; index < LINE_PREFIXES.length; index++) {
@@ -34,18 +36,12 @@ record OverloadFilter(Backend backend) {
     }
 
     /** Decides at random, so call it once per request. */
-    boolean shouldRefuse(Operation operation) {
-        double admittedFraction = 1 - backend.getRefusedFraction();
-        return admittedFraction < 1
-                && ThreadLocalRandom.current().nextDouble() >= computeAdmissionProbability(operation, admittedFraction);
-    }
+    boolean shouldRefuse(Principal principal, Operation operation) { return !backend.admitOperation(principal, operation.spec().workClass(), estimateCost(operation)); }
 
-    private static double computeAdmissionProbability(Operation operation, double admittedFraction) {
-        return switch (operation.spec().workClass()) {
-            case NEW_WRITE -> admittedFraction;
-            // Refused clients poll, and their polls would displace transfers.
-            case READ, CUT -> admittedFraction * admittedFraction;
-            default -> 1;
-        };
-    }
+/** Returns the work of an operation in transfers. A page or a list costs about as much per element or shard as a transfer. */
+private static int estimateCost(Operation operation) {
+return switch (operation.route().resultShape()) {
+case NEW_TRANSFER, STORED_OBJECT, ACCOUNT -> 1;
+case ENTRY_PAGE, ACCOUNT_LIST, HOLD_PAGE, REPORT -> 50;
+}; }
 }

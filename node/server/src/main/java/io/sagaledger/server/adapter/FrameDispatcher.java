@@ -1,7 +1,7 @@
 package io.sagaledger.server.adapter;
 
 import io.sagaledger.server.admission.LoadReporter;
-import io.sagaledger.server.admission.LoadShedder;
+import io.sagaledger.server.admission.AdmissionController;
 import io.sagaledger.server.console.LatencyCollector;
 import io.sagaledger.server.placement.NodePlacement;
 import io.sagaledger.server.thread.Actor;
@@ -22,14 +22,14 @@ public final class FrameDispatcher implements FrameReceiver {
     private final NodeThreads threads;
     private final NodeStorage storage;
     private final LatencyCollector latencies;
-    private final LoadShedder shedder;
+    private final AdmissionController admission;
     private final LongAdder droppedFrameCount = new LongAdder();
 
-    public FrameDispatcher(NodeThreads threads, NodeStorage storage, LatencyCollector latencies, LoadShedder shedder) {
+    public FrameDispatcher(NodeThreads threads, NodeStorage storage, LatencyCollector latencies, AdmissionController admission) {
         this.threads = threads;
         this.storage = storage;
         this.latencies = latencies;
-        this.shedder = shedder;
+        this.admission = admission;
     }
 
     @Override
@@ -45,7 +45,7 @@ public final class FrameDispatcher implements FrameReceiver {
             }
             case CONSOLE -> {
                 if (worker == LoadReporter.REPORT_WORKER) {
-                    shedder.recordReport(sourceNode, payload, System.nanoTime());
+                    admission.recordReport(sourceNode, payload, System.nanoTime());
                 } else {
                     latencies.onFrame(sourceNode, payload);
                 }

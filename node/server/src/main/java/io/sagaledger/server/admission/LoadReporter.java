@@ -5,15 +5,15 @@ import io.sagaledger.transport.Lane;
 import io.sagaledger.transport.PeerTransport;
 import java.time.Duration;
 
-/** Drives the {@link LoadShedder} of {@code localNode} and sends its reports. Without an overload it sends nothing. */
-public record LoadReporter(int localNode, LoadShedder shedder, PeerTransport transport) {
+/** Drives the {@link AdmissionController} of {@code localNode} and sends its reports. Without an overload or a surge it sends nothing. */
+public record LoadReporter(int localNode, AdmissionController admission, PeerTransport transport) {
     public static final Duration INTERVAL = Duration.ofMillis(25);
 
     /** The worker address that marks a frame on {@link Lane#CONSOLE} as a load report. */
     public static final int REPORT_WORKER = 1;
 
     public void reportLoad(ClusterMap map) {
-        byte[] report = shedder.updateRefusals(map.topology(), System.nanoTime());
+        byte[] report = admission.updateLimits(map.topology(), System.nanoTime());
         if (report == null) {
             return;
         }

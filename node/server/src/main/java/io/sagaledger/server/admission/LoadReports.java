@@ -1,75 +1,65 @@
 package io.sagaledger.server.admission;
 
-import io.sagaledger.consensus.NodeIds;
-import java.time.Duration;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Map;
+import java.util.Arrays;
 import java.util.concurrent.ConcurrentHashMap;
+import java.time.Duration;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
+import java.util.Map;
+import io.sagaledger.consensus.NodeIds;
+import java.util.function.Predicate;
+import java.util.concurrent.TimeUnit;
 
-/**
- * The queue delays that the cluster's nodes reported recently. Thread-safe. A report has one byte per worker. It is negative, because
- * the nodes that are not yet upgraded read positive bytes as percentages to refuse.
- */
+/** The latest {@link LoadReport} of each node that has sent one recently. Thread-safe. */
 final class LoadReports {
-    private static final long NANOS_PER_UNIT = Duration.ofMillis(10).toNanos();
-    private static final int MAX_UNITS = 100;
     private static final long LIFETIME_NANOS = Duration.ofSeconds(1).toNanos();
 
-    private record Report(byte[] unitsByWorker, long receivedNanos) {}
+    private record Received(LoadReport report, long timeNanos) {}
 
-    private final int workerCount;
-    private final Map<Integer, Report> reportsByNode = new ConcurrentHashMap<>();
+    private final Map<Integer, Received> reportsByNode = new ConcurrentHashMap<>();
 
-    LoadReports(int workerCount) {
-        this.workerCount = workerCount;
-    }
-
-    static byte[] encodeReport(List<WorkerDelay> workers) {
-        byte[] report = new byte[workers.size()];
-        for (int worker = 0; worker < report.length; worker++) {
-            report[worker] = (byte) -Math.min(MAX_UNITS, workers.get(worker).getNanos() / NANOS_PER_UNIT);
-        }
-        return report;
-    }
-
-    void recordReport(int node, byte[] report, long nowNanos) {
-        reportsByNode.put(node, new Report(report, nowNanos));
+    void recordReport(int node, LoadReport report, long nowNanos) {
+        reportsByNode.put(node, new Received(report, nowNanos));
     }
 
     void removeExpiredReports(long nowNanos) {
-        reportsByNode.values().removeIf(report -> nowNanos - report.receivedNanos() > LIFETIME_NANOS);
+        reportsByNode.values().removeIf(received -> nowNanos - received.timeNanos() > LIFETIME_NANOS);
     }
 
-    boolean isEmpty() {
-        return reportsByNode.isEmpty();
+    boolean anyMatch(Predicate<LoadReport> condition) {
+        return reportsByNode.values().stream().map(Received::report).anyMatch(condition);
     }
 
-    boolean hasReport(int node) {
-        return reportsByNode.containsKey(node);
+    boolean isOverloaded(int node) {
+        Received received = reportsByNode.get(node);
+        return received != null && received.report().overloaded();
     }
 
-    /** Returns 0 if {@code node} does not report. */
-    long getWorkerDelayNanos(int node, int worker) {
-        Report report = reportsByNode.get(node);
-        return report == null ? 0 : Math.max(0, -report.unitsByWorker()[worker]) * NANOS_PER_UNIT;
+    Demands combineDemands() {
+        return Demands.combine(reportsByNode.values().stream().map(received -> received.report().demands()).toList());
     }
 
-    /** Returns the delay that two workers reach in each of two sites, so neither a hot shard nor a slow site determines it. */
-    long computeClusterDelayNanos() {
-        return findSecondHighest(IntStream.range(0, NodeIds.SITE_COUNT).mapToObj(this::computeSiteDelayNanos));
+    /** Returns 0 unless {@code node} is overloaded. */
+    long getSustainedDelayNanos(int node, int worker) {
+        Received received = reportsByNode.get(node);
+        return received == null || !received.report().overloaded()
+                ? 0
+                : TimeUnit.MICROSECONDS.toNanos(received.report().workerDelaysMicros()[worker]);
     }
 
-    private long computeSiteDelayNanos(int site) {
-        return findSecondHighest(reportsByNode.keySet().stream()
-                .filter(node -> NodeIds.getSite(node) == site)
-                .flatMap(
-                        node -> IntStream.range(0, workerCount).mapToObj(worker -> getWorkerDelayNanos(node, worker))));
+    /**
+     * Returns the delay that two workers reach in each of two sites, so neither a hot shard nor a slow site determines it. Only the
+     * reports that satisfy {@code filter} count.
+     */
+    long computeClusterDelayNanos(Predicate<LoadReport> filter) {
+        return TimeUnit.MICROSECONDS.toNanos(findSecondHighest(IntStream.range(0, NodeIds.SITE_COUNT)
+                .mapToLong(site -> findSecondHighest(reportsByNode.entrySet().stream()
+                        .filter(entry -> NodeIds.getSite(entry.getKey()) == site && filter.test(entry.getValue().report()))
+                        .flatMapToLong(entry -> Arrays.stream(entry.getValue().report().workerDelaysMicros()))))));
     }
 
-    private static long findSecondHighest(Stream<Long> values) {
-        return values.sorted(Comparator.reverseOrder()).skip(1).findFirst().orElse(0L);
+    private static long findSecondHighest(LongStream values) {
+        long[] sorted = values.sorted().toArray();
+        return sorted.length < 2 ? 0 : sorted[sorted.length - 2];
     }
 }

@@ -20,19 +20,19 @@ public final class RequestDispatcher {
 
     private final Topology topology;
     private final List<Actor<ShardHost>> workers;
-    private final LoadShedder shedder;
+    private final AdmissionController admission;
     private volatile Settings settings = Settings.EMPTY;
 
-    public RequestDispatcher(Topology topology, List<Actor<ShardHost>> workers, LoadShedder shedder) {
+    public RequestDispatcher(Topology topology, List<Actor<ShardHost>> workers, AdmissionController admission) {
         this.topology = topology;
         this.workers = workers;
-        this.shedder = shedder;
+        this.admission = admission;
     }
 
     /** Queues {@code request}. Follow a burst of calls with {@link #wakeWorkers}. */
     public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
         int worker = topology.getWorker(request.getShard(topology.sharding()));
-        if (shedder.shouldRefuse(request)
+        if (admission.shouldRefuse(principal, request)
                 || !workers.get(worker)
                         .offerTask(
                                 host -> PaymentRequests.submitRequest(host, principal, request, callback),
@@ -42,9 +42,7 @@ public final class RequestDispatcher {
         }
     }
 
-    public double getGatewayRefusedFraction() {
-        return shedder.getGatewayRefusedFraction();
-    }
+    public AdmissionController getAdmission() { return admission; }
 
     public void wakeWorkers() {
         workers.forEach(Actor::wakeThread);

@@ -1,5 +1,7 @@
 package io.sagaledger.server.admission;
 
+import io.sagaledger.replica.machine.WorkClass;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.model.ErrorCode;
@@ -27,9 +29,9 @@ class RequestDispatcherTest {
     private static final int SHARD = TRANSFER.getShard(TOPOLOGY.sharding());
     private static final int WORKER = TOPOLOGY.getWorker(SHARD);
 
-    private final LoadShedder shedder = new LoadShedder(0, TOPOLOGY.workerCount(), 0);
+    private final AdmissionController admission = new AdmissionController(0, TOPOLOGY.workerCount(), 0);
     private final RequestDispatcher dispatcher =
-            new RequestDispatcher(TOPOLOGY, List.of(createWorker(), createWorker()), shedder);
+            new RequestDispatcher(TOPOLOGY, List.of(createWorker(), createWorker()), admission);
     private long nowNanos;
 
     @Test
@@ -55,8 +57,9 @@ class RequestDispatcherTest {
 
     private void recordSustainedDelay(int worker, long delayNanos) {
         for (long endNanos = nowNanos + 12 * SECOND; nowNanos < endNanos; nowNanos += SECOND / 100) {
-            shedder.recordQueueDelay(worker, delayNanos, nowNanos);
-            shedder.updateRefusals(TOPOLOGY, nowNanos);
+            admission.admitOperation(Principal.OPERATOR.participantId(), WorkClass.NEW_WRITE, 1);
+admission.recordQueueDelay(worker, delayNanos, nowNanos);
+            admission.updateLimits(TOPOLOGY, nowNanos);
         }
     }
 

@@ -52,7 +52,7 @@ final class AccountOperations {
                 context.getShard(),
                 request,
                 ledger.getAccount(request.account()).getLastEntryOffset());
-        return new ApplyResult.Deferred(reader -> new ApplyResult.Ready(query.readPage(reader)));
+        return caller.readInBulk(query::readPage);
     }
 
     ApplyResult createAccount(Caller caller, CreateAccount request) {

@@ -1,5 +1,9 @@
 package io.sagaledger.engine.handler;
 
+import java.util.function.Function;
+import io.sagaledger.replica.machine.HistoryReader;
+import io.sagaledger.model.Response;
+
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Principal;
 
@@ -11,4 +15,7 @@ import io.sagaledger.replica.machine.Principal;
 public record Caller(Principal principal, boolean awaitsResult) {
     /** What a handler may return to a caller that awaits no result. */
     static final ApplyResult NO_RESULT = new ApplyResult.Resubmit(false);
+
+/** Returns the result of reading a page of history for this caller. */
+ApplyResult readInBulk(Function<HistoryReader, Response> query) { return new ApplyResult.BulkRead(principal.participantId(), new ApplyResult.Deferred(reader -> new ApplyResult.Ready(query.apply(reader)))); }
 }

@@ -97,7 +97,7 @@ final class TransferQueries {
         if (request.offset() < 0) {
             return new ApplyResult.Ready(Problems.createInvalidCursor(request.offset()));
         }
-        return new ApplyResult.Deferred(reader -> new ApplyResult.Ready(TransferRecords.listEvents(reader, request)));
+        return caller.readInBulk(reader -> TransferRecords.listEvents(reader, request));
     }
 
     ApplyResult listHolds(Caller caller, ListHolds request) {

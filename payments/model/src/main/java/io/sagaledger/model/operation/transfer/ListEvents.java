@@ -10,12 +10,12 @@ import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
 
-/** Lists terminal transfers in log order from the untrusted history {@code offset}; 0 is the oldest retained. */
+/** Lists terminal transfers in log order from the untrusted history {@code offset}; 0 is the oldest retained. The gateway removes those that the caller may not see. */
 public record ListEvents(int shard, long offset, int limit, boolean confirmed) implements Request.ForShard {
     public static final OperationSpec<ListEvents> SPEC = new OperationSpec<>(
             19,
             ListEvents.class,
-            Authorization.OPERATOR,
+            Authorization.ANY_CALLER,
             WorkClass.CONTROL_READ,
             ShardKey.EXPLICIT,
             Idempotency.NATURAL,

@@ -1,0 +1,35 @@
+package io.sagaledger.server.admission;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.replica.machine.Principal;
+
+/**
+ * The work that one participant asks for, in transfers or their equivalent per second.
+ *
+ * @param usualRate what was admitted during about the last minute
+ */
+record Demand(int participantId, double rate, double usualRate) {
+    private static final double SURGE_FACTOR = 1.5;
+
+    /** Less than this cannot delay anyone. */
+    private static final double MIN_SURGE_RATE = 1_000;
+
+    boolean isSurging() {
+        return participantId != Principal.OPERATOR.participantId() && rate > SURGE_FACTOR * usualRate + MIN_SURGE_RATE;
+    }
+
+    Demand plus(Demand other) {
+        return new Demand(participantId, rate + other.rate, usualRate + other.usualRate);
+    }
+
+    void writeTo(ByteWriter writer) {
+        writer.writeVarLong(participantId);
+        writer.writeVarLong(Math.round(rate));
+        writer.writeVarLong(Math.round(usualRate));
+    }
+
+    static Demand readFrom(ByteReader reader) {
+        return new Demand(reader.readVarInt(), (double) reader.readVarLong(), (double) reader.readVarLong());
+    }
+}

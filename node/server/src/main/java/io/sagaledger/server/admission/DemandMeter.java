@@ -1,0 +1,63 @@
+package io.sagaledger.server.admission;
+
+import java.util.ArrayList;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.Map;
+
+/** Measures each participant's {@link Demand} at this node. Any thread records, and one thread reads. */
+final class DemandMeter {
+    private static final double NANOS_PER_SECOND = 1e9;
+    private static final long UPDATE_INTERVAL_NANOS = 100_000_000;
+    private static final double RATE_TIME_CONSTANT_SECONDS = 0.2;
+    private static final double USUAL_RATE_TIME_CONSTANT_SECONDS = 60;
+
+    /** A participant below this rate counts as absent. */
+    private static final double MIN_RATE = 0.01;
+
+    private static final class Counter {
+        final LongAdder admittedCost = new LongAdder();
+        final LongAdder refusedCost = new LongAdder();
+        double rate;
+        double usualRate;
+    }
+
+    private final Map<Integer, Counter> countersByParticipantId = new ConcurrentHashMap<>();
+    private Demands demands = Demands.NONE;
+    private long updateNanos;
+
+    DemandMeter(long nowNanos) {
+        updateNanos = nowNanos;
+    }
+
+    void recordRequest(int participantId, int cost, boolean admitted) {
+        Counter counter = countersByParticipantId.get(participantId);
+        if (counter == null) {
+            counter = countersByParticipantId.computeIfAbsent(participantId, _ -> new Counter());
+        }
+        (admitted ? counter.admittedCost : counter.refusedCost).add(cost);
+    }
+
+    Demands measureDemands(long nowNanos) {
+        if (nowNanos - updateNanos < UPDATE_INTERVAL_NANOS) {
+            return demands;
+        }
+        double elapsedSeconds = (nowNanos - updateNanos) / NANOS_PER_SECOND;
+        updateNanos = nowNanos;
+        double rateWeight = -Math.expm1(-elapsedSeconds / RATE_TIME_CONSTANT_SECONDS);
+        double usualRateWeight = -Math.expm1(-elapsedSeconds / USUAL_RATE_TIME_CONSTANT_SECONDS);
+        List<Demand> measured = new ArrayList<>();
+        countersByParticipantId.forEach((participantId, counter) -> {
+            double admittedRate = counter.admittedCost.sumThenReset() / elapsedSeconds;
+            double offeredRate = admittedRate + counter.refusedCost.sumThenReset() / elapsedSeconds;
+            counter.rate += rateWeight * (offeredRate - counter.rate);
+            counter.usualRate += usualRateWeight * (admittedRate - counter.usualRate);
+            if (counter.rate >= MIN_RATE) {
+                measured.add(new Demand(participantId, counter.rate, counter.usualRate));
+            }
+        });
+        demands = Demands.summarize(measured);
+        return demands;
+    }
+}

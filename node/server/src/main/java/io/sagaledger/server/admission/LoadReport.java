@@ -1,0 +1,26 @@
+package io.sagaledger.server.admission;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+
+/**
+ * What a node tells the others while any node sees an overload or a surge.
+ *
+ * @param overloaded whether its delays have lasted longer than a burst, or it is refusing because of such delays
+ * @param surging whether one of its participants asks for much more than usual
+ */
+record LoadReport(boolean overloaded, boolean surging, long[] workerDelaysMicros, Demands demands) {
+    byte[] encode() {
+        ByteWriter writer = new ByteWriter();
+        writer.writeBoolean(overloaded);
+        writer.writeBoolean(surging);
+        writer.writeVarLongs(workerDelaysMicros);
+        demands.writeTo(writer);
+        return writer.toByteArray();
+    }
+
+    static LoadReport decode(byte[] bytes) {
+        ByteReader reader = new ByteReader(bytes);
+        return new LoadReport(reader.readBoolean(), reader.readBoolean(), reader.readVarLongs(), Demands.readFrom(reader));
+    }
+}
