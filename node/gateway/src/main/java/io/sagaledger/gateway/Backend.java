@@ -1,13 +1,12 @@
 package io.sagaledger.gateway;
 
-import io.sagaledger.replica.machine.WorkClass;
-
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -34,10 +33,10 @@ public interface Backend {
     ClusterView getClusterView();
 
     /** Returns whether {@link #admitOperation} may refuse anything at present. Called for every batch line. */
-boolean isLimiting();
+    boolean isLimiting();
 
-/** Decides at random whether to execute an operation that costs as much as {@code cost} transfers. Called once for each. */
-boolean admitOperation(Principal principal, WorkClass workClass, int cost);
+    /** Decides at random whether to execute an operation that costs as much as {@code cost} transfers. Called once for each. */
+    boolean admitOperation(Principal principal, WorkClass workClass, int cost);
 
     /** Returns whether this node is worth sending requests to. */
     boolean isReady();

@@ -1,7 +1,5 @@
 package io.sagaledger.gateway;
 
-import io.sagaledger.replica.machine.WorkClass;
-
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
@@ -18,6 +16,7 @@ import io.sagaledger.model.TransferState;
 import io.sagaledger.model.api.Operations;
 import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -77,10 +76,14 @@ final class WarmUpBackend implements Backend {
     }
 
     @Override
-    public boolean isLimiting() { return false; }
+    public boolean isLimiting() {
+        return false;
+    }
 
-@Override
-public boolean admitOperation(Principal principal, WorkClass workClass, int cost) { return true; }
+    @Override
+    public boolean admitOperation(Principal principal, WorkClass workClass, int cost) {
+        return true;
+    }
 
     @Override
     public boolean isReady() {

@@ -1,7 +1,5 @@
 package io.sagaledger.gateway;
 
-import io.sagaledger.replica.machine.WorkClass;
-
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.sagaledger.memory.MemoryBudget;
@@ -33,6 +31,7 @@ import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.model.operation.transfer.ListHolds;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.WorkClass;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -222,10 +221,14 @@ class FakeBackend implements Backend {
     }
 
     @Override
-    public boolean isLimiting() { return refusesNewWork; }
+    public boolean isLimiting() {
+        return refusesNewWork;
+    }
 
-@Override
-public boolean admitOperation(Principal principal, WorkClass workClass, int cost) { return !refusesNewWork || workClass == WorkClass.DECISION; }
+    @Override
+    public boolean admitOperation(Principal principal, WorkClass workClass, int cost) {
+        return !refusesNewWork || workClass == WorkClass.DECISION;
+    }
 
     @Override
     public boolean isReady() {

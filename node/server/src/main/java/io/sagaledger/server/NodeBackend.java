@@ -1,7 +1,5 @@
 package io.sagaledger.server;
 
-import io.sagaledger.replica.machine.WorkClass;
-
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.sagaledger.gateway.Backend;
 import io.sagaledger.gateway.ClusterView;
@@ -11,6 +9,7 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.WorkClass;
 import io.sagaledger.server.admission.RequestDispatcher;
 import io.sagaledger.server.health.HealthMonitor;
 import io.sagaledger.server.metrics.NodeMetrics;
@@ -89,10 +88,14 @@ final class NodeBackend implements Backend {
     }
 
     @Override
-    public boolean isLimiting() { return requests.getAdmission().isLimiting(); }
+    public boolean isLimiting() {
+        return requests.getAdmission().isLimiting();
+    }
 
-@Override
-public boolean admitOperation(Principal principal, WorkClass workClass, int cost) { return requests.getAdmission().admitOperation(principal.participantId(), workClass, cost); }
+    @Override
+    public boolean admitOperation(Principal principal, WorkClass workClass, int cost) {
+        return requests.getAdmission().admitOperation(principal.participantId(), workClass, cost);
+    }
 
     @Override
     public boolean isReady() {

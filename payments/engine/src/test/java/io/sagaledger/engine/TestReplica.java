@@ -62,7 +62,7 @@ final class TestReplica {
             case ApplyResult.Ready ready -> CompletableFuture.completedFuture((Response) ready.response());
             case ApplyResult.Deferred deferred -> resolveResult(deferred.task().apply(history));
             case ApplyResult.BulkRead bulk -> resolveResult(bulk.read());
-case ApplyResult.Resubmit _ -> CompletableFuture.completedFuture(null);
+            case ApplyResult.Resubmit _ -> CompletableFuture.completedFuture(null);
             case ApplyResult.Pending pending -> {
                 var waiter = new Waiter(pending, new CompletableFuture<>());
                 waitersByKey

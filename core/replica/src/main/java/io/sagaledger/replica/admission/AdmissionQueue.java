@@ -40,8 +40,10 @@ final class AdmissionQueue {
     private int size;
 
     void addOrRefuse(PendingWrite write, long nowNanos) {
-        ParticipantQueue queue = queuesByParticipantId.computeIfAbsent(write.principal.participantId(), _ -> new ParticipantQueue());
-        if (queue.getWaitNanos(nowNanos) > (nowNanos < queue.overloadedUntilNanos ? OVERLOADED_WAIT_NANOS : BURST_WAIT_NANOS)) {
+        ParticipantQueue queue =
+                queuesByParticipantId.computeIfAbsent(write.principal.participantId(), _ -> new ParticipantQueue());
+        if (queue.getWaitNanos(nowNanos)
+                > (nowNanos < queue.overloadedUntilNanos ? OVERLOADED_WAIT_NANOS : BURST_WAIT_NANOS)) {
             queue.overloadedUntilNanos = nowNanos + RECOVERY_NANOS;
             write.callback.accept(WriteForwarder.OVERLOADED);
             return;
@@ -81,7 +83,9 @@ final class AdmissionQueue {
         }
         size -= expired.size();
         turns.removeIf(queue -> queue.writes.isEmpty());
-        queuesByParticipantId.values().removeIf(queue -> queue.writes.isEmpty() && nowNanos >= queue.overloadedUntilNanos);
+        queuesByParticipantId
+                .values()
+                .removeIf(queue -> queue.writes.isEmpty() && nowNanos >= queue.overloadedUntilNanos);
         expired.forEach(write -> write.callback.accept(WriteForwarder.OVERLOADED));
     }
 }

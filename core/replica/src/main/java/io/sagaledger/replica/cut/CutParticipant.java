@@ -59,9 +59,12 @@ public final class CutParticipant {
     }
 
     public Reply openCut(Call.OpenCut call) {
-        long ownCount = queries.values().stream().filter(query -> query.call.principal().participantId() == call.principal().participantId()).count();
-// A participant may have as many as remain free, so there is always room for one that has fewer.
-if (ownCount >= MAX_OPEN_QUERIES - queries.size()) {
+        long ownCount = queries.values().stream()
+                .filter(query -> query.call.principal().participantId()
+                        == call.principal().participantId())
+                .count();
+        // A participant may have as many as remain free, so there is always room for one that has fewer.
+        if (ownCount >= MAX_OPEN_QUERIES - queries.size()) {
             return Reply.createRefusal(
                     Refusal.Kind.OVERLOADED,
                     "The shard has %d reads at a consistent cut in progress.".formatted(queries.size()));

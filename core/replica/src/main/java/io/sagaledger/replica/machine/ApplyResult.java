@@ -11,9 +11,9 @@ public sealed interface ApplyResult {
     record Deferred(Function<HistoryReader, ApplyResult> task) implements ApplyResult {}
 
     /** A {@code read} of many records. Those of one participant run one after another, so that they delay nobody else. */
-record BulkRead(int participantId, Deferred read) implements ApplyResult {}
+    record BulkRead(int participantId, Deferred read) implements ApplyResult {}
 
-/** Waits for the first {@link Effect.NotifyWaiter} of {@code waitKey} from which {@code resolver} derives a response. */
+    /** Waits for the first {@link Effect.NotifyWaiter} of {@code waitKey} from which {@code resolver} derives a response. */
     record Pending(long waitKey, Function<MachineResponse, @Nullable MachineResponse> resolver)
             implements ApplyResult {}
 

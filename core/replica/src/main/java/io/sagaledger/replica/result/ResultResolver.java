@@ -15,7 +15,7 @@ public final class ResultResolver {
     private final OutcomeWaiters waiters;
     private final IdMap<Consumer<Reply>> openReads = new IdMap<>();
     private final BulkReadQueue bulkReads = new BulkReadQueue();
-private long lastReadId;
+    private long lastReadId;
 
     public ResultResolver(ShardStore store, OutcomeWaiters waiters) {
         this.store = store;
@@ -39,21 +39,25 @@ private long lastReadId;
             case ApplyResult.Pending pending -> waiters.addWaiter(pending, isWrite, callback);
             case ApplyResult.Resubmit resubmit -> onResubmit.accept(resubmit);
             case ApplyResult.BulkRead bulk -> queueBulkRead(bulk, callback);
-case ApplyResult.Deferred deferred ->
+            case ApplyResult.Deferred deferred ->
                 readHistory(deferred.task(), next -> resolveResult(next, isWrite, callback, onResubmit), callback);
         }
     }
 
     private void queueBulkRead(ApplyResult.BulkRead bulk, Consumer<Reply> callback) {
-long readId = ++lastReadId;
-openReads.add(readId, callback);
-bulkReads.addRead(bulk.participantId(), () -> finishRead(readId, () -> resolveReadResult(bulk.read(), reply -> {
-bulkReads.onReadEnded(bulk.participantId());
-callback.accept(reply);
-})));
-}
+        long readId = ++lastReadId;
+        openReads.add(readId, callback);
+        bulkReads.addRead(
+                bulk.participantId(),
+                () -> finishRead(
+                        readId,
+                        () -> resolveReadResult(bulk.read(), reply -> {
+                            bulkReads.onReadEnded(bulk.participantId());
+                            callback.accept(reply);
+                        })));
+    }
 
-/** Calls exactly one of {@code onResult} and {@code onFailure}, even if the replica closes. */
+    /** Calls exactly one of {@code onResult} and {@code onFailure}, even if the replica closes. */
     public <T> void readHistory(Function<HistoryReader, T> task, Consumer<T> onResult, Consumer<Reply> onFailure) {
         long readId = ++lastReadId;
         openReads.add(readId, onFailure);
@@ -64,7 +68,8 @@ callback.accept(reply);
     }
 
     /** Fails the open reads, because a closed store runs no callback. */
-    public void interruptAll() { bulkReads.clear();
+    public void interruptAll() {
+        bulkReads.clear();
         openReads.removeIf(_ -> true).forEach(callback -> callback.accept(Reply.Failed.INTERRUPTED));
     }
 

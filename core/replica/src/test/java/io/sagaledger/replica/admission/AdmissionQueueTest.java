@@ -1,7 +1,5 @@
 package io.sagaledger.replica.admission;
 
-import java.util.stream.IntStream;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.replica.TestRequest;
@@ -9,6 +7,7 @@ import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.routing.Reply;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class AdmissionQueueTest {
@@ -56,18 +55,19 @@ class AdmissionQueueTest {
     }
 
     @Test
-void neitherDelaysNorRefusesAParticipantBehindAnothersBacklog() {
-IntStream.range(0, 100).forEach(_ -> addWrite(0));
-addWrite(3 * SECOND);
-var light = new PendingWrite(new Principal(7, 1), new TestRequest(1), replies::add, 3 * SECOND);
+    void neitherDelaysNorRefusesAParticipantBehindAnothersBacklog() {
+        IntStream.range(0, 100).forEach(_ -> addWrite(0));
+        addWrite(3 * SECOND);
+        var light = new PendingWrite(new Principal(7, 1), new TestRequest(1), replies::add, 3 * SECOND);
 
-queue.addOrRefuse(light, 3 * SECOND);
+        queue.addOrRefuse(light, 3 * SECOND);
 
-assertThat(replies).hasSize(1);
-assertThat(List.of(queue.admitWrite(3 * SECOND), queue.admitWrite(3 * SECOND))).contains(light);
-}
+        assertThat(replies).hasSize(1);
+        assertThat(List.of(queue.admitWrite(3 * SECOND), queue.admitWrite(3 * SECOND)))
+                .contains(light);
+    }
 
-private void addWrite(long nowNanos) {
+    private void addWrite(long nowNanos) {
         queue.addOrRefuse(new PendingWrite(Principal.OPERATOR, new TestRequest(1), replies::add, nowNanos), nowNanos);
     }
 }

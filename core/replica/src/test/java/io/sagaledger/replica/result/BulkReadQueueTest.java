@@ -1,10 +1,10 @@
 package io.sagaledger.replica.result;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 class BulkReadQueueTest {
     @Test

@@ -13,7 +13,6 @@ import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.transfer.ListEvents;
-import io.sagaledger.replica.machine.Principal;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -229,7 +228,8 @@ final class EventStream implements ExchangeListener {
         void renewLease() {
             if (!isFinished()) {
                 context.backendClient()
-                        .submitRequest(credential.principal(), createPositionQuery(shard, offsets[shard], false), _ -> {});
+                        .submitRequest(
+                                credential.principal(), createPositionQuery(shard, offsets[shard], false), _ -> {});
             }
         }
 

@@ -1,12 +1,10 @@
 package io.sagaledger.gateway.api;
 
-import io.sagaledger.replica.machine.Principal;
-
 import io.sagaledger.gateway.Backend;
 import io.sagaledger.gateway.operation.Operation;
+import io.sagaledger.replica.machine.Principal;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,12 +34,15 @@ record OverloadFilter(Backend backend) {
     }
 
     /** Decides at random, so call it once per request. */
-    boolean shouldRefuse(Principal principal, Operation operation) { return !backend.admitOperation(principal, operation.spec().workClass(), estimateCost(operation)); }
+    boolean shouldRefuse(Principal principal, Operation operation) {
+        return !backend.admitOperation(principal, operation.spec().workClass(), estimateCost(operation));
+    }
 
-/** Returns the work of an operation in transfers. A page or a list costs about as much per element or shard as a transfer. */
-private static int estimateCost(Operation operation) {
-return switch (operation.route().resultShape()) {
-case NEW_TRANSFER, STORED_OBJECT, ACCOUNT -> 1;
-case ENTRY_PAGE, ACCOUNT_LIST, HOLD_PAGE, REPORT -> 50;
-}; }
+    /** Returns the work of an operation in transfers. A page or a list costs about as much per element or shard as a transfer. */
+    private static int estimateCost(Operation operation) {
+        return switch (operation.route().resultShape()) {
+            case NEW_TRANSFER, STORED_OBJECT, ACCOUNT -> 1;
+            case ENTRY_PAGE, ACCOUNT_LIST, HOLD_PAGE, REPORT -> 50;
+        };
+    }
 }

@@ -1,7 +1,7 @@
 package io.sagaledger.server.adapter;
 
-import io.sagaledger.server.admission.LoadReporter;
 import io.sagaledger.server.admission.AdmissionController;
+import io.sagaledger.server.admission.LoadReporter;
 import io.sagaledger.server.console.LatencyCollector;
 import io.sagaledger.server.placement.NodePlacement;
 import io.sagaledger.server.thread.Actor;
@@ -25,7 +25,8 @@ public final class FrameDispatcher implements FrameReceiver {
     private final AdmissionController admission;
     private final LongAdder droppedFrameCount = new LongAdder();
 
-    public FrameDispatcher(NodeThreads threads, NodeStorage storage, LatencyCollector latencies, AdmissionController admission) {
+    public FrameDispatcher(
+            NodeThreads threads, NodeStorage storage, LatencyCollector latencies, AdmissionController admission) {
         this.threads = threads;
         this.storage = storage;
         this.latencies = latencies;

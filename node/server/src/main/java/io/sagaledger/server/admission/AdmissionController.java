@@ -1,20 +1,20 @@
 package io.sagaledger.server.admission;
 
-import java.util.Arrays;
-import java.util.stream.Collectors;
+import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.model.Request;
+import io.sagaledger.replica.Topology;
+import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.Sharding;
+import io.sagaledger.replica.machine.WorkClass;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import io.sagaledger.consensus.NodeIds;
-import org.jspecify.annotations.Nullable;
-import io.sagaledger.replica.machine.Principal;
-import io.sagaledger.model.Request;
-import io.sagaledger.replica.machine.Sharding;
-import java.util.stream.Stream;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import io.sagaledger.replica.Topology;
-import io.sagaledger.replica.machine.WorkClass;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which new requests a node refuses in an overload. Every replica applies the writes of all sites, so all nodes exchange their
@@ -70,7 +70,9 @@ public final class AdmissionController {
 
     public AdmissionController(int localNode, int workerCount, long nowNanos) {
         this.localNode = localNode;
-        workers = Stream.generate(() -> new WorkerDelay(nowNanos)).limit(workerCount).toList();
+        workers = Stream.generate(() -> new WorkerDelay(nowNanos))
+                .limit(workerCount)
+                .toList();
         demandMeter = new DemandMeter(nowNanos);
     }
 
@@ -90,7 +92,8 @@ public final class AdmissionController {
                 nowNanos < overloadedUntilNanos || workers.stream().anyMatch(WorkerDelay::isOverloaded),
                 demands.heaviest().stream().anyMatch(Demand::isSurging),
                 workers.stream()
-                        .mapToLong(worker -> TimeUnit.NANOSECONDS.toMicros(Math.min(MAX_REPORTED_DELAY_NANOS, worker.getNanos())))
+                        .mapToLong(worker ->
+                                TimeUnit.NANOSECONDS.toMicros(Math.min(MAX_REPORTED_DELAY_NANOS, worker.getNanos())))
                         .toArray(),
                 demands);
         reports.removeExpiredReports(nowNanos);
@@ -114,13 +117,16 @@ public final class AdmissionController {
     /** Decides at the gateway, before the request's shard is known, and counts it as demand. Call it once per request. */
     public boolean admitOperation(int participantId, WorkClass workClass, int cost) {
         Limits current = limits;
-        boolean admitted = current == null || ThreadLocalRandom.current().nextDouble() < computeProbability(current, participantId, workClass);
+        boolean admitted = current == null
+                || ThreadLocalRandom.current().nextDouble() < computeProbability(current, participantId, workClass);
         demandMeter.recordRequest(participantId, cost, admitted);
         return admitted;
     }
 
     private static double computeProbability(Limits current, int participantId, WorkClass workClass) {
-        double maxRate = participantId == current.runawayId() ? Math.min(current.fairRate(), current.runawayRate()) : current.fairRate();
+        double maxRate = participantId == current.runawayId()
+                ? Math.min(current.fairRate(), current.runawayRate())
+                : current.fairRate();
         double fraction = current.getAdmittedFraction(participantId, maxRate);
         return switch (workClass) {
             case NEW_WRITE -> fraction;
@@ -143,7 +149,8 @@ public final class AdmissionController {
         if (request instanceof Request.Payment payment) {
             maxRate = Math.min(maxRate, current.getFairRate(sharding.getShard(payment.payee())));
         }
-        return ThreadLocalRandom.current().nextDouble() >= current.getAdmittedFraction(principal.participantId(), maxRate);
+        return ThreadLocalRandom.current().nextDouble()
+                >= current.getAdmittedFraction(principal.participantId(), maxRate);
     }
 
     private static boolean isNewWork(WorkClass workClass) {
@@ -158,7 +165,9 @@ public final class AdmissionController {
         private long updateNanos;
 
         Episode(int groupCount, long nowNanos) {
-            shardControllers = Stream.generate(() -> new RefusalController(WORKER_TARGET_NANOS)).limit(groupCount).toList();
+            shardControllers = Stream.generate(() -> new RefusalController(WORKER_TARGET_NANOS))
+                    .limit(groupCount)
+                    .toList();
             updateNanos = nowNanos;
         }
 
@@ -167,12 +176,15 @@ public final class AdmissionController {
             long elapsedNanos = Math.min(nowNanos - updateNanos, MAX_UPDATE_INTERVAL_NANOS);
             updateNanos = nowNanos;
             Demands demands = reports.combineDemands();
-            double fairRate = demands.computeFairRate(
-                    clusterController.updateFraction(reports.computeClusterDelayNanos(LoadReport::overloaded), elapsedNanos));
+            double fairRate = demands.computeFairRate(clusterController.updateFraction(
+                    reports.computeClusterDelayNanos(LoadReport::overloaded), elapsedNanos));
             double[] fairRatesByShard = new double[shardControllers.size()];
-            Arrays.setAll(fairRatesByShard, shard -> demands.computeFairRate(updateShardFraction(topology, shard, elapsedNanos)));
+            Arrays.setAll(
+                    fairRatesByShard,
+                    shard -> demands.computeFairRate(updateShardFraction(topology, shard, elapsedNanos)));
             Demand runaway = demands.findRunaway();
-            double runawayRate = runawayLimiter.updateRate(runaway, reports.computeClusterDelayNanos(_ -> true), elapsedNanos);
+            double runawayRate =
+                    runawayLimiter.updateRate(runaway, reports.computeClusterDelayNanos(_ -> true), elapsedNanos);
             if (Double.isFinite(fairRate) || Arrays.stream(fairRatesByShard).anyMatch(Double::isFinite)) {
                 overloadedUntilNanos = nowNanos + RECOVERY_NANOS;
             } else if (runaway == null || runawayRate >= runaway.rate()) {
@@ -193,7 +205,8 @@ public final class AdmissionController {
             int worker = topology.getWorker(shard);
             int replicaNode = topology.getNode(shard, NodeIds.getSite(localNode));
             long delayNanos = Math.max(
-                    reports.getSustainedDelayNanos(localNode, worker), reports.getSustainedDelayNanos(replicaNode, worker));
+                    reports.getSustainedDelayNanos(localNode, worker),
+                    reports.getSustainedDelayNanos(replicaNode, worker));
             RefusalController controller = shardControllers.get(shard);
             if (!reports.isOverloaded(replicaNode)) {
                 controller.resetIntegral();

@@ -1,10 +1,10 @@
 package io.sagaledger.server.admission;
 
 import java.util.ArrayList;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 
 /** Measures each participant's {@link Demand} at this node. Any thread records, and one thread reads. */
 final class DemandMeter {

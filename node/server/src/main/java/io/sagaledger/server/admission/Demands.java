@@ -32,7 +32,8 @@ record Demands(List<Demand> heaviest, double otherRate, int otherCount) {
     /** Adds the demands at several nodes. The unlisted participants are taken to be the same ones at each. */
     static Demands combine(Collection<Demands> nodes) {
         Map<Integer, Demand> demandsByParticipantId = new HashMap<>();
-        nodes.forEach(node -> node.heaviest.forEach(demand -> demandsByParticipantId.merge(demand.participantId(), demand, Demand::plus)));
+        nodes.forEach(node -> node.heaviest.forEach(
+                demand -> demandsByParticipantId.merge(demand.participantId(), demand, Demand::plus)));
         return new Demands(
                 sortByRate(demandsByParticipantId.values()),
                 nodes.stream().mapToDouble(Demands::otherRate).sum(),
@@ -40,7 +41,9 @@ record Demands(List<Demand> heaviest, double otherRate, int otherCount) {
     }
 
     private static List<Demand> sortByRate(Collection<Demand> demands) {
-        return demands.stream().sorted(Comparator.comparingDouble(Demand::rate).reversed()).toList();
+        return demands.stream()
+                .sorted(Comparator.comparingDouble(Demand::rate).reversed())
+                .toList();
     }
 
     double getTotalRate() {

@@ -21,6 +21,7 @@ record LoadReport(boolean overloaded, boolean surging, long[] workerDelaysMicros
 
     static LoadReport decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
-        return new LoadReport(reader.readBoolean(), reader.readBoolean(), reader.readVarLongs(), Demands.readFrom(reader));
+        return new LoadReport(
+                reader.readBoolean(), reader.readBoolean(), reader.readVarLongs(), Demands.readFrom(reader));
     }
 }

@@ -1,14 +1,14 @@
 package io.sagaledger.server.admission;
 
-import java.util.Arrays;
-import java.util.concurrent.ConcurrentHashMap;
+import io.sagaledger.consensus.NodeIds;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.Map;
-import io.sagaledger.consensus.NodeIds;
-import java.util.function.Predicate;
-import java.util.concurrent.TimeUnit;
 
 /** The latest {@link LoadReport} of each node that has sent one recently. Thread-safe. */
 final class LoadReports {
@@ -36,7 +36,9 @@ final class LoadReports {
     }
 
     Demands combineDemands() {
-        return Demands.combine(reportsByNode.values().stream().map(received -> received.report().demands()).toList());
+        return Demands.combine(reportsByNode.values().stream()
+                .map(received -> received.report().demands())
+                .toList());
     }
 
     /** Returns 0 unless {@code node} is overloaded. */
@@ -54,8 +56,10 @@ final class LoadReports {
     long computeClusterDelayNanos(Predicate<LoadReport> filter) {
         return TimeUnit.MICROSECONDS.toNanos(findSecondHighest(IntStream.range(0, NodeIds.SITE_COUNT)
                 .mapToLong(site -> findSecondHighest(reportsByNode.entrySet().stream()
-                        .filter(entry -> NodeIds.getSite(entry.getKey()) == site && filter.test(entry.getValue().report()))
-                        .flatMapToLong(entry -> Arrays.stream(entry.getValue().report().workerDelaysMicros()))))));
+                        .filter(entry -> NodeIds.getSite(entry.getKey()) == site
+                                && filter.test(entry.getValue().report()))
+                        .flatMapToLong(
+                                entry -> Arrays.stream(entry.getValue().report().workerDelaysMicros()))))));
     }
 
     private static long findSecondHighest(LongStream values) {

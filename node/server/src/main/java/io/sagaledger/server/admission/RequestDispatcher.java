@@ -42,7 +42,9 @@ public final class RequestDispatcher {
         }
     }
 
-    public AdmissionController getAdmission() { return admission; }
+    public AdmissionController getAdmission() {
+        return admission;
+    }
 
     public void wakeWorkers() {
         workers.forEach(Actor::wakeThread);

@@ -1,10 +1,5 @@
 package io.sagaledger.server.admission;
 
-import java.util.stream.IntStream;
-import java.util.List;
-import io.sagaledger.replica.machine.Principal;
-import io.sagaledger.replica.machine.WorkClass;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.consensus.NodeIds;
@@ -16,12 +11,16 @@ import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.replica.Topology;
+import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.WorkClass;
+import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class AdmissionControllerTest {
     private static final Principal CALLER = new Principal(1, 1);
-private static final long SECOND = 1_000_000_000L;
+    private static final long SECOND = 1_000_000_000L;
     private static final Topology TOPOLOGY = Topology.createUniform(10, 2, 2);
     private static final int GATEWAY_NODE = NodeIds.parse("s1n1");
     private static final int BUSY_NODE = NodeIds.parse("s1n2");
@@ -67,11 +66,15 @@ private static final long SECOND = 1_000_000_000L;
                 .isZero();
 
         busyController.recordReport(GATEWAY_NODE, encodeReport(0, 110), nowNanos);
-        assertThat(LoadReport.decode(busyController.updateLimits(TOPOLOGY, nowNanos)).overloaded()).isFalse();
-busyController.recordReport(GATEWAY_NODE, encodeReport(0, 300), nowNanos);
+        assertThat(LoadReport.decode(busyController.updateLimits(TOPOLOGY, nowNanos))
+                        .overloaded())
+                .isFalse();
+        busyController.recordReport(GATEWAY_NODE, encodeReport(0, 300), nowNanos);
         busyController.updateLimits(TOPOLOGY, nowNanos);
 
-        assertThat(LoadReport.decode(busyController.updateLimits(TOPOLOGY, nowNanos)).overloaded()).isTrue();
+        assertThat(LoadReport.decode(busyController.updateLimits(TOPOLOGY, nowNanos))
+                        .overloaded())
+                .isTrue();
         assertThat(measureRefusedFraction(busyController, new GetAccount(BUSY_ACCOUNT, true)))
                 .isGreaterThan(0.6);
     }
@@ -100,7 +103,8 @@ busyController.recordReport(GATEWAY_NODE, encodeReport(0, 300), nowNanos);
 
         assertThat(measureRefusedFraction(busyController, new GetTransfer(holdId, true)))
                 .isGreaterThan(0.95);
-        assertThat(measureRefusedFraction(busyController, new GetAccount(BUSY_ACCOUNT, false))).isGreaterThan(0.95);
+        assertThat(measureRefusedFraction(busyController, new GetAccount(BUSY_ACCOUNT, false)))
+                .isGreaterThan(0.95);
         assertThat(measureRefusedFraction(busyController, new AcceptHold(holdId, 0)))
                 .isZero();
         assertThat(measureRefusedFraction(busyController, new GetStatus())).isZero();
@@ -129,7 +133,7 @@ busyController.recordReport(GATEWAY_NODE, encodeReport(0, 300), nowNanos);
     private void runWithDelay(long delayNanos) {
         for (long endNanos = nowNanos + 12 * SECOND; nowNanos < endNanos; nowNanos += SECOND / 100) {
             busyController.admitOperation(CALLER.participantId(), WorkClass.NEW_WRITE, 1);
-busyController.recordQueueDelay(0, delayNanos, nowNanos);
+            busyController.recordQueueDelay(0, delayNanos, nowNanos);
             byte[] report = busyController.updateLimits(TOPOLOGY, nowNanos);
             if (report != null) {
                 gatewayController.recordReport(BUSY_NODE, report, nowNanos);
@@ -139,14 +143,19 @@ busyController.recordQueueDelay(0, delayNanos, nowNanos);
     }
 
     /** Returns the report of an overloaded node at which only the caller is active. */
-private static byte[] encodeReport(long firstDelayMillis, long secondDelayMillis) {
-var demands = Demands.summarize(List.of(new Demand(CALLER.participantId(), 100, 100)));
-return new LoadReport(true, false, new long[] {1_000 * firstDelayMillis, 1_000 * secondDelayMillis}, demands).encode();
-}
+    private static byte[] encodeReport(long firstDelayMillis, long secondDelayMillis) {
+        var demands = Demands.summarize(List.of(new Demand(CALLER.participantId(), 100, 100)));
+        return new LoadReport(true, false, new long[] {1_000 * firstDelayMillis, 1_000 * secondDelayMillis}, demands)
+                .encode();
+    }
 
-private long countRefusedAtGateway() { return IntStream.range(0, 1_000).filter(_ -> !gatewayController.admitOperation(CALLER.participantId(), WorkClass.NEW_WRITE, 1)).count(); }
+    private long countRefusedAtGateway() {
+        return IntStream.range(0, 1_000)
+                .filter(_ -> !gatewayController.admitOperation(CALLER.participantId(), WorkClass.NEW_WRITE, 1))
+                .count();
+    }
 
-private double measureRefusedTransfers(long payer, long payee) {
+    private double measureRefusedTransfers(long payer, long payee) {
         return measureRefusedFraction(
                 gatewayController, new CreateTransfer(payer, "key", payee, 5, 10_000, null, false, true));
     }

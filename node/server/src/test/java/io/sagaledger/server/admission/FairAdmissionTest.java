@@ -1,17 +1,17 @@
 package io.sagaledger.server.admission;
 
-import java.util.ArrayList;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.sagaledger.consensus.NodeIds;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import io.sagaledger.replica.Topology;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.sagaledger.replica.machine.WorkClass;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+
+import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.replica.Topology;
+import io.sagaledger.replica.machine.WorkClass;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Five nodes, one per site, whose workers are one queue that serves {@code CAPACITY} requests per second. */
 class FairAdmissionTest {

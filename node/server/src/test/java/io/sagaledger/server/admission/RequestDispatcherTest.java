@@ -1,7 +1,5 @@
 package io.sagaledger.server.admission;
 
-import io.sagaledger.replica.machine.WorkClass;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.model.ErrorCode;
@@ -13,6 +11,7 @@ import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.WorkClass;
 import io.sagaledger.server.thread.Actor;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,7 +57,7 @@ class RequestDispatcherTest {
     private void recordSustainedDelay(int worker, long delayNanos) {
         for (long endNanos = nowNanos + 12 * SECOND; nowNanos < endNanos; nowNanos += SECOND / 100) {
             admission.admitOperation(Principal.OPERATOR.participantId(), WorkClass.NEW_WRITE, 1);
-admission.recordQueueDelay(worker, delayNanos, nowNanos);
+            admission.recordQueueDelay(worker, delayNanos, nowNanos);
             admission.updateLimits(TOPOLOGY, nowNanos);
         }
     }

@@ -1,11 +1,10 @@
 package io.sagaledger.engine.handler;
 
-import java.util.function.Function;
-import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.model.Response;
-
 import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.Principal;
+import java.util.function.Function;
 
 /**
  * Who submitted a request.
@@ -16,6 +15,10 @@ public record Caller(Principal principal, boolean awaitsResult) {
     /** What a handler may return to a caller that awaits no result. */
     static final ApplyResult NO_RESULT = new ApplyResult.Resubmit(false);
 
-/** Returns the result of reading a page of history for this caller. */
-ApplyResult readInBulk(Function<HistoryReader, Response> query) { return new ApplyResult.BulkRead(principal.participantId(), new ApplyResult.Deferred(reader -> new ApplyResult.Ready(query.apply(reader)))); }
+    /** Returns the result of reading a page of history for this caller. */
+    ApplyResult readInBulk(Function<HistoryReader, Response> query) {
+        return new ApplyResult.BulkRead(
+                principal.participantId(),
+                new ApplyResult.Deferred(reader -> new ApplyResult.Ready(query.apply(reader))));
+    }
 }
