@@ -87,6 +87,8 @@ class ClientCommandsTest {
         assertThat(transfer.get("fee").asInt()).isEqualTo(7);
         assertThat(runJson(SUCCESS, "transfer get " + id)).isEqualTo(transfer);
         assertThat(runCommand(SUCCESS, "transfer get order --payer 2010")).contains(id, "settle");
+        assertThat(runCommand(SUCCESS, "fee accrued HUF")).containsPattern("HUF +7");
+        assertThat(runCommand(SUCCESS, "fee sweep HUF --account 2011")).contains("collect_fees");
         JsonNode refund = runJson(SUCCESS, "transfer refund --amount 5 --key refund " + id);
         assertThat(refund.get("payee").asInt()).isEqualTo(2010);
         assertThat(refund.path("kind").asText()).isEqualTo("refund");
@@ -108,6 +110,9 @@ class ClientCommandsTest {
         String acceptedId = runJson(SUCCESS, hold + "first").get("id").asText();
         String rejectedId = runJson(SUCCESS, hold + "second").get("id").asText();
 
+        assertThat(runCommand(SUCCESS, "transfer holds --account 2021")).containsPattern(acceptedId + " +first +held");
+        assertThat(runCommand(SUCCESS, "transfer holds --account 2021 --limit 1"))
+                .contains("More: --cursor=");
         assertThat(runJson(SUCCESS, "transfer accept --amount 60 " + acceptedId)
                         .get("captured_amount")
                         .asInt())
@@ -179,6 +184,12 @@ class ClientCommandsTest {
                 .untilAsserted(
                         () -> assertThat(runCommand(NEGATIVE_RESULT, "status")).containsPattern("s5 +false"));
         assertThat(runCommand(NEGATIVE_RESULT, "status --shards")).contains("EPOCH");
+    }
+
+    @Test
+    void showsTheRetentionAndRefusesContradictoryOptions() {
+        assertThat(runCommand(SUCCESS, "retention get")).containsPattern("24 +2160 +for ever");
+        runCommand(USAGE_ERROR, "retention put --history-days 30 --keep-history");
     }
 
     private void createAccountPair(long firstId, String currency) throws IOException {

@@ -90,6 +90,18 @@ class ConsoleTest {
     }
 
     @Test
+    void showsAFeeSweepWithoutAPayer() throws IOException {
+        Transfer sweep = client.sweepFees("NZD", 3001, "sweep").join();
+        signIn();
+
+        browser.findElement("#transfer-id").sendKeys(sweep.id(), Keys.ENTER);
+
+        browser.waitForText("#transfer .summary", "completedfee_sweep");
+        browser.waitForText("#transfer dl", "\u2013 \u2192 3001");
+        browser.waitForText("#transfer tbody", "collect_fees");
+    }
+
+    @Test
     void followsTrafficAndTakeover() throws Exception {
         signIn();
         try (var executor = Executors.newSingleThreadScheduledExecutor()) {

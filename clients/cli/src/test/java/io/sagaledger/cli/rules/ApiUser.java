@@ -42,7 +42,7 @@ record ApiUser(ClusterFile cluster, ApiInterface api, String name, String token)
     /** Returns the result or the problem. */
     JsonNode execute(String op, String fieldsFormat, Object... arguments) throws Exception {
         var line = (ObjectNode) MAPPER.readTree("{" + fieldsFormat.formatted(arguments) + "}");
-        return api.adapter.executeLine(cluster, token, line.put("op", op));
+        return api.executeLine(cluster, token, line.put("op", op));
     }
 
     ApiUser createParticipant() throws Exception {
