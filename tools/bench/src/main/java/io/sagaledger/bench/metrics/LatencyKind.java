@@ -6,7 +6,7 @@ public enum LatencyKind {
     TRANSFER,
     /** A saga that is declined at its first commit. */
     DECLINE,
-    /** A hold, or a transfer that needs approval, until its first commit. */
+    /** A hold until it is held, or a transfer that needs approval until its first commit. */
     ACKNOWLEDGEMENT,
     /** A waiting saga, from its accept, reject or verdict until its terminal state. */
     DECISION,

@@ -94,8 +94,7 @@ final class AccessChecker {
             return;
         }
         for (Response.Transfer hold : ledger.getTransfers()) {
-            boolean decided = Observations.hasStep(hold, Step.Name.ACCEPT) || hold.reason() == Reason.REJECTED;
-            if (decided && matchesQuery(hold, request)) {
+            if (Observations.isDecided(hold) && matchesQuery(hold, request)) {
                 boolean openThroughout = findVisibleTime(hold, operation.getPrincipal()) < operation.getStartTime()
                         && writes.findFirstDecisionTime(hold) > operation.getEndTime();
                 Invariant.VISIBILITY.checkCondition(

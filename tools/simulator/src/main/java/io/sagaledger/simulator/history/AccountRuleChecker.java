@@ -126,8 +126,8 @@ final class AccountRuleChecker {
             case PAYEE_CLOSED -> statuses.contains(AccountStatus.CLOSED);
             case null, default -> true;
         };
-        boolean decided = Observations.hasStep(transfer, Step.Name.ACCEPT) || transfer.reason() == Reason.REJECTED;
-        checkRule(justified && (confirmed || !decided), transfer, "the payee", payee + " with " + statuses);
+        
+        checkRule(justified && (confirmed || !Observations.isDecided(transfer)), transfer, "the payee", payee + " with " + statuses);
     }
 
     private void checkParticipantUpdate(Operation operation, UpdateAccount update) {

@@ -114,7 +114,8 @@ public final class HistoryChecker {
         operations.forEach(accountRules::checkOperation);
         ledger.getTransfers().forEach(accountRules::checkTransfer);
         new FeeChecker(ledger, observations, writes).checkFees(operations);
-        new ApprovalChecker(cluster, ledger, writes).checkApprovals();
+        new QuotaChecker(ledger, observations, writes).checkQuotas(operations);
+ new ApprovalChecker(cluster, ledger, writes).checkApprovals();
     }
 
     private Response.Audit readAudit(SimulatedNode node) {

@@ -1,5 +1,8 @@
 package io.sagaledger.simulator.history;
 
+import io.sagaledger.ledger.Account;
+import io.sagaledger.model.Reason;
+
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
@@ -76,6 +79,11 @@ final class Observations {
                 .mapToLong(Sighting::time)
                 .min()
                 .orElse(NEVER);
+    }
+
+    /** Returns whether an accept or a reject has ended the wait of a hold. */
+    static boolean isDecided(Response.Transfer hold) {
+        return hasStep(hold, Step.Name.ACCEPT) || hold.reason() == Reason.REJECTED;
     }
 
     static boolean hasStep(Response.Transfer transfer, Step.Name name) {

@@ -54,7 +54,7 @@ final class ResponseChecker {
         Request request = operation.getRequest();
         return switch (code) {
             case OVERLOADED, NO_QUORUM -> true;
-            case CAPACITY_EXCEEDED -> request.getWorkClass() == WorkClass.NEW_WRITE;
+            case CAPACITY_EXCEEDED, QUOTA_EXCEEDED -> request.getWorkClass() == WorkClass.NEW_WRITE;
             case OUTCOME_UNKNOWN -> operation.isWrite();
             case UNAUTHORIZED, FORBIDDEN -> !operation.getPrincipal().isOperator();
             case STALE_EPOCH -> request instanceof SubmitVerdict;

@@ -1,5 +1,7 @@
 package io.sagaledger.simulator.workload;
 
+import io.sagaledger.model.Quotas;
+
 import static java.util.Objects.requireNonNull;
 
 import io.sagaledger.model.AccountStatus;
@@ -35,7 +37,8 @@ final class WorkloadFixture {
     private static final List<String> PARTICIPANTS =
             List.of(PLAIN_PARTICIPANT, APPROVING_PARTICIPANT, THIRD_PARTICIPANT);
     private static final long MAX_OPENING_BALANCE = 300;
-    private static final long FOREIGN_CURRENCY_ACCOUNT = 1000;
+    private static final int MAX_SAGA_QUOTA = 6;
+ private static final long FOREIGN_CURRENCY_ACCOUNT = 1000;
     private static final long UNKNOWN_ACCOUNT = 1001;
     private static final long CLOSED_ACCOUNT = 1002;
     private static final Settings.FeeSchedule INITIAL_FEES = new Settings.FeeSchedule(1, 250);
@@ -63,9 +66,10 @@ final class WorkloadFixture {
     }
 
     void createInCluster(RecordingClient client, SimulatedNode node) {
-        List<PutParticipant> participants = List.of(
+        Quotas quotas = random.nextBoolean() ? Quotas.NONE : new Quotas(Quotas.UNLIMITED, random.nextInt(1, MAX_SAGA_QUOTA));
+ List<PutParticipant> participants = List.of(
                 new PutParticipant(PLAIN_PARTICIPANT, Patch.ofAbsent(), "secret"),
-                new PutParticipant(THIRD_PARTICIPANT, Patch.ofAbsent(), "secret"),
+                new PutParticipant(THIRD_PARTICIPANT, Patch.ofAbsent(), Patch.of(quotas), "secret"),
                 new PutParticipant(APPROVING_PARTICIPANT, Patch.of(ApprovalEndpoint.URL), "secret"));
         client.executeAll(node, participants, Response.SettingsExcerpt.class);
         List<CreateToken> tokens = participants.stream()
