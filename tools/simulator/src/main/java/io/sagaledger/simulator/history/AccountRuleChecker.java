@@ -162,8 +162,7 @@ final class AccountRuleChecker {
     private List<Operation> listOperatorLocks(long account, long startedBeforeTime) {
         return changes.listChanges(
                 change -> change.getPrincipal().isOperator()
-                        && getStatus(change, account) instanceof AccountStatus status
-                        && status != AccountStatus.OPEN,
+                        && (getStatus(change, account) == AccountStatus.FROZEN || getStatus(change, account) == AccountStatus.CLOSED),
                 startedBeforeTime);
     }
 
