@@ -1,7 +1,6 @@
 package io.sagaledger.simulator.history;
 
 import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;

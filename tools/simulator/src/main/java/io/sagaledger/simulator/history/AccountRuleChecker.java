@@ -126,8 +126,12 @@ final class AccountRuleChecker {
             case PAYEE_CLOSED -> statuses.contains(AccountStatus.CLOSED);
             case null, default -> true;
         };
-        
-        checkRule(justified && (confirmed || !Observations.isDecided(transfer)), transfer, "the payee", payee + " with " + statuses);
+
+        checkRule(
+                justified && (confirmed || !Observations.isDecided(transfer)),
+                transfer,
+                "the payee",
+                payee + " with " + statuses);
     }
 
     private void checkParticipantUpdate(Operation operation, UpdateAccount update) {
@@ -162,7 +166,8 @@ final class AccountRuleChecker {
     private List<Operation> listOperatorLocks(long account, long startedBeforeTime) {
         return changes.listChanges(
                 change -> change.getPrincipal().isOperator()
-                        && (getStatus(change, account) == AccountStatus.FROZEN || getStatus(change, account) == AccountStatus.CLOSED),
+                        && (getStatus(change, account) == AccountStatus.FROZEN
+                                || getStatus(change, account) == AccountStatus.CLOSED),
                 startedBeforeTime);
     }
 

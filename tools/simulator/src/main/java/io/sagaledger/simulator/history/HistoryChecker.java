@@ -115,7 +115,7 @@ public final class HistoryChecker {
         ledger.getTransfers().forEach(accountRules::checkTransfer);
         new FeeChecker(ledger, observations, writes).checkFees(operations);
         new QuotaChecker(ledger, observations, writes).checkQuotas(operations);
- new ApprovalChecker(cluster, ledger, writes).checkApprovals();
+        new ApprovalChecker(cluster, ledger, writes).checkApprovals();
     }
 
     private Response.Audit readAudit(SimulatedNode node) {

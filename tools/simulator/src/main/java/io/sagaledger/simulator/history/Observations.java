@@ -1,8 +1,6 @@
 package io.sagaledger.simulator.history;
 
-import io.sagaledger.ledger.Account;
 import io.sagaledger.model.Reason;
-
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;

@@ -74,7 +74,10 @@ public final class Operation {
     }
 
     boolean isRefused() {
-        return hasError(ErrorCode.OVERLOADED) || hasError(ErrorCode.CAPACITY_EXCEEDED) || hasError(ErrorCode.QUOTA_EXCEEDED) || hasError(ErrorCode.NO_QUORUM);
+        return hasError(ErrorCode.OVERLOADED)
+                || hasError(ErrorCode.CAPACITY_EXCEEDED)
+                || hasError(ErrorCode.QUOTA_EXCEEDED)
+                || hasError(ErrorCode.NO_QUORUM);
     }
 
     boolean isSuccessful() {

@@ -1,18 +1,18 @@
 package io.sagaledger.simulator.history;
 
 import io.sagaledger.model.ErrorCode;
-import java.util.HashMap;
-import io.sagaledger.simulator.runtime.Invariant;
-import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
-import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.Quotas;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.operation.settings.PutParticipant;
+import io.sagaledger.simulator.runtime.Invariant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** Checks that a participant never has more open sagas, over all shards, than a quota that was set before its first one. */
@@ -34,7 +34,8 @@ final class QuotaChecker {
                     && operation.getResponse() instanceof Response.SettingsExcerpt(Settings excerpt)) {
                 Settings.Participant participant = excerpt.getParticipant(request.name());
                 if (participant.quotas().openSagas() != Quotas.UNLIMITED) {
-                    quotasByParticipantId.put(participant.id(), participant.quotas().openSagas());
+                    quotasByParticipantId.put(
+                            participant.id(), participant.quotas().openSagas());
                 }
             }
             if (operation.hasError(ErrorCode.QUOTA_EXCEEDED)) {
@@ -81,7 +82,10 @@ final class QuotaChecker {
             Invariant.SETTINGS_ENFORCED.checkCondition(
                     openCount <= quota,
                     "participantId=%s has %s open sagas at time=%s, above quota=%s",
-                    participantId, openCount, change.getKey(), quota);
+                    participantId,
+                    openCount,
+                    change.getKey(),
+                    quota);
         }
     }
 

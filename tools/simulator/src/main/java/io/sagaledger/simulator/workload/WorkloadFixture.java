@@ -1,12 +1,11 @@
 package io.sagaledger.simulator.workload;
 
-import io.sagaledger.model.Quotas;
-
 import static java.util.Objects.requireNonNull;
 
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.Limits;
 import io.sagaledger.model.Patch;
+import io.sagaledger.model.Quotas;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.account.CreateAccount;
@@ -38,7 +37,7 @@ final class WorkloadFixture {
             List.of(PLAIN_PARTICIPANT, APPROVING_PARTICIPANT, THIRD_PARTICIPANT);
     private static final long MAX_OPENING_BALANCE = 300;
     private static final int MAX_SAGA_QUOTA = 6;
- private static final long FOREIGN_CURRENCY_ACCOUNT = 1000;
+    private static final long FOREIGN_CURRENCY_ACCOUNT = 1000;
     private static final long UNKNOWN_ACCOUNT = 1001;
     private static final long CLOSED_ACCOUNT = 1002;
     private static final Settings.FeeSchedule INITIAL_FEES = new Settings.FeeSchedule(1, 250);
@@ -66,8 +65,9 @@ final class WorkloadFixture {
     }
 
     void createInCluster(RecordingClient client, SimulatedNode node) {
-        Quotas quotas = random.nextBoolean() ? Quotas.NONE : new Quotas(Quotas.UNLIMITED, random.nextInt(1, MAX_SAGA_QUOTA));
- List<PutParticipant> participants = List.of(
+        Quotas quotas =
+                random.nextBoolean() ? Quotas.NONE : new Quotas(Quotas.UNLIMITED, random.nextInt(1, MAX_SAGA_QUOTA));
+        List<PutParticipant> participants = List.of(
                 new PutParticipant(PLAIN_PARTICIPANT, Patch.ofAbsent(), "secret"),
                 new PutParticipant(THIRD_PARTICIPANT, Patch.ofAbsent(), Patch.of(quotas), "secret"),
                 new PutParticipant(APPROVING_PARTICIPANT, Patch.of(ApprovalEndpoint.URL), "secret"));
