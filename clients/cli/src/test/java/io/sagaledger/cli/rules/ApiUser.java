@@ -40,6 +40,7 @@ record ApiUser(ClusterFile cluster, ApiInterface api, String name, String token)
     }
 
     /** Returns the result or the problem. */
+    @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
     JsonNode execute(String op, String fieldsFormat, Object... arguments) throws Exception {
         var line = (ObjectNode) MAPPER.readTree("{" + fieldsFormat.formatted(arguments) + "}");
         return api.executeLine(cluster, token, line.put("op", op));
