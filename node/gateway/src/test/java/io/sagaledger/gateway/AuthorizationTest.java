@@ -1,5 +1,9 @@
 package io.sagaledger.gateway;
 
+import io.sagaledger.model.operation.transfer.FindTransfer;
+import java.util.function.Function;
+import io.sagaledger.model.Request;
+
 import static io.sagaledger.gateway.FakeBackend.PAYEE_TOKEN;
 import static io.sagaledger.gateway.FakeBackend.PAYER_TOKEN;
 import static io.sagaledger.gateway.FakeBackend.UNRELATED_TOKEN;
@@ -128,8 +132,11 @@ class AuthorizationTest extends GatewayTestBase {
         responsesByShard.set(0, new Response.Problem(ErrorCode.NO_QUORUM, ""));
         assertThat(getStatusByRole(route, "{'amount':1}")).containsOnly(503);
 
-        responsesByShard.set(1, FakeBackend.createAccount(2));
-        assertThat(getStatusByRole(route, "{'amount':1}")).containsExactly(404, 200, 404);
+        responsesByShard.set(1, new Response.RefundTotal(2, 1, 0));
+assertThat(sendRequest(PAYEE_TOKEN, route, "{'amount':1}").status()).isEqualTo(200);
+Function<Request, Response> search = backend.override;
+backend.override = request -> request instanceof FindTransfer ? new Response.Problem(ErrorCode.FORBIDDEN, "") : search.apply(request);
+assertThat(sendRequest(UNRELATED_TOKEN, route, "{'amount':1}").status()).isEqualTo(404);
         assertThat(backend.requests).filteredOn(CreateRefund.class::isInstance).hasSize(1);
     }
 

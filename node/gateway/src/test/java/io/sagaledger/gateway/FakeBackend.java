@@ -1,5 +1,7 @@
 package io.sagaledger.gateway;
 
+import io.sagaledger.model.operation.transfer.GetRefundTotal;
+
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.sagaledger.memory.MemoryBudget;
@@ -151,7 +153,8 @@ class FakeBackend implements Backend {
         return switch (request) {
             case Request.KeyedWrite write -> createCompletedTransfer(write.key());
             case Request.ForTransfer _, FindTransfer _ -> createCompletedTransfer("key");
-            case ListEntries _ ->
+            case GetRefundTotal _ -> Response.RefundTotal.UNREAD;
+case ListEntries _ ->
                 new Response.EntryPage(
                         List.of(
                                 new AccountEntry(2, TRANSFER_ID, AccountEntry.Type.HOLD, 10, 90, 10, TIME_MILLIS),

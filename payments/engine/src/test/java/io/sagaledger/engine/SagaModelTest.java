@@ -123,14 +123,7 @@ class SagaModelTest {
         if (original.state() != TransferState.COMPLETED) {
             return;
         }
-        CreateRefund request = new CreateRefund(
-                original.payee(),
-                createKey(original.payee()),
-                original.payer(),
-                1 + random.nextLong(original.capturedAmount()),
-                original.id(),
-                original.capturedAmount(),
-                original.steps().getLast().timeMillis());
+        CreateRefund request = cluster.createRefund(createKey(original.payee()), original, 1 + random.nextLong(original.capturedAmount()));
         CreateTransfer terms = new CreateTransfer(
                 request.account(), request.key(), request.payee(), request.amount(), TIMEOUT_MILLIS, null, false, true);
         startSaga(

@@ -1,5 +1,8 @@
 package io.sagaledger.engine;
 
+import io.sagaledger.model.operation.transfer.CreateRefund;
+import io.sagaledger.model.operation.transfer.GetRefundTotal;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.codec.ByteReader;
@@ -217,7 +220,14 @@ final class TestCluster {
         return getTransfer(id);
     }
 
-    Settings changeSettings(Request.SettingsWrite write) {
+    Response readRefundTotal(Response.Transfer original) { return submitRequest(GetRefundTotal.of(original)); }
+
+/** Returns the request that a gateway would submit now. */
+CreateRefund createRefund(String key, Response.Transfer original, long amount) {
+return new CreateRefund(original.payee(), key, original.payer(), amount, original.id(), original.capturedAmount(), original.steps().getLast().timeMillis(), (Response.RefundTotal) readRefundTotal(original));
+}
+
+Settings changeSettings(Request.SettingsWrite write) {
         return ((Response.SettingsExcerpt) awaitResponse(Principal.OPERATOR, write)).excerpt();
     }
 

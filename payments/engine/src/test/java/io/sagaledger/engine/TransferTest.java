@@ -248,14 +248,5 @@ class TransferTest {
         return (Response.EventPage) cluster.submitRequest(new ListEvents(0, offset, 1, true));
     }
 
-    private static CreateRefund createFullRefund(String key, Response.Transfer original) {
-        return new CreateRefund(
-                PAYEE,
-                key,
-                PAYER,
-                original.amount(),
-                original.id(),
-                original.amount(),
-                original.steps().getLast().timeMillis());
-    }
+    private CreateRefund createFullRefund(String key, Response.Transfer original) { return cluster.createRefund(key, original, original.amount()); }
 }

@@ -24,7 +24,7 @@ public final class CapacityGuard {
     private static final int PROFILE_BYTES = 200;
     private static final int CREATION_TERMS_BYTES = 24;
     private static final int CURRENCY_BYTES = 320;
-    private static final int REFUND_COUNTER_BYTES = 72;
+    private static final int REFUND_COUNTER_BYTES = 96;
     private static final int CANCEL_NOTICE_BYTES = 80;
 
     /** The records, entries and index entry of a transfer without its texts. */
@@ -77,7 +77,7 @@ public final class CapacityGuard {
                 getFreePermanentBytes(), capacity.reservedHeapBytes() / 2 - counters.getTotal() * REFUND_COUNTER_BYTES);
         return hasShare(principal, counters.get(participantId) * REFUND_COUNTER_BYTES, freeBytes)
                 ? null
-                : createMemoryProblem("refunds of the last %d days".formatted(RefundCounters.REFUND_WINDOW_DAYS));
+                : createMemoryProblem("recent refunds");
     }
 
     /** Checks a write that adds history. A participant's share is measured over the last one to two hours. */

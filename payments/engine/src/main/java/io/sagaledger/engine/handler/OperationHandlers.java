@@ -1,5 +1,7 @@
 package io.sagaledger.engine.handler;
 
+import io.sagaledger.model.operation.transfer.GetRefundTotal;
+
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.saga.SagaEngine;
@@ -56,12 +58,13 @@ public final class OperationHandlers {
     public OperationHandlers(MachineState state, HistoryAppender history, SagaEngine engine, KeyLookup keys) {
         authorizer = new Authorizer(state);
         this.keys = keys;
-        var starter = new SagaStarter(state, engine, keys);
+        var starter = new SagaStarter(state, history, engine, keys);
         var decisions = new SagaDecisions(state, engine);
         var accounts = new AccountOperations(state, history, engine);
         var issuance = new IssuanceOperations(state, history, keys);
         var transfers = new TransferQueries(state, history, keys);
-        var cuts = new CutQueries(state, authorizer);
+        var refunds = new RefundQueries(state);
+var cuts = new CutQueries(state, authorizer);
         var settings = new SettingsOperations(state);
 
         addHandler(CreateTransfer.SPEC, starter::startTransfer);
@@ -80,7 +83,8 @@ public final class OperationHandlers {
         addHandler(Withdraw.SPEC, issuance::applyWithdrawal);
         addHandler(GetTransfer.SPEC, transfers::getTransfer);
         addHandler(FindTransfer.SPEC, transfers::findTransfer);
-        addHandler(FindRefundPayer.SPEC, transfers::findRefundPayer);
+        addHandler(FindRefundPayer.SPEC, refunds::findRefundPayer);
+addHandler(GetRefundTotal.SPEC, refunds::getRefundTotal);
         addHandler(ListEvents.SPEC, transfers::listEvents);
         addHandler(ListHolds.SPEC, transfers::listHolds);
         addHandler(GetAccounts.SPEC, cuts::captureAccounts);

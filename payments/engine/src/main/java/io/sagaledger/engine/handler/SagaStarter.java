@@ -1,5 +1,7 @@
 package io.sagaledger.engine.handler;
 
+import io.sagaledger.engine.history.HistoryAppender;
+
 import io.sagaledger.engine.capacity.QuotaId;
 import io.sagaledger.engine.history.SagaDetails;
 import io.sagaledger.engine.level1.Level1Definitions;
@@ -31,11 +33,14 @@ final class SagaStarter {
             "The participant's approval endpoint has %d or more undelivered cancel notices. The request had no effect."
                     .formatted(CancelNotices.MAX_COUNT_PER_PARTICIPANT));
 
-    private final MachineState state;
+    private static final Response.Problem OUTDATED_REFUND_TOTAL = new Response.Problem(ErrorCode.OVERLOADED, "The refund took over a minute to reach its shard. The request had no effect.");
+
+private final MachineState state;
+private final HistoryAppender history;
     private final SagaEngine engine;
     private final KeyLookup keys;
 
-    SagaStarter(MachineState state, SagaEngine engine, KeyLookup keys) {
+    SagaStarter(MachineState state, HistoryAppender history, SagaEngine engine, KeyLookup keys) { this.history = history;
         this.state = state;
         this.engine = engine;
         this.keys = keys;
@@ -53,7 +58,7 @@ final class SagaStarter {
         return runSaga(caller, request, saga);
     }
 
-    ApplyResult startRefund(Caller caller, CreateRefund request) {
+    ApplyResult startRefund(Caller caller, CreateRefund request) { state.refunds.evictIdleCounters(history);
         Account payer = state.ledger.getAccount(request.account());
         ApplyResult refusal = checkAdmission(caller.principal(), payer.getParticipantId());
         if (refusal != null) {
@@ -65,7 +70,8 @@ final class SagaStarter {
                     "transfer id=%s completed more than %d days ago and can no longer be refunded"
                             .formatted(request.original().toApiString(), RefundCounters.REFUND_WINDOW_DAYS)));
         }
-        Response.Problem problem = state.refunds.findPayer(request.original()) == 0
+        if (!state.refunds.isTotalKnown(request)) { return new ApplyResult.Ready(OUTDATED_REFUND_TOTAL); }
+Response.Problem problem = state.refunds.findTotal(request.original()) == null
                 ? state.capacity.checkRefundCounter(caller.principal(), payer.getParticipantId())
                 : null;
         if (problem != null) {

@@ -76,13 +76,7 @@ final class TransferQueries {
                                                         IdempotencyKeys.parseSpelling(request.key())))));
     }
 
-    ApplyResult findRefundPayer(Caller caller, FindRefundPayer request) {
-        long payer = state.refunds.findPayer(request.original());
-        return new ApplyResult.Ready(
-                payer == 0
-                        ? Problems.TRANSFER_NOT_FOUND
-                        : state.ledger.getAccount(payer).toResponse());
-    }
+    
 
     ApplyResult listEvents(Caller caller, ListEvents request) {
         long endOffset = history.getNextOffset();

@@ -63,7 +63,7 @@ public final class CreditWindow {
             HistoryReader history, Sharding sharding, int shard, int payeeShard, long startMillis, long endMillis) {
         var window = new CreditWindow(history, startMillis, endMillis);
         history.visitRecords(window.findOffsetBefore(startMillis - TIME_MARGIN_MILLIS), (indexed, keyHash, content) -> {
-            if (indexed) {
+            if (indexed && !RefundTotalRecord.isRefundTotal(content)) {
                 TransferRecord transfer =
                         TransferRecords.readTransfer(shard, new HistoryReader.IndexedRecord(keyHash, content));
                 Stamp credit = transfer.findStep(Step.Name.CREDIT);
@@ -108,7 +108,7 @@ public final class CreditWindow {
         long high = history.getEndOffset();
         while (high - low > SEARCH_PRECISION_BYTES) {
             long middle = (low + high) >>> 1;
-            if (readFirstEntryMillis(middle) < timeMillis) {
+            if (EntryRecord.readFirstEntryMillis(history, middle) < timeMillis) {
                 low = middle;
             } else {
                 high = middle;
@@ -117,15 +117,5 @@ public final class CreditWindow {
         return low;
     }
 
-    private long readFirstEntryMillis(long minOffset) {
-        long[] timeMillis = {Long.MAX_VALUE};
-        history.visitRecords(minOffset, (indexed, _, content) -> {
-            EntryRecord record = indexed ? null : EntryRecord.readUnlessSettle(content);
-            if (record != null) {
-                timeMillis[0] = record.entry().timeMillis();
-            }
-            return record == null;
-        });
-        return timeMillis[0];
-    }
+    
 }

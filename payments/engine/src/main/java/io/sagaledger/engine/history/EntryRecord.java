@@ -73,7 +73,18 @@ public record EntryRecord(long account, long previousOffset, AccountEntry entry)
                 new AccountEntry(sequence, origin.id(), type, amount, balance, held, origin.timeMillis()));
     }
 
-    private static Origin readOrigin(ByteReader reader, AccountEntry.Type type) {
+    /** Returns the time of the first retained entry from about {@code minOffset} that has its own time, or {@link Long#MAX_VALUE}. */
+public static long readFirstEntryMillis(HistoryReader history, long minOffset) {
+long[] timeMillis = {Long.MAX_VALUE};
+history.visitRecords(minOffset, (indexed, _, content) -> {
+EntryRecord record = indexed ? null : readUnlessSettle(content);
+if (record != null) { timeMillis[0] = record.entry().timeMillis(); }
+return record == null;
+});
+return timeMillis[0];
+}
+
+private static Origin readOrigin(ByteReader reader, AccountEntry.Type type) {
         return new Origin(
                 reader.readVarLong(),
                 type == AccountEntry.Type.OPENING ? null : TransferId.readFrom(reader),

@@ -1,5 +1,8 @@
 package io.sagaledger.engine.saga;
 
+import io.sagaledger.engine.state.RefundCounters;
+import io.sagaledger.engine.history.SagaDetails;
+
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import io.sagaledger.codec.ByteReader;
@@ -28,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class SagaTable {
     private final MachineContext context;
     private final Ledger ledger;
+private final RefundCounters refunds;
     private final SlotTable rows = new SlotTable(SagaRow.COLUMN_COUNT);
     private final BlobTable details = new BlobTable();
     private final SagaKeyIndex keyIndex = new SagaKeyIndex(rows);
@@ -56,7 +60,7 @@ public final class SagaTable {
         boolean matchesStep(StepDefinition step, long payer);
     }
 
-    public SagaTable(MachineContext context, Ledger ledger) {
+    public SagaTable(MachineContext context, Ledger ledger, RefundCounters refunds) { this.refunds = refunds;
         this.context = context;
         this.ledger = ledger;
     }
@@ -280,18 +284,17 @@ public final class SagaTable {
         keyIndex.restore(chunks);
         deadlines.restore(chunks);
         for (int slot = 1; slot < getSlotLimit(); slot++) {
-            Row row = rows.get(slot);
-            if (!SagaRow.isFree(row)) {
-                countUsage(
-                        SagaRow.getPayerParticipantId(row), details.getLength(row.getInt(SagaRow.DETAILS_HANDLE)), 1);
-            }
+            Saga saga = findBySlot(slot);
+if (saga != null) { countUsage(saga, 1); }
         }
     }
 
-    private void countUsage(int participantId, int detailsLength, int sign) {
-        sagaCounts.add(participantId, sign);
-        sagaBytes.add(participantId, sign * (CapacityGuard.SAGA_ROW_BYTES + BlobTable.getStoredBytes(detailsLength)));
-    }
+    private void countUsage(Saga saga, int sign) {
+sagaCounts.add(saga.payerParticipantId, sign);
+sagaBytes.add(saga.payerParticipantId, sign * (CapacityGuard.SAGA_ROW_BYTES + BlobTable.getStoredBytes(saga.details.length)));
+TransferId original = saga.kind == TransferKind.REFUND ? SagaDetails.decode(saga.details).refundOf() : null;
+if (original != null) { refunds.countInFlight(original, sign); }
+}
 
     private void insertRow(Saga saga) {
         saga.slot = rows.allocateSlot();
@@ -300,7 +303,7 @@ public final class SagaTable {
         row.set(SagaRow.CURRENCY_INDEX, ledger.getCurrencyIndex(saga.currency));
         row.set(SagaRow.DETAILS_HANDLE, details.add(saga.details));
         keyIndex.add(saga.id.keyHash(), saga.slot);
-        countUsage(saga.payerParticipantId, saga.details.length, 1);
+        countUsage(saga, 1);
         updateIndexes(saga, false, false);
     }
 
@@ -313,7 +316,7 @@ public final class SagaTable {
             keyIndex.remove(saga.id.keyHash(), saga.slot);
             details.remove(row.getInt(SagaRow.DETAILS_HANDLE));
             rows.freeSlot(saga.slot);
-            countUsage(saga.payerParticipantId, saga.details.length, -1);
+            countUsage(saga, -1);
         } else {
             SagaRow.writeSaga(saga, row);
         }

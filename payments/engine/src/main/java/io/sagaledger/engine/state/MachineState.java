@@ -60,10 +60,10 @@ public final class MachineState {
     public MachineState(SagaConfig config, Consumer<Effect> effects, KeyHasher keyHasher) {
         context = new MachineContext(config, effects, keyHasher);
         defaultRetention = config.defaultRetention();
-        sagas = new SagaTable(context, ledger);
-        settings = new ReplicatedSettings(config.sharding().shardCount(), new SettingsChannel(context));
         refunds = new RefundCounters(context, ledger);
-        cancelNotices = new CancelNotices(context);
+sagas = new SagaTable(context, ledger, refunds);
+        settings = new ReplicatedSettings(config.sharding().shardCount(), new SettingsChannel(context));
+                cancelNotices = new CancelNotices(context);
         allowance = new IssuanceAllowance(context);
         collectedFees = new CollectedFees(context);
         capacity = new CapacityGuard(this);
@@ -118,7 +118,7 @@ public final class MachineState {
         receivedFees.writeTo(writer);
         losses.writeTo(writer);
         partialReplies.writeTo(writer);
-        level1Keys.writeTo(writer);
+        level1Keys.writeTo(writer); refunds.writeHeader(writer);
         capacity.writeTo(writer);
         quotaAllowances.writeTo(writer);
         quotaPools.writeTo(writer);
@@ -168,7 +168,7 @@ public final class MachineState {
             state.receivedFees.restore(reader);
             state.losses.restore(reader);
             state.partialReplies.restore(reader);
-            state.level1Keys.restore(reader);
+            state.level1Keys.restore(reader); state.refunds.restoreHeader(reader);
             state.capacity.restore(reader);
             state.quotaAllowances.restore(reader);
             state.quotaPools.restore(reader);

@@ -1,38 +1,53 @@
 package io.sagaledger.engine.state;
 
-import io.sagaledger.codec.ChunkReader;
-import io.sagaledger.codec.MalformedDataException;
-import io.sagaledger.codec.SnapshotPart;
-import io.sagaledger.engine.capacity.UsageCounter;
+import com.carrotsearch.hppc.LongIntHashMap;
+
 import io.sagaledger.ledger.Account;
-import io.sagaledger.ledger.Ledger;
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.ChunkReader;
+import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.ledger.table.DeadlineQueue;
+import io.sagaledger.engine.history.HistoryAppender;
+import io.sagaledger.ledger.Ledger;
+import io.sagaledger.codec.MalformedDataException;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.sagaledger.engine.history.RefundTotalRecord;
 import io.sagaledger.ledger.table.Row;
 import io.sagaledger.ledger.table.RowMap;
 import io.sagaledger.ledger.table.SlotTable;
+import io.sagaledger.codec.SnapshotPart;
 import io.sagaledger.model.TransferId;
-import io.sagaledger.model.operation.transfer.CreateRefund;
-import java.util.Objects;
+import io.sagaledger.engine.capacity.UsageCounter;
 
 /**
- * The payer of refunds and the amount that they have reserved, per original transfer.
- *
- * <p>A counter is dropped only after the refund window of its original has closed, and log time never decreases, so a
- * dropped counter cannot be created again.
+ * The amount that refunds have reserved, per original transfer, while that is in use. An idle counter moves to the history. A refund
+ * then brings the total that its gateway has read there, which is current unless the counter has been used and has moved again since.
  */
 public final class RefundCounters {
     public static final int REFUND_WINDOW_DAYS = 90;
 
     private static final long REFUND_WINDOW_MILLIS = REFUND_WINDOW_DAYS * 86_400_000L;
-    /** Exceeds the life of the key of a refund that starts at the end of the window. */
-    private static final long RETRY_PERIOD_MILLIS = 2 * 86_400_000L;
+
+    /** Exceeds the time from a gateway's read of a total to the commit of its refund. */
+    private static final long IDLE_TIMEOUT_MILLIS = 60_000;
+
+    /** Level 1 kept a counter in memory until this long after the refund window, and then dropped it. */
+    private static final long LEVEL_1_RETRY_PERIOD_MILLIS = 2 * 86_400_000L;
 
     /** More than one, so that the table shrinks while refunds continue. */
     private static final int MAX_EVICTIONS_PER_REFUND = 4;
 
     private static final int RESERVED_AMOUNT = 1;
     private static final int PAYER = 2;
-    private static final int COLUMN_COUNT = 3;
+
+    /** This and the next column are 0 in a snapshot of level 1, which lacks them. */
+private static final int LAST_USE_MILLIS = 3;
+
+private static final int LAST_USE_VERSION = 4;
+
+    private static final int COLUMN_COUNT = 5;
     private static final int COUNTER_KEY = 0;
     private static final int PAGE_COUNT = 512;
 
@@ -41,7 +56,16 @@ public final class RefundCounters {
     private final UsageCounter counts = new UsageCounter();
     private final RowMap counters = new RowMap(COLUMN_COUNT, PAGE_COUNT);
     private final SlotTable expiringKeys = new SlotTable(1);
-    private final DeadlineQueue windowEnds = new DeadlineQueue();
+    private final DeadlineQueue expiries = new DeadlineQueue();
+
+    /** The refunds in flight by counter key. Their compensation needs the counter in memory. It follows from the saga table. */
+    private final LongIntHashMap inFlightCounts = new LongIntHashMap();
+
+    /** Counts the changes of all counters from level 2 on. Log time would not do, because it stands still on an idle shard. */
+private long version;
+
+/** Every counter that has changed after this version is in memory. */
+private long evictedVersion;
 
     public RefundCounters(MachineContext context, Ledger ledger) {
         this.context = context;
@@ -53,72 +77,138 @@ public final class RefundCounters {
         return counts;
     }
 
-    public boolean isWindowOpen(CreateRefund refund) {
-        return context.getTimeMillis() < getWindowEndMillis(refund);
+    public long getVersion() { return version; }
+
+public boolean isWindowOpen(CreateRefund refund) {
+        return context.getTimeMillis() < refund.originalFinishedAtMillis() + REFUND_WINDOW_MILLIS;
+    }
+
+    /** Returns null if the counter of {@code original} is not in memory. */
+    public @Nullable RefundTotalRecord findTotal(TransferId original) {
+        Row counter = counters.findRow(getKey(original));
+        return counter == null ? null : toRecord(counter);
+    }
+
+    /** Returns whether the total that {@code refund} brings, or the counter in memory, includes every earlier refund. */
+    public boolean isTotalKnown(CreateRefund refund) {
+        return refund.storedTotal().version() >= evictedVersion || findTotal(refund.original()) != null;
     }
 
     public boolean exceedsCapturedAmount(CreateRefund refund) {
-        Row counter = counters.findRow(toKey(refund.original()));
-        return (counter == null ? 0 : counter.get(RESERVED_AMOUNT)) + refund.amount() > refund.originalCapturedAmount();
-    }
-
-    /** Returns the account from which a refund of {@code original} was requested, or 0. */
-    public long findPayer(TransferId original) {
-        Row counter = counters.findRow(toKey(original));
-        return counter == null ? 0 : counter.get(PAYER);
+        RefundTotalRecord total = findTotal(refund.original());
+        return (total == null ? refund.storedTotal().amount() : total.amount()) + refund.amount() > refund.originalCapturedAmount();
     }
 
     /** Records a refund; {@code reservedAmount} is 0 for a declined one. */
     public void recordRefund(CreateRefund refund, long reservedAmount) {
-        evictClosedWindows();
-        long key = toKey(refund.original());
-        if (counters.findRow(key) == null) {
+        if (context.isLevel1()) {
+            dropClosedWindows();
+        }
+        long key = getKey(refund.original());
+        boolean inMemory = counters.findRow(key) != null;
+        if (!inMemory) {
             countCounter(refund.account(), 1);
             int slot = expiringKeys.allocateSlot();
             expiringKeys.get(slot).set(COUNTER_KEY, key);
-            windowEnds.add(slot, getWindowEndMillis(refund) + RETRY_PERIOD_MILLIS);
+            expiries.add(
+                    slot,
+                    context.isLevel1()
+                            ? refund.originalFinishedAtMillis() + REFUND_WINDOW_MILLIS + LEVEL_1_RETRY_PERIOD_MILLIS
+                            : context.getTimeMillis() + IDLE_TIMEOUT_MILLIS);
         }
         Row counter = counters.findOrInsert(key);
         counter.set(PAYER, refund.account());
-        addAmount(counter, reservedAmount);
+        addAmount(counter, reservedAmount + (inMemory ? 0 : refund.storedTotal().amount()));
     }
 
     public void restoreAmount(TransferId original, long amount) {
-        Row counter = counters.findRow(toKey(original));
-        // The window can close while the refund is in flight.
+        Row counter = counters.findRow(getKey(original));
+        // Level 1 dropped a counter whose window had closed, even with a refund in flight.
         if (counter != null) {
             addAmount(counter, -amount);
         }
     }
 
+    /** Counts a refund of {@code original} that enters or leaves the saga table. */
+    public void countInFlight(TransferId original, int delta) {
+        if (inFlightCounts.addTo(getKey(original), delta) == 0) {
+            inFlightCounts.remove(getKey(original));
+        }
+    }
+
+    /** Moves a few idle counters to {@code history}. */
+    public void evictIdleCounters(HistoryAppender history) {
+        for (int count = 0; count < MAX_EVICTIONS_PER_REFUND && !context.isLevel1() && hasExpiry(); count++) {
+            int slot = expiries.getFirstSlot();
+            long key = expiringKeys.get(slot).get(COUNTER_KEY);
+            Row counter = Objects.requireNonNull(counters.findRow(key));
+            
+            if (inFlightCounts.containsKey(key) || context.getTimeMillis() < counter.get(LAST_USE_MILLIS) + IDLE_TIMEOUT_MILLIS) {
+                postponeEviction(slot);
+            } else {
+                history.appendRefundTotal(toRecord(counter));
+                evictedVersion = Math.max(evictedVersion, counter.get(LAST_USE_VERSION));
+                removeCounter(slot);
+            }
+        }
+    }
+
+    /** Makes the counters of level 1 idle from now on. */
+public void migrateLevel1Counters() {
+for (int slot : expiries.listSlots()) { markUsed(Objects.requireNonNull(counters.findRow(expiringKeys.get(slot).get(COUNTER_KEY)))); postponeEviction(slot); } }
+
+    public long getKey(TransferId original) {
+        return original.sequence() * context.getSharding().getGroupCount() + original.shard();
+    }
+
     public SnapshotPart takeSnapshot() {
-        return SnapshotPart.concatenateParts(
-                counters.takeSnapshot(), expiringKeys.takeSnapshot(), windowEnds.takeSnapshot());
+        return SnapshotPart.concatenateParts(counters.takeSnapshot(), expiringKeys.takeSnapshot(), expiries.takeSnapshot());
     }
 
     public void restore(ChunkReader chunks) {
         counters.restore(chunks);
         expiringKeys.restore(chunks);
-        windowEnds.restore(chunks);
+        expiries.restore(chunks);
         counters.forEachRow(counter -> countCounter(counter.get(PAYER), 1));
+    }
+
+    void writeHeader(ByteWriter writer) {
+        writer.writeVarLong(version); writer.writeVarLong(evictedVersion);
+    }
+
+    void restoreHeader(ByteReader reader) {
+        version = reader.readVarLong(); evictedVersion = reader.readVarLong();
     }
 
     private void addAmount(Row counter, long delta) {
         counter.add(RESERVED_AMOUNT, delta);
+        if (!context.isLevel1()) { markUsed(counter); }
         context.getStateHash().add(counter.get(RowMap.KEY_COLUMN), counter.get(RESERVED_AMOUNT));
     }
 
-    private void evictClosedWindows() {
-        for (int count = 0;
-                count < MAX_EVICTIONS_PER_REFUND && windowEnds.getFirstDeadline() <= context.getTimeMillis();
-                count++) {
-            int slot = windowEnds.getFirstSlot();
-            long key = expiringKeys.get(slot).get(COUNTER_KEY);
-            countCounter(Objects.requireNonNull(counters.findRow(key)).get(PAYER), -1);
-            counters.remove(key);
-            windowEnds.remove(slot);
-            expiringKeys.freeSlot(slot);
+    private void markUsed(Row counter) { counter.set(LAST_USE_MILLIS, context.getTimeMillis()); counter.set(LAST_USE_VERSION, ++version); }
+
+private boolean hasExpiry() {
+        return expiries.getFirstDeadline() <= context.getTimeMillis();
+    }
+
+    private void dropClosedWindows() {
+        for (int count = 0; count < MAX_EVICTIONS_PER_REFUND && hasExpiry(); count++) {
+            removeCounter(expiries.getFirstSlot());
         }
+    }
+
+    private void postponeEviction(int slot) {
+        expiries.remove(slot);
+        expiries.add(slot, context.getTimeMillis() + IDLE_TIMEOUT_MILLIS);
+    }
+
+    private void removeCounter(int slot) {
+        long key = expiringKeys.get(slot).get(COUNTER_KEY);
+        countCounter(Objects.requireNonNull(counters.findRow(key)).get(PAYER), -1);
+        counters.remove(key);
+        expiries.remove(slot);
+        expiringKeys.freeSlot(slot);
     }
 
     private void countCounter(long payer, int delta) {
@@ -129,11 +219,7 @@ public final class RefundCounters {
         counts.add(account.getParticipantId(), delta);
     }
 
-    private long toKey(TransferId original) {
-        return original.sequence() * context.getSharding().getGroupCount() + original.shard();
-    }
-
-    private static long getWindowEndMillis(CreateRefund refund) {
-        return refund.originalFinishedAtMillis() + REFUND_WINDOW_MILLIS;
+    private static RefundTotalRecord toRecord(Row counter) {
+        return new RefundTotalRecord(counter.get(RowMap.KEY_COLUMN), counter.get(PAYER), counter.get(RESERVED_AMOUNT));
     }
 }

@@ -26,10 +26,9 @@ public final class BlobTable {
         return (long) rows.getSlotLimit() * (Long.BYTES + BYTES_PER_ROW);
     }
 
-    public int getLength(int handle) {
+    private int getLength(int handle) {
         Objects.checkIndex(handle, rows.getSlotLimit());
-        return rows.get(handle).getInt(HEADER);
-    }
+        return Objects.checkIndex(rows.get(handle).getInt(HEADER), rows.getSlotLimit() * BYTES_PER_ROW); }
 
     /** Stores {@code bytes} and returns their handle. */
     public int add(byte[] bytes) {
@@ -53,9 +52,7 @@ public final class BlobTable {
         byte[] padded = new byte[getRowCount(length) * BYTES_PER_ROW];
         int slot = handle;
         for (int start = 0; start < padded.length; start += BYTES_PER_ROW) {
-            Row row = rows.get(slot);
-            for (int word = 0; word < DATA_COLUMN_COUNT; word++) {
-                LittleEndian.putLong(padded, start + word * Long.BYTES, row.get(1 + word));
+            Row row = rows.get(Objects.checkIndex(slot, rows.getSlotLimit())); for (int word = 0; word < DATA_COLUMN_COUNT; word++) { LittleEndian.putLong(padded, start + word * Long.BYTES, row.get(1 + word));
             }
             slot = getNextSlot(row);
         }

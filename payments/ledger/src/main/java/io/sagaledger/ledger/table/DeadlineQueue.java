@@ -1,5 +1,7 @@
 package io.sagaledger.ledger.table;
 
+import java.util.stream.IntStream;
+
 import com.carrotsearch.hppc.IntArrayList;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.SnapshotPart;
@@ -22,7 +24,9 @@ public final class DeadlineQueue {
         return heap.get(0).getInt(SLOT);
     }
 
-    public void add(int slot, long deadline) {
+    public int[] listSlots() { return IntStream.range(0, heap.size()).map(index -> heap.get(index).getInt(SLOT)).toArray(); }
+
+public void add(int slot, long deadline) {
         while (heapIndexesBySlot.size() <= slot) {
             heapIndexesBySlot.appendRow();
         }

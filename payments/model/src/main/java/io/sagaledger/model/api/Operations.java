@@ -1,5 +1,7 @@
 package io.sagaledger.model.api;
 
+import io.sagaledger.model.operation.transfer.GetRefundTotal;
+
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.CodeTable;
 import io.sagaledger.model.Request;
@@ -77,7 +79,7 @@ public final class Operations {
             AdoptRetention.SPEC,
             FinalizeFeatureLevel.SPEC,
             SetCapacity.SPEC,
-            ReleaseHolds.SPEC);
+            ReleaseHolds.SPEC, GetRefundTotal.SPEC);
 
     private static final CodeTable<OperationSpec<?>> CODES = new CodeTable<>("operation", ALL);
 

@@ -45,7 +45,7 @@ final class ResponseChecker {
             case Response.CurrentSettings _,
                     Response.SettingsExcerpt _,
                     Response.AccruedFees _,
-                    Response.ReleasedHolds _,
+                    Response.ReleasedHolds _, Response.RefundTotal _,
                     Response.SiteStatus _ -> {}
         }
     }

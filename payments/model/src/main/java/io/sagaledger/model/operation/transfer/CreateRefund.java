@@ -16,7 +16,7 @@ import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
 
-/** Starts a saga from the original payee {@code account}. {@link RefundCall} copies the fields of the completed original. */
+/** Starts a saga from the original payee {@code account}. {@link RefundCall} copies the fields of the completed original, and the total of its refunds. */
 public record CreateRefund(
         long account,
         String key,
@@ -24,8 +24,7 @@ public record CreateRefund(
         long amount,
         TransferId original,
         long originalCapturedAmount,
-        long originalFinishedAtMillis)
-        implements Request.Payment {
+        long originalFinishedAtMillis, Response.RefundTotal storedTotal) implements Request.Payment {
     public static final OperationSpec<CreateRefund> SPEC = new OperationSpec<>(
             2,
             CreateRefund.class,
@@ -42,8 +41,10 @@ public record CreateRefund(
                     ResultShape.STORED_OBJECT,
                     (fields, call) -> new RefundCall(fields, call).startRefund())));
 
-    @Override
-    public boolean isRetryOf(Response.Transfer stored) {
+    public CreateRefund(long account, String key, long payee, long amount, TransferId original, long originalCapturedAmount, long originalFinishedAtMillis) {
+this(account, key, payee, amount, original, originalCapturedAmount, originalFinishedAtMillis, Response.RefundTotal.UNREAD); }
+
+@Override public boolean isRetryOf(Response.Transfer stored) {
         return original.equals(stored.refundOf()) && amount == stored.amount();
     }
 
@@ -60,7 +61,7 @@ public record CreateRefund(
         writer.writeVarLong(amount);
         original.writeTo(writer);
         writer.writeVarLong(originalCapturedAmount);
-        writer.writeVarLong(originalFinishedAtMillis);
+        writer.writeVarLong(originalFinishedAtMillis); storedTotal.writeFields(writer);
     }
 
     private static CreateRefund readFields(ByteReader reader) {
@@ -69,8 +70,6 @@ public record CreateRefund(
                 KeyCodec.readKey(reader),
                 reader.readVarLong(),
                 reader.readVarLong(),
-                TransferId.readFrom(reader),
-                reader.readVarLong(),
-                reader.readVarLong());
+                TransferId.readFrom(reader), reader.readVarLong(), reader.readVarLong(), Response.RefundTotal.readFields(reader));
     }
 }

@@ -11,7 +11,7 @@ import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
 
-/** Reads the account of {@code shard} from which a refund of {@code original} was requested. */
+/** Reads the total of the refunds of {@code original} on {@code shard}, which names the account that refunded. */
 public record FindRefundPayer(int shard, TransferId original, boolean confirmed) implements Request.ForShard {
     public static final OperationSpec<FindRefundPayer> SPEC = new OperationSpec<>(
             24,

@@ -57,16 +57,14 @@ final class RefundCall {
             call.sendView(problem);
             return;
         }
-        long finishedAtMillis = original.steps().getLast().timeMillis();
-        call.submitRequest(new CreateRefund(
-                original.payee(),
-                key,
-                original.payer(),
-                amount,
-                originalId,
-                original.capturedAmount(),
-                finishedAtMillis));
-    }
+        call.submitRequest(call.getPrincipal(), GetRefundTotal.of(original), response -> {
+if (response instanceof Response.RefundTotal total) {
+long finishedAtMillis = original.steps().getLast().timeMillis();
+call.submitRequest(new CreateRefund(original.payee(), key, original.payer(), amount, originalId, original.capturedAmount(), finishedAtMillis, total));
+} else if (Problems.isTransferNotFound(response)) {
+findEarlierRefund(original.payee());
+} else { call.sendView(response); }
+}); }
 
     private Response.@Nullable Problem findProblem(Response.Transfer original) {
         // A transfer that has not reached its payee has no payee's participant yet, and is refused for its state.
@@ -101,10 +99,9 @@ final class RefundCall {
         if (remainingShardCount == 0) {
             return;
         }
-        if (response instanceof Response.Account payer) {
+        if (response instanceof Response.RefundTotal total) {
             remainingShardCount = 0;
-            findEarlierRefund(payer);
-            return;
+            findEarlierRefund(total.payer()); return;
         }
         // A shard that did not answer may have the refund, so its error takes precedence over "not found".
         if (!Problems.isTransferNotFound(response)) {
@@ -115,18 +112,16 @@ final class RefundCall {
         }
     }
 
-    private void findEarlierRefund(Response.Account payer) {
-        if (!call.getPrincipal().canAccess(payer.participantId())) {
-            call.sendView(Problems.TRANSFER_NOT_FOUND);
-            return;
-        }
-        call.submitRequest(call.getPrincipal(), new FindTransfer(payer.id(), key, true), response -> {
+    /** Answers only a retry. Another participant's account is refused like a transfer that does not exist. */
+private void findEarlierRefund(long payer) {
+        call.submitRequest(call.getPrincipal(), new FindTransfer(payer, key, true), response -> {
             if (response instanceof Response.Transfer stored) {
                 // The shard compares the retry and waits for the outcome. If the key expires first, no second
                 // refund can start, because originalFinishedAtMillis=0 is outside the refund window.
-                call.submitRequest(new CreateRefund(payer.id(), key, stored.payee(), amount, originalId, 0, 0));
+                call.submitRequest(new CreateRefund(payer, key, stored.payee(), amount, originalId, 0, 0));
             } else {
-                call.sendView(Problems.isTransferNotFound(response) ? Problems.TRANSFER_NOT_FOUND : response);
+                boolean hidden = Problems.isTransferNotFound(response) || ((Response.Problem) response).code() == ErrorCode.FORBIDDEN;
+call.sendView(hidden ? Problems.TRANSFER_NOT_FOUND : response);
             }
         });
     }

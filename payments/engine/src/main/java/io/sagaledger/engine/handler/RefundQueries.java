@@ -1,0 +1,66 @@
+package io.sagaledger.engine.handler;
+
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.engine.history.EntryRecord;
+import io.sagaledger.model.operation.transfer.FindRefundPayer;
+import java.util.function.Function;
+import io.sagaledger.model.operation.transfer.GetRefundTotal;
+import io.sagaledger.replica.machine.HistoryReader;
+import io.sagaledger.engine.state.MachineState;
+import org.jspecify.annotations.Nullable;
+import io.sagaledger.model.Problems;
+import io.sagaledger.engine.history.RefundTotalRecord;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferId;
+
+/** Reads the refund counter of a transfer from memory or from the history. It changes no replicated state. */
+final class RefundQueries {
+    private static final long FIRST_RECORD_OFFSET = 1;
+
+    private final MachineState state;
+
+    RefundQueries(MachineState state) {
+        this.state = state;
+    }
+
+    ApplyResult getRefundTotal(Caller caller, GetRefundTotal request) {
+        long version = state.refunds.getVersion();
+        RefundTotalRecord inMemory = state.refunds.findTotal(request.original());
+        if (inMemory != null) {
+            return createTotal(inMemory, version);
+        }
+        Function<HistoryReader, @Nullable RefundTotalRecord> lookup = createLookup(request.original());
+        return new ApplyResult.Deferred(history -> {
+            RefundTotalRecord stored = lookup.apply(history);
+            if (stored != null) {
+                return createTotal(stored, version);
+            }
+            // A total follows the original's credit in this shard's history, and the operator may have had both deleted.
+            boolean complete = history.readRecord(FIRST_RECORD_OFFSET) != null
+                    || EntryRecord.readFirstEntryMillis(history, 0) < request.creditedAtMillis();
+            return new ApplyResult.Ready(complete ? new Response.RefundTotal(0, 0, version) : Problems.TRANSFER_NOT_FOUND);
+        });
+    }
+
+    ApplyResult findRefundPayer(Caller caller, FindRefundPayer request) {
+        long version = state.refunds.getVersion();
+        RefundTotalRecord inMemory = state.refunds.findTotal(request.original());
+        Function<HistoryReader, @Nullable RefundTotalRecord> lookup = createLookup(request.original());
+        return inMemory != null
+                ? createTotal(inMemory, version)
+                : new ApplyResult.Deferred(history -> {
+                    RefundTotalRecord stored = lookup.apply(history);
+                    return stored == null ? new ApplyResult.Ready(Problems.TRANSFER_NOT_FOUND) : createTotal(stored, version);
+                });
+    }
+
+    private Function<HistoryReader, @Nullable RefundTotalRecord> createLookup(TransferId original) {
+        long key = state.refunds.getKey(original);
+        long keyHash = RefundTotalRecord.hashKey(state.context, key);
+        return history -> RefundTotalRecord.findNewest(history, keyHash, key);
+    }
+
+    private static ApplyResult createTotal(RefundTotalRecord total, long version) {
+        return new ApplyResult.Ready(new Response.RefundTotal(total.payer(), total.amount(), version));
+    }
+}

@@ -1,0 +1,125 @@
+package io.sagaledger.engine;
+
+import io.sagaledger.model.AccountStatus;
+import org.junit.jupiter.api.BeforeEach;
+import io.sagaledger.model.operation.transfer.CreateRefund;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.operation.transfer.FindRefundPayer;
+import java.util.List;
+import io.sagaledger.model.operation.transfer.ListEvents;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.Response;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.account.UpdateAccount;
+
+import static io.sagaledger.engine.TestCluster.PAYEE;
+import static io.sagaledger.engine.TestCluster.PAYER;
+import static io.sagaledger.engine.TestCluster.assertProblem;
+import static io.sagaledger.engine.TestCluster.createRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class RefundTotalTest {
+    private static final long IDLE_MILLIS = 61_000;
+
+    private final TestCluster cluster = TestCluster.createAtLevel1();
+    private int keyCount;
+
+    @BeforeEach
+    void createAccounts() {
+        cluster.createAccount(PAYER, null, 1_000_000);
+        cluster.createAccount(PAYEE, null, 1_000_000);
+    }
+
+    @Test
+    void keepsMemoryFlatAndEveryTotalExactOverManyRefunds() {
+        cluster.activateLevel2();
+        List<Response.Transfer> payments = Stream.generate(this::pay).limit(200).toList();
+        long initialBytes = cluster.getOwner(1).machine.estimateTableBytes();
+
+        for (long amount : new long[] {60, 41, 40, 1}) {
+            for (Response.Transfer payment : payments) {
+                cluster.advanceTime(10_000);
+                assertThat(cluster.runSaga(cluster.createRefund(createKey(), payment, amount)).reason())
+                        .isEqualTo(amount == 60 || amount == 40 ? null : Reason.REFUND_EXCEEDS_CAPTURED);
+            }
+        }
+
+        assertThat(cluster.getOwner(1).machine.estimateTableBytes()).isLessThan(initialBytes + 2_000);
+        assertThat(((Response.EventPage) cluster.submitRequest(new ListEvents(1, 0, 10_000, true))).transfers()).hasSize(800);
+    }
+
+    @Test
+    void refusesARefundWhoseTotalWasReadBeforeAnotherRefundThatHasLeftMemory() {
+        cluster.activateLevel2();
+        Response.Transfer payment = pay();
+        CreateRefund delayed = cluster.createRefund("delayed", payment, 100);
+        cluster.runSaga(cluster.createRefund("first", payment, 100));
+
+        evictIdleCounters();
+
+        assertProblem(cluster.submitRequest(delayed), ErrorCode.OVERLOADED);
+        assertThat(cluster.runSaga(cluster.createRefund("delayed", payment, 100)).reason()).isEqualTo(Reason.REFUND_EXCEEDS_CAPTURED);
+        assertThat(cluster.submitRequest(new FindRefundPayer(1, payment.id(), true))).extracting("payer").isEqualTo(PAYEE);
+    }
+
+    @Test
+    void restoresTheAmountOfARefundThatIsCompensatedAfterALongOutage() {
+        cluster.activateLevel2();
+        Response.Transfer payment = pay();
+        Response.Transfer other = pay();
+        cluster.submitRequest(cluster.createRefund("stalled", payment, 100));
+        cluster.advanceTime(IDLE_MILLIS);
+        cluster.submitRequest(cluster.createRefund("other", other, 1));
+
+        cluster.submitRequest(new UpdateAccount(PAYER, AccountStatus.CLOSED, null));
+        cluster.deliverAllMessages();
+        cluster.submitRequest(new UpdateAccount(PAYER, AccountStatus.OPEN, null));
+        evictIdleCounters();
+
+        assertThat(cluster.runSaga(cluster.createRefund("again", payment, 100)).state()).isEqualTo(TransferState.COMPLETED);
+    }
+
+    @Test
+    void movesTheCountersOfLevel1ToTheHistory() {
+        Response.Transfer payment = pay();
+        cluster.runSaga(cluster.createRefund("level-1", payment, 70));
+        cluster.activateLevel2();
+
+        evictIdleCounters();
+
+        assertThat(cluster.getOwner(1).history.scanIndexed(0, 100).records()).hasSize(3);
+        assertThat(cluster.runSaga(cluster.createRefund("excess", payment, 31)).reason()).isEqualTo(Reason.REFUND_EXCEEDS_CAPTURED);
+        assertThat(cluster.runSaga(cluster.createRefund("rest", payment, 30)).state()).isEqualTo(TransferState.COMPLETED);
+    }
+
+    @Test
+    void reportsNoTotalOnceTheHistoryThatCouldHoldItIsDeleted() {
+        cluster.activateLevel2();
+        Response.Transfer old = pay();
+        cluster.runSaga(cluster.createRefund("first", old, 100));
+        evictIdleCounters();
+
+        cluster.getOwner(1).history.dropAllRecords();
+        pay();
+        cluster.advanceTime(1);
+        Response.Transfer recent = pay();
+
+        assertProblem(cluster.readRefundTotal(old), ErrorCode.TRANSFER_NOT_FOUND);
+        assertThat(cluster.readRefundTotal(recent)).extracting("amount").isEqualTo(0L);
+    }
+
+    private void evictIdleCounters() {
+        cluster.advanceTime(IDLE_MILLIS);
+        cluster.runSaga(cluster.createRefund(createKey(), pay(), 1));
+    }
+
+    private Response.Transfer pay() {
+        return cluster.runSaga(createRequest(createKey(), PAYEE, 100, false));
+    }
+
+    private String createKey() {
+        return "key" + ++keyCount;
+    }
+}
