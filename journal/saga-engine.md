@@ -14,14 +14,14 @@ record, parser and codec. The gateway's switch over operations, its three author
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|
-| How a log of level 1 is applied | It is translated into the present commands, and five rules branch on the replicated level. Its holds and refunds have definitions of their own. | Keeping the old engine for the log tail: a second data path. Draining the log before the upgrade: a crashed cluster could not be upgraded. |
+| How a log of level 1 is applied | It is translated into the present commands, and a few rules branch on the replicated level. Its holds and refunds have definitions of their own. | Keeping the old engine for the log tail: a second data path. Draining the log before the upgrade: a crashed cluster could not be upgraded. |
 | The state hash across the upgrade | It restarts at the activation of level 2, from the settings, the totals and the history offset. | Continuing it: the new engine would have had to reproduce the old hash, omissions included. |
 | Who authorizes an accept | The payer's shard, because `resolve_payee` records the payee's participant. | The gateway, by reading the payee's account: that is how a bank that created a missing id could capture a hold. |
 | The public state during `resolve_payee` | `approving` | A new state: generated clients reject unknown enum values. |
 | Holds that are open at the upgrade | They stay `held` and look up their payee. Only a missing payee ends them. | Moving them back to `approving`: a read would go backwards. |
 | A payee's read of a transfer in `crediting` | It waits for the credit reply. | A 404: the payee may already see the entry, so P6 would break. Asking the payee's shard: an account created later would see earlier declines. |
 | Limits of level 1 | They count as the operator's. | As the participant's: the checkpoint does not say who set them, and that guess would fail open. |
-| Steps' stamps in a saga row | Two columns per step that can wait | Packing epoch and time as deltas into one. An hour later, forced recovery made epochs 41 bits wide. |
+| Steps' stamps in a saga row | Two columns per step that can wait | Packing epoch and time as deltas into one. A forced recovery now makes epochs 41 bits wide. |
 | Key spellings | A request carries the header's spelling. While keys of level 1 can exist, a lookup tries both forms, the request's own first. | Normalizing at the gateway: level 1 can hold two payments under `order-1` and `"order-1"`, and each retry must find its own. |
 | Settings | Persistent maps, shared between the replicas of a process | Copying four maps per change on each of 305 replicas, which made creating participants quadratic. |
 
