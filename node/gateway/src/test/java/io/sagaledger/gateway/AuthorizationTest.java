@@ -1,9 +1,5 @@
 package io.sagaledger.gateway;
 
-import io.sagaledger.model.operation.transfer.FindTransfer;
-import java.util.function.Function;
-import io.sagaledger.model.Request;
-
 import static io.sagaledger.gateway.FakeBackend.PAYEE_TOKEN;
 import static io.sagaledger.gateway.FakeBackend.PAYER_TOKEN;
 import static io.sagaledger.gateway.FakeBackend.UNRELATED_TOKEN;
@@ -12,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.handler.codec.http.HttpMethod;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.Tokens;
@@ -20,6 +17,7 @@ import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.FindRefundPayer;
+import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.replica.machine.Principal;
 import java.net.http.HttpResponse;
@@ -27,6 +25,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class AuthorizationTest extends GatewayTestBase {
@@ -133,10 +132,11 @@ class AuthorizationTest extends GatewayTestBase {
         assertThat(getStatusByRole(route, "{'amount':1}")).containsOnly(503);
 
         responsesByShard.set(1, new Response.RefundTotal(2, 1, 0));
-assertThat(sendRequest(PAYEE_TOKEN, route, "{'amount':1}").status()).isEqualTo(200);
-Function<Request, Response> search = backend.override;
-backend.override = request -> request instanceof FindTransfer ? new Response.Problem(ErrorCode.FORBIDDEN, "") : search.apply(request);
-assertThat(sendRequest(UNRELATED_TOKEN, route, "{'amount':1}").status()).isEqualTo(404);
+        assertThat(sendRequest(PAYEE_TOKEN, route, "{'amount':1}").status()).isEqualTo(200);
+        Function<Request, Response> search = backend.override;
+        backend.override = request ->
+                request instanceof FindTransfer ? new Response.Problem(ErrorCode.FORBIDDEN, "") : search.apply(request);
+        assertThat(sendRequest(UNRELATED_TOKEN, route, "{'amount':1}").status()).isEqualTo(404);
         assertThat(backend.requests).filteredOn(CreateRefund.class::isInstance).hasSize(1);
     }
 

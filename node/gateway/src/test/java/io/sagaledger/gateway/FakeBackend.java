@@ -1,7 +1,5 @@
 package io.sagaledger.gateway;
 
-import io.sagaledger.model.operation.transfer.GetRefundTotal;
-
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.sagaledger.memory.MemoryBudget;
@@ -29,6 +27,7 @@ import io.sagaledger.model.operation.settings.CreateToken;
 import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.model.operation.transfer.FindRefundPayer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
+import io.sagaledger.model.operation.transfer.GetRefundTotal;
 import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.model.operation.transfer.ListHolds;
 import io.sagaledger.replica.ShardStatus;
@@ -154,7 +153,7 @@ class FakeBackend implements Backend {
             case Request.KeyedWrite write -> createCompletedTransfer(write.key());
             case Request.ForTransfer _, FindTransfer _ -> createCompletedTransfer("key");
             case GetRefundTotal _ -> Response.RefundTotal.UNREAD;
-case ListEntries _ ->
+            case ListEntries _ ->
                 new Response.EntryPage(
                         List.of(
                                 new AccountEntry(2, TRANSFER_ID, AccountEntry.Type.HOLD, 10, 90, 10, TIME_MILLIS),

@@ -1,24 +1,24 @@
 package io.sagaledger.engine;
 
-import io.sagaledger.model.AccountStatus;
-import org.junit.jupiter.api.BeforeEach;
-import io.sagaledger.model.operation.transfer.CreateRefund;
-import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.operation.transfer.FindRefundPayer;
-import java.util.List;
-import io.sagaledger.model.operation.transfer.ListEvents;
-import io.sagaledger.model.Reason;
-import io.sagaledger.model.Response;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import io.sagaledger.model.TransferState;
-import io.sagaledger.model.operation.account.UpdateAccount;
-
 import static io.sagaledger.engine.TestCluster.PAYEE;
 import static io.sagaledger.engine.TestCluster.PAYER;
 import static io.sagaledger.engine.TestCluster.assertProblem;
 import static io.sagaledger.engine.TestCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.account.UpdateAccount;
+import io.sagaledger.model.operation.transfer.CreateRefund;
+import io.sagaledger.model.operation.transfer.FindRefundPayer;
+import io.sagaledger.model.operation.transfer.ListEvents;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 class RefundTotalTest {
     private static final long IDLE_MILLIS = 61_000;
@@ -41,13 +41,15 @@ class RefundTotalTest {
         for (long amount : new long[] {60, 41, 40, 1}) {
             for (Response.Transfer payment : payments) {
                 cluster.advanceTime(10_000);
-                assertThat(cluster.runSaga(cluster.createRefund(createKey(), payment, amount)).reason())
+                assertThat(cluster.runSaga(cluster.createRefund(createKey(), payment, amount))
+                                .reason())
                         .isEqualTo(amount == 60 || amount == 40 ? null : Reason.REFUND_EXCEEDS_CAPTURED);
             }
         }
 
         assertThat(cluster.getOwner(1).machine.estimateTableBytes()).isLessThan(initialBytes + 2_000);
-        assertThat(((Response.EventPage) cluster.submitRequest(new ListEvents(1, 0, 10_000, true))).transfers()).hasSize(800);
+        assertThat(((Response.EventPage) cluster.submitRequest(new ListEvents(1, 0, 10_000, true))).transfers())
+                .hasSize(800);
     }
 
     @Test
@@ -60,8 +62,12 @@ class RefundTotalTest {
         evictIdleCounters();
 
         assertProblem(cluster.submitRequest(delayed), ErrorCode.OVERLOADED);
-        assertThat(cluster.runSaga(cluster.createRefund("delayed", payment, 100)).reason()).isEqualTo(Reason.REFUND_EXCEEDS_CAPTURED);
-        assertThat(cluster.submitRequest(new FindRefundPayer(1, payment.id(), true))).extracting("payer").isEqualTo(PAYEE);
+        assertThat(cluster.runSaga(cluster.createRefund("delayed", payment, 100))
+                        .reason())
+                .isEqualTo(Reason.REFUND_EXCEEDS_CAPTURED);
+        assertThat(cluster.submitRequest(new FindRefundPayer(1, payment.id(), true)))
+                .extracting("payer")
+                .isEqualTo(PAYEE);
     }
 
     @Test
@@ -78,7 +84,8 @@ class RefundTotalTest {
         cluster.submitRequest(new UpdateAccount(PAYER, AccountStatus.OPEN, null));
         evictIdleCounters();
 
-        assertThat(cluster.runSaga(cluster.createRefund("again", payment, 100)).state()).isEqualTo(TransferState.COMPLETED);
+        assertThat(cluster.runSaga(cluster.createRefund("again", payment, 100)).state())
+                .isEqualTo(TransferState.COMPLETED);
     }
 
     @Test
@@ -90,8 +97,10 @@ class RefundTotalTest {
         evictIdleCounters();
 
         assertThat(cluster.getOwner(1).history.scanIndexed(0, 100).records()).hasSize(3);
-        assertThat(cluster.runSaga(cluster.createRefund("excess", payment, 31)).reason()).isEqualTo(Reason.REFUND_EXCEEDS_CAPTURED);
-        assertThat(cluster.runSaga(cluster.createRefund("rest", payment, 30)).state()).isEqualTo(TransferState.COMPLETED);
+        assertThat(cluster.runSaga(cluster.createRefund("excess", payment, 31)).reason())
+                .isEqualTo(Reason.REFUND_EXCEEDS_CAPTURED);
+        assertThat(cluster.runSaga(cluster.createRefund("rest", payment, 30)).state())
+                .isEqualTo(TransferState.COMPLETED);
     }
 
     @Test

@@ -72,7 +72,8 @@ class RepeatedRequestTest {
         assertThat(refund.state()).isEqualTo(expectedState);
 
         assertThat(cluster.submitRequest(new FindRefundPayer(1, original, true)))
-                .extracting("payer").isEqualTo(PAYEE);
+                .extracting("payer")
+                .isEqualTo(PAYEE);
         assertThat(cluster.submitRequest(new CreateRefund(PAYEE, "key", PAYER, amount, original, 0, 0)))
                 .isEqualTo(refund);
         assertProblem(

@@ -123,7 +123,8 @@ class SagaModelTest {
         if (original.state() != TransferState.COMPLETED) {
             return;
         }
-        CreateRefund request = cluster.createRefund(createKey(original.payee()), original, 1 + random.nextLong(original.capturedAmount()));
+        CreateRefund request = cluster.createRefund(
+                createKey(original.payee()), original, 1 + random.nextLong(original.capturedAmount()));
         CreateTransfer terms = new CreateTransfer(
                 request.account(), request.key(), request.payee(), request.amount(), TIMEOUT_MILLIS, null, false, true);
         startSaga(

@@ -1,8 +1,5 @@
 package io.sagaledger.engine;
 
-import io.sagaledger.model.operation.transfer.CreateRefund;
-import io.sagaledger.model.operation.transfer.GetRefundTotal;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.codec.ByteReader;
@@ -21,8 +18,10 @@ import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.settings.CreateToken;
 import io.sagaledger.model.operation.settings.PutParticipant;
+import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
+import io.sagaledger.model.operation.transfer.GetRefundTotal;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.KeyUsage;
@@ -220,14 +219,24 @@ final class TestCluster {
         return getTransfer(id);
     }
 
-    Response readRefundTotal(Response.Transfer original) { return submitRequest(GetRefundTotal.of(original)); }
+    Response readRefundTotal(Response.Transfer original) {
+        return submitRequest(GetRefundTotal.of(original));
+    }
 
-/** Returns the request that a gateway would submit now. */
-CreateRefund createRefund(String key, Response.Transfer original, long amount) {
-return new CreateRefund(original.payee(), key, original.payer(), amount, original.id(), original.capturedAmount(), original.steps().getLast().timeMillis(), (Response.RefundTotal) readRefundTotal(original));
-}
+    /** Returns the request that a gateway would submit now. */
+    CreateRefund createRefund(String key, Response.Transfer original, long amount) {
+        return new CreateRefund(
+                original.payee(),
+                key,
+                original.payer(),
+                amount,
+                original.id(),
+                original.capturedAmount(),
+                original.steps().getLast().timeMillis(),
+                (Response.RefundTotal) readRefundTotal(original));
+    }
 
-Settings changeSettings(Request.SettingsWrite write) {
+    Settings changeSettings(Request.SettingsWrite write) {
         return ((Response.SettingsExcerpt) awaitResponse(Principal.OPERATOR, write)).excerpt();
     }
 

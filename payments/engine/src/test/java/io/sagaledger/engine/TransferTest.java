@@ -248,5 +248,7 @@ class TransferTest {
         return (Response.EventPage) cluster.submitRequest(new ListEvents(0, offset, 1, true));
     }
 
-    private CreateRefund createFullRefund(String key, Response.Transfer original) { return cluster.createRefund(key, original, original.amount()); }
+    private CreateRefund createFullRefund(String key, Response.Transfer original) {
+        return cluster.createRefund(key, original, original.amount());
+    }
 }

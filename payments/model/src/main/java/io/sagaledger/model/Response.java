@@ -1,7 +1,6 @@
 package io.sagaledger.model;
 
 import io.sagaledger.codec.ByteReader;
-
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.replica.machine.HistoryReader;
@@ -103,20 +102,26 @@ public sealed interface Response extends MachineResponse, View {
     record ReleasedHolds(long count, int nextSlot) implements Response {}
 
     /**
- * The refunds of one transfer when its payee's shard had made {@code version} changes to all of its counters.
- *
- * @param payer the account that refunded, or 0 if none has
- */
-record RefundTotal(long payer, long amount, long version) implements Response {
-/** Is accepted only by a shard that has every refund counter in memory. */
-public static final RefundTotal UNREAD = new RefundTotal(0, 0, 0);
+     * The refunds of one transfer when its payee's shard had made {@code version} changes to all of its counters.
+     *
+     * @param payer the account that refunded, or 0 if none has
+     */
+    record RefundTotal(long payer, long amount, long version) implements Response {
+        /** Is accepted only by a shard that has every refund counter in memory. */
+        public static final RefundTotal UNREAD = new RefundTotal(0, 0, 0);
 
-public void writeFields(ByteWriter writer) { writer.writeVarLong(payer); writer.writeVarLong(amount); writer.writeVarLong(version); }
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarLong(payer);
+            writer.writeVarLong(amount);
+            writer.writeVarLong(version);
+        }
 
-public static RefundTotal readFields(ByteReader reader) { return new RefundTotal(reader.readVarLong(), reader.readVarLong(), reader.readVarLong()); }
-}
+        public static RefundTotal readFields(ByteReader reader) {
+            return new RefundTotal(reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
+        }
+    }
 
-record AccruedFees(String currency, long amount) implements Response {}
+    record AccruedFees(String currency, long amount) implements Response {}
 
     record Accounts(List<Account> accounts) implements Response {}
 

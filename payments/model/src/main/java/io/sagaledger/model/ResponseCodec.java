@@ -19,7 +19,7 @@ public final class ResponseCodec {
     private static final int HOLD_PAGE = 10;
     private static final int SETTINGS_EXCERPT = 11;
     private static final int ACCRUED_FEES = 12;
-private static final int REFUND_TOTAL = 14;
+    private static final int REFUND_TOTAL = 14;
     private static final int RELEASED_HOLDS = 13;
 
     private ResponseCodec() {}
@@ -44,7 +44,7 @@ private static final int REFUND_TOTAL = 14;
             case Response.HoldPage _ -> HOLD_PAGE;
             case Response.SettingsExcerpt _ -> SETTINGS_EXCERPT;
             case Response.AccruedFees _ -> ACCRUED_FEES;
-case Response.RefundTotal _ -> REFUND_TOTAL;
+            case Response.RefundTotal _ -> REFUND_TOTAL;
             case Response.ReleasedHolds _ -> RELEASED_HOLDS;
         };
     }
@@ -85,7 +85,7 @@ case Response.RefundTotal _ -> REFUND_TOTAL;
                 writer.writeVarLong(value.nextSlot());
             }
             case Response.RefundTotal value -> value.writeFields(writer);
-case Response.AccruedFees value -> {
+            case Response.AccruedFees value -> {
                 writer.writeString(value.currency());
                 writer.writeVarLong(value.amount());
             }
@@ -119,7 +119,7 @@ case Response.AccruedFees value -> {
             case SETTINGS_EXCERPT -> new Response.SettingsExcerpt(Settings.readFrom(reader));
             case RELEASED_HOLDS -> new Response.ReleasedHolds(reader.readVarLong(), reader.readVarInt());
             case REFUND_TOTAL -> Response.RefundTotal.readFields(reader);
-case ACCRUED_FEES -> new Response.AccruedFees(reader.readString(), reader.readVarLong());
+            case ACCRUED_FEES -> new Response.AccruedFees(reader.readString(), reader.readVarLong());
             default -> throw new MalformedDataException("typeCode=%d is not a known response".formatted(typeCode));
         };
     }

@@ -3,7 +3,6 @@ package io.sagaledger.engine.capacity;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.state.MachineState;
-import io.sagaledger.engine.state.RefundCounters;
 import io.sagaledger.ledger.Ledger;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Response;

@@ -1,7 +1,5 @@
 package io.sagaledger.engine.handler;
 
-import io.sagaledger.model.operation.transfer.GetRefundTotal;
-
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.saga.SagaEngine;
@@ -30,6 +28,7 @@ import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.FindRefundPayer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
+import io.sagaledger.model.operation.transfer.GetRefundTotal;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.model.operation.transfer.ListHolds;
@@ -64,7 +63,7 @@ public final class OperationHandlers {
         var issuance = new IssuanceOperations(state, history, keys);
         var transfers = new TransferQueries(state, history, keys);
         var refunds = new RefundQueries(state);
-var cuts = new CutQueries(state, authorizer);
+        var cuts = new CutQueries(state, authorizer);
         var settings = new SettingsOperations(state);
 
         addHandler(CreateTransfer.SPEC, starter::startTransfer);
@@ -84,7 +83,7 @@ var cuts = new CutQueries(state, authorizer);
         addHandler(GetTransfer.SPEC, transfers::getTransfer);
         addHandler(FindTransfer.SPEC, transfers::findTransfer);
         addHandler(FindRefundPayer.SPEC, refunds::findRefundPayer);
-addHandler(GetRefundTotal.SPEC, refunds::getRefundTotal);
+        addHandler(GetRefundTotal.SPEC, refunds::getRefundTotal);
         addHandler(ListEvents.SPEC, transfers::listEvents);
         addHandler(ListHolds.SPEC, transfers::listHolds);
         addHandler(GetAccounts.SPEC, cuts::captureAccounts);

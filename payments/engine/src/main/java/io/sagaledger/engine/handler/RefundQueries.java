@@ -1,17 +1,17 @@
 package io.sagaledger.engine.handler;
 
-import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.engine.history.EntryRecord;
-import io.sagaledger.model.operation.transfer.FindRefundPayer;
-import java.util.function.Function;
-import io.sagaledger.model.operation.transfer.GetRefundTotal;
-import io.sagaledger.replica.machine.HistoryReader;
-import io.sagaledger.engine.state.MachineState;
-import org.jspecify.annotations.Nullable;
-import io.sagaledger.model.Problems;
 import io.sagaledger.engine.history.RefundTotalRecord;
+import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.model.Problems;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.operation.transfer.FindRefundPayer;
+import io.sagaledger.model.operation.transfer.GetRefundTotal;
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.HistoryReader;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the refund counter of a transfer from memory or from the history. It changes no replicated state. */
 final class RefundQueries {
@@ -35,10 +35,12 @@ final class RefundQueries {
             if (stored != null) {
                 return createTotal(stored, version);
             }
-            // A total follows the original's credit in this shard's history, and the operator may have had both deleted.
+            // A total follows the original's credit in this shard's history, and the operator may have had both
+            // deleted.
             boolean complete = history.readRecord(FIRST_RECORD_OFFSET) != null
                     || EntryRecord.readFirstEntryMillis(history, 0) < request.creditedAtMillis();
-            return new ApplyResult.Ready(complete ? new Response.RefundTotal(0, 0, version) : Problems.TRANSFER_NOT_FOUND);
+            return new ApplyResult.Ready(
+                    complete ? new Response.RefundTotal(0, 0, version) : Problems.TRANSFER_NOT_FOUND);
         });
     }
 
@@ -50,7 +52,9 @@ final class RefundQueries {
                 ? createTotal(inMemory, version)
                 : new ApplyResult.Deferred(history -> {
                     RefundTotalRecord stored = lookup.apply(history);
-                    return stored == null ? new ApplyResult.Ready(Problems.TRANSFER_NOT_FOUND) : createTotal(stored, version);
+                    return stored == null
+                            ? new ApplyResult.Ready(Problems.TRANSFER_NOT_FOUND)
+                            : createTotal(stored, version);
                 });
     }
 

@@ -1,8 +1,7 @@
 package io.sagaledger.engine.handler;
 
-import io.sagaledger.engine.history.HistoryAppender;
-
 import io.sagaledger.engine.capacity.QuotaId;
+import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.history.SagaDetails;
 import io.sagaledger.engine.level1.Level1Definitions;
 import io.sagaledger.engine.saga.Saga;
@@ -33,14 +32,16 @@ final class SagaStarter {
             "The participant's approval endpoint has %d or more undelivered cancel notices. The request had no effect."
                     .formatted(CancelNotices.MAX_COUNT_PER_PARTICIPANT));
 
-    private static final Response.Problem OUTDATED_REFUND_TOTAL = new Response.Problem(ErrorCode.OVERLOADED, "The refund took over a minute to reach its shard. The request had no effect.");
+    private static final Response.Problem OUTDATED_REFUND_TOTAL = new Response.Problem(
+            ErrorCode.OVERLOADED, "The refund took over a minute to reach its shard. The request had no effect.");
 
-private final MachineState state;
-private final HistoryAppender history;
+    private final MachineState state;
+    private final HistoryAppender history;
     private final SagaEngine engine;
     private final KeyLookup keys;
 
-    SagaStarter(MachineState state, HistoryAppender history, SagaEngine engine, KeyLookup keys) { this.history = history;
+    SagaStarter(MachineState state, HistoryAppender history, SagaEngine engine, KeyLookup keys) {
+        this.history = history;
         this.state = state;
         this.engine = engine;
         this.keys = keys;
@@ -58,7 +59,8 @@ private final HistoryAppender history;
         return runSaga(caller, request, saga);
     }
 
-    ApplyResult startRefund(Caller caller, CreateRefund request) { state.refunds.evictIdleCounters(history);
+    ApplyResult startRefund(Caller caller, CreateRefund request) {
+        state.refunds.evictIdleCounters(history);
         Account payer = state.ledger.getAccount(request.account());
         ApplyResult refusal = checkAdmission(caller.principal(), payer.getParticipantId());
         if (refusal != null) {
@@ -70,8 +72,10 @@ private final HistoryAppender history;
                     "transfer id=%s completed more than %d days ago and can no longer be refunded"
                             .formatted(request.original().toApiString(), RefundCounters.REFUND_WINDOW_DAYS)));
         }
-        if (!state.refunds.isTotalKnown(request)) { return new ApplyResult.Ready(OUTDATED_REFUND_TOTAL); }
-Response.Problem problem = state.refunds.findTotal(request.original()) == null
+        if (!state.refunds.isTotalKnown(request)) {
+            return new ApplyResult.Ready(OUTDATED_REFUND_TOTAL);
+        }
+        Response.Problem problem = state.refunds.findTotal(request.original()) == null
                 ? state.capacity.checkRefundCounter(caller.principal(), payer.getParticipantId())
                 : null;
         if (problem != null) {

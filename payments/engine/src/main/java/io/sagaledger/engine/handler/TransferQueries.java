@@ -13,7 +13,6 @@ import io.sagaledger.model.Problems;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferKind;
-import io.sagaledger.model.operation.transfer.FindRefundPayer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.model.operation.transfer.ListEvents;
@@ -75,8 +74,6 @@ final class TransferQueries {
                                                         request.account(),
                                                         IdempotencyKeys.parseSpelling(request.key())))));
     }
-
-    
 
     ApplyResult listEvents(Caller caller, ListEvents request) {
         long endOffset = history.getNextOffset();

@@ -116,6 +116,4 @@ public final class CreditWindow {
         }
         return low;
     }
-
-    
 }

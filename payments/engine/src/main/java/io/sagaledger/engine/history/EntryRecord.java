@@ -74,17 +74,19 @@ public record EntryRecord(long account, long previousOffset, AccountEntry entry)
     }
 
     /** Returns the time of the first retained entry from about {@code minOffset} that has its own time, or {@link Long#MAX_VALUE}. */
-public static long readFirstEntryMillis(HistoryReader history, long minOffset) {
-long[] timeMillis = {Long.MAX_VALUE};
-history.visitRecords(minOffset, (indexed, _, content) -> {
-EntryRecord record = indexed ? null : readUnlessSettle(content);
-if (record != null) { timeMillis[0] = record.entry().timeMillis(); }
-return record == null;
-});
-return timeMillis[0];
-}
+    public static long readFirstEntryMillis(HistoryReader history, long minOffset) {
+        long[] timeMillis = {Long.MAX_VALUE};
+        history.visitRecords(minOffset, (indexed, _, content) -> {
+            EntryRecord record = indexed ? null : readUnlessSettle(content);
+            if (record != null) {
+                timeMillis[0] = record.entry().timeMillis();
+            }
+            return record == null;
+        });
+        return timeMillis[0];
+    }
 
-private static Origin readOrigin(ByteReader reader, AccountEntry.Type type) {
+    private static Origin readOrigin(ByteReader reader, AccountEntry.Type type) {
         return new Origin(
                 reader.readVarLong(),
                 type == AccountEntry.Type.OPENING ? null : TransferId.readFrom(reader),

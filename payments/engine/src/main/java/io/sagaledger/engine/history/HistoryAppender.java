@@ -46,12 +46,13 @@ public final class HistoryAppender {
     }
 
     public void appendRefundTotal(RefundTotalRecord total) {
-record.clear();
-total.writeTo(record);
-context.getStateHash().add(history.appendIndexed(RefundTotalRecord.hashKey(context, total.key()), record), record);
-}
+        record.clear();
+        total.writeTo(record);
+        context.getStateHash()
+                .add(history.appendIndexed(RefundTotalRecord.hashKey(context, total.key()), record), record);
+    }
 
-/** Records the settlement, which {@code account} already reflects, of the transfer at {@code transferOffset}. */
+    /** Records the settlement, which {@code account} already reflects, of the transfer at {@code transferOffset}. */
     public void appendSettleEntry(Account account, long amount, long transferOffset) {
         beginEntry(account, AccountEntry.Type.SETTLE, amount);
         record.writeVarLong(history.getNextOffset() - transferOffset);

@@ -2,8 +2,8 @@ package io.sagaledger.engine.history;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
-import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.engine.state.MachineContext;
+import io.sagaledger.replica.machine.HistoryReader;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -67,8 +67,9 @@ public final class TransferRecords {
     public static @Nullable TransferRecord findFirstMatch(
             List<HistoryReader.IndexedRecord> records, int shard, Predicate<TransferRecord> filter) {
         for (HistoryReader.IndexedRecord record : records) {
-            TransferRecord transfer = RefundTotalRecord.isRefundTotal(record.content()) ? null : readTransfer(shard, record);
-if (transfer != null && filter.test(transfer)) {
+            TransferRecord transfer =
+                    RefundTotalRecord.isRefundTotal(record.content()) ? null : readTransfer(shard, record);
+            if (transfer != null && filter.test(transfer)) {
                 return transfer;
             }
         }
@@ -88,7 +89,8 @@ if (transfer != null && filter.test(transfer)) {
                 return Problems.createCursorExpired(request.offset());
             }
             return new Response.EventPage(
-                    scan.records().stream().filter(record -> !RefundTotalRecord.isRefundTotal(record.content()))
+                    scan.records().stream()
+                            .filter(record -> !RefundTotalRecord.isRefundTotal(record.content()))
                             .map(record -> readTransfer(request.shard(), record).toResponse())
                             .toList(),
                     scan.nextOffset(),

@@ -15,7 +15,7 @@ public final class Level1Migration {
 
     public static void migrateState(MachineState state, SagaEngine engine, long historyOffset) {
         restartStateHash(state, historyOffset);
-state.refunds.migrateLevel1Counters();
+        state.refunds.migrateLevel1Counters();
         state.level1Keys.onLevelEnded(
                 state.sagas.getLastSequence(), state.sagas.getInFlightCount(), state.context.getTimeMillis());
         for (int slot = 1; slot < state.sagas.getSlotLimit(); slot++) {

@@ -1,8 +1,5 @@
 package io.sagaledger.engine.saga;
 
-import io.sagaledger.engine.state.RefundCounters;
-import io.sagaledger.engine.history.SagaDetails;
-
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import io.sagaledger.codec.ByteReader;
@@ -10,8 +7,10 @@ import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.SnapshotPart;
 import io.sagaledger.engine.capacity.CapacityGuard;
 import io.sagaledger.engine.capacity.UsageCounter;
+import io.sagaledger.engine.history.SagaDetails;
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.state.MachineContext;
+import io.sagaledger.engine.state.RefundCounters;
 import io.sagaledger.engine.state.SnapshotFormat;
 import io.sagaledger.ledger.DeepAudit;
 import io.sagaledger.ledger.Ledger;
@@ -31,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class SagaTable {
     private final MachineContext context;
     private final Ledger ledger;
-private final RefundCounters refunds;
+    private final RefundCounters refunds;
     private final SlotTable rows = new SlotTable(SagaRow.COLUMN_COUNT);
     private final BlobTable details = new BlobTable();
     private final SagaKeyIndex keyIndex = new SagaKeyIndex(rows);
@@ -60,7 +59,8 @@ private final RefundCounters refunds;
         boolean matchesStep(StepDefinition step, long payer);
     }
 
-    public SagaTable(MachineContext context, Ledger ledger, RefundCounters refunds) { this.refunds = refunds;
+    public SagaTable(MachineContext context, Ledger ledger, RefundCounters refunds) {
+        this.refunds = refunds;
         this.context = context;
         this.ledger = ledger;
     }
@@ -285,16 +285,24 @@ private final RefundCounters refunds;
         deadlines.restore(chunks);
         for (int slot = 1; slot < getSlotLimit(); slot++) {
             Saga saga = findBySlot(slot);
-if (saga != null) { countUsage(saga, 1); }
+            if (saga != null) {
+                countUsage(saga, 1);
+            }
         }
     }
 
     private void countUsage(Saga saga, int sign) {
-sagaCounts.add(saga.payerParticipantId, sign);
-sagaBytes.add(saga.payerParticipantId, sign * (CapacityGuard.SAGA_ROW_BYTES + BlobTable.getStoredBytes(saga.details.length)));
-TransferId original = saga.kind == TransferKind.REFUND ? SagaDetails.decode(saga.details).refundOf() : null;
-if (original != null) { refunds.countInFlight(original, sign); }
-}
+        sagaCounts.add(saga.payerParticipantId, sign);
+        sagaBytes.add(
+                saga.payerParticipantId,
+                sign * (CapacityGuard.SAGA_ROW_BYTES + BlobTable.getStoredBytes(saga.details.length)));
+        TransferId original = saga.kind == TransferKind.REFUND
+                ? SagaDetails.decode(saga.details).refundOf()
+                : null;
+        if (original != null) {
+            refunds.countInFlight(original, sign);
+        }
+    }
 
     private void insertRow(Saga saga) {
         saga.slot = rows.allocateSlot();

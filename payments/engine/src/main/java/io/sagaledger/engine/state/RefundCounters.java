@@ -1,25 +1,24 @@
 package io.sagaledger.engine.state;
 
 import com.carrotsearch.hppc.LongIntHashMap;
-
-import io.sagaledger.ledger.Account;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.ChunkReader;
-import io.sagaledger.model.operation.transfer.CreateRefund;
-import io.sagaledger.ledger.table.DeadlineQueue;
-import io.sagaledger.engine.history.HistoryAppender;
-import io.sagaledger.ledger.Ledger;
 import io.sagaledger.codec.MalformedDataException;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import io.sagaledger.codec.SnapshotPart;
+import io.sagaledger.engine.capacity.UsageCounter;
+import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.history.RefundTotalRecord;
+import io.sagaledger.ledger.Account;
+import io.sagaledger.ledger.Ledger;
+import io.sagaledger.ledger.table.DeadlineQueue;
 import io.sagaledger.ledger.table.Row;
 import io.sagaledger.ledger.table.RowMap;
 import io.sagaledger.ledger.table.SlotTable;
-import io.sagaledger.codec.SnapshotPart;
 import io.sagaledger.model.TransferId;
-import io.sagaledger.engine.capacity.UsageCounter;
+import io.sagaledger.model.operation.transfer.CreateRefund;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The amount that refunds have reserved, per original transfer, while that is in use. An idle counter moves to the history. A refund
@@ -43,9 +42,9 @@ public final class RefundCounters {
     private static final int PAYER = 2;
 
     /** This and the next column are 0 in a snapshot of level 1, which lacks them. */
-private static final int LAST_USE_MILLIS = 3;
+    private static final int LAST_USE_MILLIS = 3;
 
-private static final int LAST_USE_VERSION = 4;
+    private static final int LAST_USE_VERSION = 4;
 
     private static final int COLUMN_COUNT = 5;
     private static final int COUNTER_KEY = 0;
@@ -62,10 +61,10 @@ private static final int LAST_USE_VERSION = 4;
     private final LongIntHashMap inFlightCounts = new LongIntHashMap();
 
     /** Counts the changes of all counters from level 2 on. Log time would not do, because it stands still on an idle shard. */
-private long version;
+    private long version;
 
-/** Every counter that has changed after this version is in memory. */
-private long evictedVersion;
+    /** Every counter that has changed after this version is in memory. */
+    private long evictedVersion;
 
     public RefundCounters(MachineContext context, Ledger ledger) {
         this.context = context;
@@ -77,9 +76,11 @@ private long evictedVersion;
         return counts;
     }
 
-    public long getVersion() { return version; }
+    public long getVersion() {
+        return version;
+    }
 
-public boolean isWindowOpen(CreateRefund refund) {
+    public boolean isWindowOpen(CreateRefund refund) {
         return context.getTimeMillis() < refund.originalFinishedAtMillis() + REFUND_WINDOW_MILLIS;
     }
 
@@ -96,7 +97,8 @@ public boolean isWindowOpen(CreateRefund refund) {
 
     public boolean exceedsCapturedAmount(CreateRefund refund) {
         RefundTotalRecord total = findTotal(refund.original());
-        return (total == null ? refund.storedTotal().amount() : total.amount()) + refund.amount() > refund.originalCapturedAmount();
+        return (total == null ? refund.storedTotal().amount() : total.amount()) + refund.amount()
+                > refund.originalCapturedAmount();
     }
 
     /** Records a refund; {@code reservedAmount} is 0 for a declined one. */
@@ -142,8 +144,9 @@ public boolean isWindowOpen(CreateRefund refund) {
             int slot = expiries.getFirstSlot();
             long key = expiringKeys.get(slot).get(COUNTER_KEY);
             Row counter = Objects.requireNonNull(counters.findRow(key));
-            
-            if (inFlightCounts.containsKey(key) || context.getTimeMillis() < counter.get(LAST_USE_MILLIS) + IDLE_TIMEOUT_MILLIS) {
+
+            if (inFlightCounts.containsKey(key)
+                    || context.getTimeMillis() < counter.get(LAST_USE_MILLIS) + IDLE_TIMEOUT_MILLIS) {
                 postponeEviction(slot);
             } else {
                 history.appendRefundTotal(toRecord(counter));
@@ -154,15 +157,21 @@ public boolean isWindowOpen(CreateRefund refund) {
     }
 
     /** Makes the counters of level 1 idle from now on. */
-public void migrateLevel1Counters() {
-for (int slot : expiries.listSlots()) { markUsed(Objects.requireNonNull(counters.findRow(expiringKeys.get(slot).get(COUNTER_KEY)))); postponeEviction(slot); } }
+    public void migrateLevel1Counters() {
+        for (int slot : expiries.listSlots()) {
+            markUsed(Objects.requireNonNull(
+                    counters.findRow(expiringKeys.get(slot).get(COUNTER_KEY))));
+            postponeEviction(slot);
+        }
+    }
 
     public long getKey(TransferId original) {
         return original.sequence() * context.getSharding().getGroupCount() + original.shard();
     }
 
     public SnapshotPart takeSnapshot() {
-        return SnapshotPart.concatenateParts(counters.takeSnapshot(), expiringKeys.takeSnapshot(), expiries.takeSnapshot());
+        return SnapshotPart.concatenateParts(
+                counters.takeSnapshot(), expiringKeys.takeSnapshot(), expiries.takeSnapshot());
     }
 
     public void restore(ChunkReader chunks) {
@@ -173,22 +182,29 @@ for (int slot : expiries.listSlots()) { markUsed(Objects.requireNonNull(counters
     }
 
     void writeHeader(ByteWriter writer) {
-        writer.writeVarLong(version); writer.writeVarLong(evictedVersion);
+        writer.writeVarLong(version);
+        writer.writeVarLong(evictedVersion);
     }
 
     void restoreHeader(ByteReader reader) {
-        version = reader.readVarLong(); evictedVersion = reader.readVarLong();
+        version = reader.readVarLong();
+        evictedVersion = reader.readVarLong();
     }
 
     private void addAmount(Row counter, long delta) {
         counter.add(RESERVED_AMOUNT, delta);
-        if (!context.isLevel1()) { markUsed(counter); }
+        if (!context.isLevel1()) {
+            markUsed(counter);
+        }
         context.getStateHash().add(counter.get(RowMap.KEY_COLUMN), counter.get(RESERVED_AMOUNT));
     }
 
-    private void markUsed(Row counter) { counter.set(LAST_USE_MILLIS, context.getTimeMillis()); counter.set(LAST_USE_VERSION, ++version); }
+    private void markUsed(Row counter) {
+        counter.set(LAST_USE_MILLIS, context.getTimeMillis());
+        counter.set(LAST_USE_VERSION, ++version);
+    }
 
-private boolean hasExpiry() {
+    private boolean hasExpiry() {
         return expiries.getFirstDeadline() <= context.getTimeMillis();
     }
 

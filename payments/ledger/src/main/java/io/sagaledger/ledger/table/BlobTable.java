@@ -28,7 +28,8 @@ public final class BlobTable {
 
     private int getLength(int handle) {
         Objects.checkIndex(handle, rows.getSlotLimit());
-        return Objects.checkIndex(rows.get(handle).getInt(HEADER), rows.getSlotLimit() * BYTES_PER_ROW); }
+        return Objects.checkIndex(rows.get(handle).getInt(HEADER), rows.getSlotLimit() * BYTES_PER_ROW);
+    }
 
     /** Stores {@code bytes} and returns their handle. */
     public int add(byte[] bytes) {
@@ -52,7 +53,9 @@ public final class BlobTable {
         byte[] padded = new byte[getRowCount(length) * BYTES_PER_ROW];
         int slot = handle;
         for (int start = 0; start < padded.length; start += BYTES_PER_ROW) {
-            Row row = rows.get(Objects.checkIndex(slot, rows.getSlotLimit())); for (int word = 0; word < DATA_COLUMN_COUNT; word++) { LittleEndian.putLong(padded, start + word * Long.BYTES, row.get(1 + word));
+            Row row = rows.get(Objects.checkIndex(slot, rows.getSlotLimit()));
+            for (int word = 0; word < DATA_COLUMN_COUNT; word++) {
+                LittleEndian.putLong(padded, start + word * Long.BYTES, row.get(1 + word));
             }
             slot = getNextSlot(row);
         }

@@ -1,10 +1,9 @@
 package io.sagaledger.ledger.table;
 
-import java.util.stream.IntStream;
-
 import com.carrotsearch.hppc.IntArrayList;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.SnapshotPart;
+import java.util.stream.IntStream;
 
 /** A binary min-heap of {@link SlotTable} slots by deadline, with removal of any slot in logarithmic time. */
 public final class DeadlineQueue {
@@ -24,9 +23,13 @@ public final class DeadlineQueue {
         return heap.get(0).getInt(SLOT);
     }
 
-    public int[] listSlots() { return IntStream.range(0, heap.size()).map(index -> heap.get(index).getInt(SLOT)).toArray(); }
+    public int[] listSlots() {
+        return IntStream.range(0, heap.size())
+                .map(index -> heap.get(index).getInt(SLOT))
+                .toArray();
+    }
 
-public void add(int slot, long deadline) {
+    public void add(int slot, long deadline) {
         while (heapIndexesBySlot.size() <= slot) {
             heapIndexesBySlot.appendRow();
         }

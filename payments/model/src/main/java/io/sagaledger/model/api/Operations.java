@@ -1,7 +1,5 @@
 package io.sagaledger.model.api;
 
-import io.sagaledger.model.operation.transfer.GetRefundTotal;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.CodeTable;
 import io.sagaledger.model.Request;
@@ -33,6 +31,7 @@ import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.FindRefundPayer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
+import io.sagaledger.model.operation.transfer.GetRefundTotal;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.model.operation.transfer.ListHolds;
@@ -79,7 +78,8 @@ public final class Operations {
             AdoptRetention.SPEC,
             FinalizeFeatureLevel.SPEC,
             SetCapacity.SPEC,
-            ReleaseHolds.SPEC, GetRefundTotal.SPEC);
+            ReleaseHolds.SPEC,
+            GetRefundTotal.SPEC);
 
     private static final CodeTable<OperationSpec<?>> CODES = new CodeTable<>("operation", ALL);
 

@@ -45,7 +45,8 @@ final class ResponseChecker {
             case Response.CurrentSettings _,
                     Response.SettingsExcerpt _,
                     Response.AccruedFees _,
-                    Response.ReleasedHolds _, Response.RefundTotal _,
+                    Response.ReleasedHolds _,
+                    Response.RefundTotal _,
                     Response.SiteStatus _ -> {}
         }
     }

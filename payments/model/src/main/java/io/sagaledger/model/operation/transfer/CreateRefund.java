@@ -24,7 +24,9 @@ public record CreateRefund(
         long amount,
         TransferId original,
         long originalCapturedAmount,
-        long originalFinishedAtMillis, Response.RefundTotal storedTotal) implements Request.Payment {
+        long originalFinishedAtMillis,
+        Response.RefundTotal storedTotal)
+        implements Request.Payment {
     public static final OperationSpec<CreateRefund> SPEC = new OperationSpec<>(
             2,
             CreateRefund.class,
@@ -41,10 +43,27 @@ public record CreateRefund(
                     ResultShape.STORED_OBJECT,
                     (fields, call) -> new RefundCall(fields, call).startRefund())));
 
-    public CreateRefund(long account, String key, long payee, long amount, TransferId original, long originalCapturedAmount, long originalFinishedAtMillis) {
-this(account, key, payee, amount, original, originalCapturedAmount, originalFinishedAtMillis, Response.RefundTotal.UNREAD); }
+    public CreateRefund(
+            long account,
+            String key,
+            long payee,
+            long amount,
+            TransferId original,
+            long originalCapturedAmount,
+            long originalFinishedAtMillis) {
+        this(
+                account,
+                key,
+                payee,
+                amount,
+                original,
+                originalCapturedAmount,
+                originalFinishedAtMillis,
+                Response.RefundTotal.UNREAD);
+    }
 
-@Override public boolean isRetryOf(Response.Transfer stored) {
+    @Override
+    public boolean isRetryOf(Response.Transfer stored) {
         return original.equals(stored.refundOf()) && amount == stored.amount();
     }
 
@@ -61,7 +80,8 @@ this(account, key, payee, amount, original, originalCapturedAmount, originalFini
         writer.writeVarLong(amount);
         original.writeTo(writer);
         writer.writeVarLong(originalCapturedAmount);
-        writer.writeVarLong(originalFinishedAtMillis); storedTotal.writeFields(writer);
+        writer.writeVarLong(originalFinishedAtMillis);
+        storedTotal.writeFields(writer);
     }
 
     private static CreateRefund readFields(ByteReader reader) {
@@ -70,6 +90,9 @@ this(account, key, payee, amount, original, originalCapturedAmount, originalFini
                 KeyCodec.readKey(reader),
                 reader.readVarLong(),
                 reader.readVarLong(),
-                TransferId.readFrom(reader), reader.readVarLong(), reader.readVarLong(), Response.RefundTotal.readFields(reader));
+                TransferId.readFrom(reader),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                Response.RefundTotal.readFields(reader));
     }
 }

@@ -1,34 +1,46 @@
 package io.sagaledger.model.operation.transfer;
 
-import io.sagaledger.model.api.Authorization;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
-import io.sagaledger.replica.machine.Idempotency;
-import java.util.List;
-import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
-import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.api.Authorization;
+import io.sagaledger.model.api.OperationSpec;
+import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
+import java.util.List;
 
 /**
  * Reads how much of {@code original} its payee {@code account} has refunded. It is not found if the history that would tell is deleted.
  *
  * @param creditedAtMillis the time of the original's credit step, which is a log time of this shard
  */
-public record GetRefundTotal(long account, TransferId original, long creditedAtMillis, boolean confirmed) implements Request.ForAccount {
+public record GetRefundTotal(long account, TransferId original, long creditedAtMillis, boolean confirmed)
+        implements Request.ForAccount {
     public static final OperationSpec<GetRefundTotal> SPEC = new OperationSpec<>(
-            42, GetRefundTotal.class, Authorization.ACCOUNT_OWNER, WorkClass.READ, ShardKey.ACCOUNT, Idempotency.NATURAL, GetRefundTotal::readFields, List.of());
+            42,
+            GetRefundTotal.class,
+            Authorization.ACCOUNT_OWNER,
+            WorkClass.READ,
+            ShardKey.ACCOUNT,
+            Idempotency.NATURAL,
+            GetRefundTotal::readFields,
+            List.of());
 
     /** Returns a local read for a completed {@code original}. The shard checks at the refund that the result is recent enough. */
-public static GetRefundTotal of(Response.Transfer original) {
-Step credit = original.steps().stream().filter(step -> step.name() == Step.Name.CREDIT).findFirst().orElseThrow();
-return new GetRefundTotal(original.payee(), original.id(), credit.timeMillis(), false);
-}
+    public static GetRefundTotal of(Response.Transfer original) {
+        Step credit = original.steps().stream()
+                .filter(step -> step.name() == Step.Name.CREDIT)
+                .findFirst()
+                .orElseThrow();
+        return new GetRefundTotal(original.payee(), original.id(), credit.timeMillis(), false);
+    }
 
-@Override public OperationSpec<?> getSpec() {
+    @Override
+    public OperationSpec<?> getSpec() {
         return SPEC;
     }
 
@@ -41,6 +53,7 @@ return new GetRefundTotal(original.payee(), original.id(), credit.timeMillis(), 
     }
 
     private static GetRefundTotal readFields(ByteReader reader) {
-        return new GetRefundTotal(reader.readVarLong(), TransferId.readFrom(reader), reader.readVarLong(), reader.readBoolean());
+        return new GetRefundTotal(
+                reader.readVarLong(), TransferId.readFrom(reader), reader.readVarLong(), reader.readBoolean());
     }
 }

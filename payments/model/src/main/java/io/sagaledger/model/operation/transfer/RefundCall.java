@@ -58,13 +58,24 @@ final class RefundCall {
             return;
         }
         call.submitRequest(call.getPrincipal(), GetRefundTotal.of(original), response -> {
-if (response instanceof Response.RefundTotal total) {
-long finishedAtMillis = original.steps().getLast().timeMillis();
-call.submitRequest(new CreateRefund(original.payee(), key, original.payer(), amount, originalId, original.capturedAmount(), finishedAtMillis, total));
-} else if (Problems.isTransferNotFound(response)) {
-findEarlierRefund(original.payee());
-} else { call.sendView(response); }
-}); }
+            if (response instanceof Response.RefundTotal total) {
+                long finishedAtMillis = original.steps().getLast().timeMillis();
+                call.submitRequest(new CreateRefund(
+                        original.payee(),
+                        key,
+                        original.payer(),
+                        amount,
+                        originalId,
+                        original.capturedAmount(),
+                        finishedAtMillis,
+                        total));
+            } else if (Problems.isTransferNotFound(response)) {
+                findEarlierRefund(original.payee());
+            } else {
+                call.sendView(response);
+            }
+        });
+    }
 
     private Response.@Nullable Problem findProblem(Response.Transfer original) {
         // A transfer that has not reached its payee has no payee's participant yet, and is refused for its state.
@@ -101,7 +112,8 @@ findEarlierRefund(original.payee());
         }
         if (response instanceof Response.RefundTotal total) {
             remainingShardCount = 0;
-            findEarlierRefund(total.payer()); return;
+            findEarlierRefund(total.payer());
+            return;
         }
         // A shard that did not answer may have the refund, so its error takes precedence over "not found".
         if (!Problems.isTransferNotFound(response)) {
@@ -113,15 +125,16 @@ findEarlierRefund(original.payee());
     }
 
     /** Answers only a retry. Another participant's account is refused like a transfer that does not exist. */
-private void findEarlierRefund(long payer) {
+    private void findEarlierRefund(long payer) {
         call.submitRequest(call.getPrincipal(), new FindTransfer(payer, key, true), response -> {
             if (response instanceof Response.Transfer stored) {
                 // The shard compares the retry and waits for the outcome. If the key expires first, no second
                 // refund can start, because originalFinishedAtMillis=0 is outside the refund window.
                 call.submitRequest(new CreateRefund(payer, key, stored.payee(), amount, originalId, 0, 0));
             } else {
-                boolean hidden = Problems.isTransferNotFound(response) || ((Response.Problem) response).code() == ErrorCode.FORBIDDEN;
-call.sendView(hidden ? Problems.TRANSFER_NOT_FOUND : response);
+                boolean hidden = Problems.isTransferNotFound(response)
+                        || ((Response.Problem) response).code() == ErrorCode.FORBIDDEN;
+                call.sendView(hidden ? Problems.TRANSFER_NOT_FOUND : response);
             }
         });
     }
