@@ -12,8 +12,8 @@ sealed interface AgentMessage {
     int FOOTPRINT_QUERY_CODE = 3;
     int FOOTPRINT_REPLY_CODE = 4;
 
-    /** The version of the sender's map, and the nodes of the receiver's site from which the sender has recently had a frame. */
-    record Gossip(long mapVersion, List<Integer> heardNodes) implements AgentMessage {}
+    /** The revision of the sender's map, and the nodes of the receiver's site from which the sender has recently had a frame. */
+    record Gossip(MapRevision revision, List<Integer> heardNodes) implements AgentMessage {}
 
     record NewerMap(ClusterMap map) implements AgentMessage {}
 
@@ -24,9 +24,10 @@ sealed interface AgentMessage {
     default byte[] encodeFrame() {
         ByteWriter writer = new ByteWriter();
         switch (this) {
-            case Gossip(long mapVersion, List<Integer> heardNodes) -> {
+            case Gossip(MapRevision revision, List<Integer> heardNodes) -> {
                 writer.writeByte(GOSSIP_CODE);
-                writer.writeVarLong(mapVersion);
+                writer.writeVarLong(revision.version());
+ writer.writeVarLong(revision.checksum());
                 writer.writeList(heardNodes, (node, target) -> target.writeVarLong(node));
             }
             case NewerMap(ClusterMap map) -> {
@@ -51,7 +52,7 @@ sealed interface AgentMessage {
         ByteReader reader = new ByteReader(frame);
         int code = reader.readByte();
         return switch (code) {
-            case GOSSIP_CODE -> new Gossip(reader.readVarLong(), reader.readList(ByteReader::readVarInt));
+            case GOSSIP_CODE -> new Gossip(new MapRevision(reader.readVarLong(), reader.readVarLong()), reader.readList(ByteReader::readVarInt));
             case MAP_CODE -> new NewerMap(ClusterMapCodec.readMap(reader));
             case FOOTPRINT_QUERY_CODE -> new FootprintQuery(reader.readVarInt());
             case FOOTPRINT_REPLY_CODE ->

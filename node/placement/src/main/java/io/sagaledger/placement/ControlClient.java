@@ -36,7 +36,7 @@ final class ControlClient {
         String value = settings.properties().get(propertyName);
         ClusterMap current = currentMap.get();
         ClusterMap stored = value == null ? current : ClusterMapCodec.decodeText(value);
-        return stored.version() > current.version() ? stored : current;
+        return MapRevision.of(stored).isNewerThan(MapRevision.of(current)) ? stored : current;
     }
 
     /** Commits {@code change} with a compare-and-set, and returns the new map. */

@@ -51,7 +51,8 @@ public final class PlacementAgent {
     private final RereplicationDriver rereplication;
     private CompletableFuture<?> footprintReply = CompletableFuture.completedFuture(null);
     private volatile ClusterMap map;
-    private long settingsVersion;
+    private MapRevision revision;
+ private long settingsVersion;
     private int gossipIndex;
 
     public PlacementAgent(
@@ -62,7 +63,8 @@ public final class PlacementAgent {
         this.environment = environment;
         file = new ClusterMapFile(fileSystem);
         map = Objects.requireNonNullElse(file.readMap(), config.initialMap()).withWorkerCount(workerCount);
-        replicas = new ReplicaSet(node, storage, environment, this::getMap);
+        revision = MapRevision.of(map);
+ replicas = new ReplicaSet(node, storage, environment, this::getMap);
         control = new ControlClient(config.clusterId(), environment, this::getMap);
         moves = new MoveDriver(node, control);
         failures = new FailureDetector(node);
@@ -120,11 +122,11 @@ public final class PlacementAgent {
     public void onFrame(int sourceNode, byte[] frame) {
         failures.recordFrame(sourceNode);
         switch (AgentMessage.decodeFrame(frame)) {
-            case AgentMessage.Gossip(long mapVersion, List<Integer> heardNodes) -> {
+            case AgentMessage.Gossip(MapRevision peerRevision, List<Integer> heardNodes) -> {
                 failures.recordReport(heardNodes);
-                if (mapVersion < map.version()) {
+                if (revision.isNewerThan(peerRevision)) {
                     environment.sendFrame(sourceNode, new AgentMessage.NewerMap(map).encodeFrame());
-                } else if (mapVersion > map.version()) {
+                } else if (peerRevision.isNewerThan(revision)) {
                     sendGossip(sourceNode);
                 }
             }
@@ -148,7 +150,7 @@ public final class PlacementAgent {
     private void sendGossip(int peer) {
         environment.sendFrame(
                 peer,
-                new AgentMessage.Gossip(map.version(), failures.listHeardNodes(NodeIds.getSite(peer))).encodeFrame());
+                new AgentMessage.Gossip(revision, failures.listHeardNodes(NodeIds.getSite(peer))).encodeFrame());
     }
 
     private void sendFootprint(int peer, int shard) {
@@ -159,13 +161,14 @@ public final class PlacementAgent {
     }
 
     private void adoptMap(ClusterMap candidate) {
-        if (candidate.version() <= map.version()) {
+        if (!MapRevision.of(candidate).isNewerThan(revision)) {
             return;
         }
         try {
             // Stored first: a restart with the previous map would discard the replicas that this one adds.
             file.writeMap(candidate);
             map = candidate.withWorkerCount(workerCount);
+ revision = MapRevision.of(map);
             LOG.info(
                     "Applying cluster map version={}: moving shards={} drained={}",
                     candidate.version(),

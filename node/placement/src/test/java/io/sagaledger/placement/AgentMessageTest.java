@@ -12,7 +12,7 @@ class AgentMessageTest {
     @Test
     void encodesPinnedBytes() {
         Map<AgentMessage, String> hexByMessage = Map.of(
-                new AgentMessage.Gossip(7, List.of(0, 5)), "0107020005",
+                new AgentMessage.Gossip(new MapRevision(7, 3), List.of(0, 5)), "010703020005",
                 new AgentMessage.FootprintQuery(9), "0309",
                 new AgentMessage.FootprintReply(9, new Footprint(1, 2)), "04090102");
 

@@ -1,5 +1,8 @@
 package io.sagaledger.placement;
 
+import java.util.Map;
+import io.sagaledger.model.Settings;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -37,6 +40,21 @@ class ClusterMapTest {
         assertThat(finished.hasReplica(0, S1N2)).isTrue();
         assertThat(applyChange(finished, builder -> builder.startMove(0, S2N2)).isMovingTo(0, S2N2))
                 .isTrue();
+    }
+
+    @Test
+    void selectsTheSameOfTwoMapsWithOneVersionOnEveryNode() {
+        ClusterMap other = applyChange(INITIAL, builder -> builder.startMove(0, S2N2));
+
+        ClusterMap selected = selectNewestMap(MOVING.withWorkerCount(7), other);
+
+        assertThat(selectNewestMap(other, MOVING).moves()).isEqualTo(selected.moves());
+        assertThat(selectNewestMap(selected, applyChange(other, _ -> {})).version()).isEqualTo(2);
+    }
+
+    private static ClusterMap selectNewestMap(ClusterMap current, ClusterMap stored) {
+        Settings settings = Settings.EMPTY.withProperties(Map.of("cluster_map.id", ClusterMapCodec.encodeText(stored)));
+        return new ControlClient("id", null, () -> current).selectNewestMap(settings);
     }
 
     @Test

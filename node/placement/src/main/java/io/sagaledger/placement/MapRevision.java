@@ -1,0 +1,26 @@
+package io.sagaledger.placement;
+
+import io.sagaledger.codec.ByteWriter;
+import java.util.zip.CRC32C;
+
+/**
+ * Orders cluster maps. A forced recovery can lose a version that some nodes have already stored, and the control shard then commits another
+ * map with that version. The checksum makes every node choose the same one of the two.
+ */
+record MapRevision(long version, long checksum) {
+    static MapRevision of(ClusterMap map) {
+        // Version 0 follows from each node's own configuration, and so does the worker count of any version.
+        if (map.version() == 0) {
+            return new MapRevision(0, 0);
+        }
+        ByteWriter writer = new ByteWriter();
+        ClusterMapCodec.writeMap(map.withWorkerCount(1), writer);
+        CRC32C checksum = new CRC32C();
+        checksum.update(writer.toByteArray());
+        return new MapRevision(map.version(), checksum.getValue());
+    }
+
+    boolean isNewerThan(MapRevision other) {
+        return version == other.version ? checksum > other.checksum : version > other.version;
+    }
+}
