@@ -27,7 +27,7 @@ sealed interface AgentMessage {
             case Gossip(MapRevision revision, List<Integer> heardNodes) -> {
                 writer.writeByte(GOSSIP_CODE);
                 writer.writeVarLong(revision.version());
- writer.writeVarLong(revision.checksum());
+                writer.writeVarLong(revision.checksum());
                 writer.writeList(heardNodes, (node, target) -> target.writeVarLong(node));
             }
             case NewerMap(ClusterMap map) -> {
@@ -52,7 +52,10 @@ sealed interface AgentMessage {
         ByteReader reader = new ByteReader(frame);
         int code = reader.readByte();
         return switch (code) {
-            case GOSSIP_CODE -> new Gossip(new MapRevision(reader.readVarLong(), reader.readVarLong()), reader.readList(ByteReader::readVarInt));
+            case GOSSIP_CODE ->
+                new Gossip(
+                        new MapRevision(reader.readVarLong(), reader.readVarLong()),
+                        reader.readList(ByteReader::readVarInt));
             case MAP_CODE -> new NewerMap(ClusterMapCodec.readMap(reader));
             case FOOTPRINT_QUERY_CODE -> new FootprintQuery(reader.readVarInt());
             case FOOTPRINT_REPLY_CODE ->

@@ -52,7 +52,7 @@ public final class PlacementAgent {
     private CompletableFuture<?> footprintReply = CompletableFuture.completedFuture(null);
     private volatile ClusterMap map;
     private MapRevision revision;
- private long settingsVersion;
+    private long settingsVersion;
     private int gossipIndex;
 
     public PlacementAgent(
@@ -64,7 +64,7 @@ public final class PlacementAgent {
         file = new ClusterMapFile(fileSystem);
         map = Objects.requireNonNullElse(file.readMap(), config.initialMap()).withWorkerCount(workerCount);
         revision = MapRevision.of(map);
- replicas = new ReplicaSet(node, storage, environment, this::getMap);
+        replicas = new ReplicaSet(node, storage, environment, this::getMap);
         control = new ControlClient(config.clusterId(), environment, this::getMap);
         moves = new MoveDriver(node, control);
         failures = new FailureDetector(node);
@@ -149,8 +149,7 @@ public final class PlacementAgent {
 
     private void sendGossip(int peer) {
         environment.sendFrame(
-                peer,
-                new AgentMessage.Gossip(revision, failures.listHeardNodes(NodeIds.getSite(peer))).encodeFrame());
+                peer, new AgentMessage.Gossip(revision, failures.listHeardNodes(NodeIds.getSite(peer))).encodeFrame());
     }
 
     private void sendFootprint(int peer, int shard) {
@@ -168,7 +167,7 @@ public final class PlacementAgent {
             // Stored first: a restart with the previous map would discard the replicas that this one adds.
             file.writeMap(candidate);
             map = candidate.withWorkerCount(workerCount);
- revision = MapRevision.of(map);
+            revision = MapRevision.of(map);
             LOG.info(
                     "Applying cluster map version={}: moving shards={} drained={}",
                     candidate.version(),

@@ -1,18 +1,17 @@
 package io.sagaledger.placement;
 
-import java.util.Map;
-import io.sagaledger.model.Settings;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.model.Settings;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.storage.file.LocalFileSystem;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -49,7 +48,8 @@ class ClusterMapTest {
         ClusterMap selected = selectNewestMap(MOVING.withWorkerCount(7), other);
 
         assertThat(selectNewestMap(other, MOVING).moves()).isEqualTo(selected.moves());
-        assertThat(selectNewestMap(selected, applyChange(other, _ -> {})).version()).isEqualTo(2);
+        assertThat(selectNewestMap(selected, applyChange(other, _ -> {})).version())
+                .isEqualTo(2);
     }
 
     private static ClusterMap selectNewestMap(ClusterMap current, ClusterMap stored) {
