@@ -60,8 +60,10 @@ final class RereplicationDriver {
     /** Asks the other sites for the size of one shard that needs a new node. A reply continues in {@link #onFootprint}. */
     void onTick(ClusterMap map) {
         PlacementException.rethrowUnexpected(attempt, "re-replication");
+        List<Integer> emptierNodes = listEmptierNodes(map);
         boolean emptierNodesIdle = !listLostShards(map).isEmpty()
-                && listEmptierNodes(map).stream().noneMatch(peer -> isReceiving(map, peer));
+                && !emptierNodes.isEmpty()
+                && emptierNodes.stream().noneMatch(peer -> isReceiving(map, peer));
         yieldedTicks = emptierNodesIdle ? yieldedTicks + 1 : 0;
         if (++tickCount % TICKS_PER_ATTEMPT != 0 || !attempt.isDone()) {
             return;
