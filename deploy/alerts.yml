@@ -72,6 +72,24 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A node is down or cut off from a peer"
+      - alert: SagaledgerNodeDegraded
+        expr: sagaledger_degraded == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is slow, loses packets or stalls, and leads no shard"
+      - alert: SagaledgerLinkFull
+        expr: avg_over_time(sagaledger_peer_backlog_seconds[1m]) > 0.05
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A link from {{ $labels.instance }} to another site lacks bandwidth"
+      - alert: SagaledgerUdpBlocked
+        expr: sagaledger_peer_udp_blocked_links > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "UDP from {{ $labels.instance }} to a peer port is blocked, so packet loss lowers the throughput"
       - alert: SagaledgerNodeNotReady
         expr: sagaledger_caught_up == 0
         for: 2m

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The failure detector, cached summaries and outgoing messages for one peer node, shared by all groups. */
@@ -11,7 +12,15 @@ final class ConsensusLink {
     /** 12 MB/s above the rate of new entries, so a follower gains on the log at any load. Four such links keep its workers busy. */
     private static final long CATCH_UP_BYTES_PER_TICK = 120_000;
 
+    /** Catching up pauses at this backlog, so that it uses only the capacity that other frames leave. */
+    private static final long MAX_CATCH_UP_BACKLOG_NANOS = 100 * Timeouts.MILLISECOND_NANOS;
+
+    /** Exceeds the time until the peer reports the backlog that a frame causes. */
+    private static final long BACKLOG_REPORT_NANOS = 1_000 * Timeouts.MILLISECOND_NANOS;
+
     private final NodeTime time;
+    private final LinkMonitor monitor;
+    private final FramePacer pacer = new FramePacer();
     private final List<Envelope> outbox = new ArrayList<>();
     private final Map<Integer, ReplicaSummary> summaries = new HashMap<>();
 
@@ -21,15 +30,35 @@ final class ConsensusLink {
 
     private long cachedSummaryVersion;
     private long receiveNanos;
+    private long dataReceiveNanos;
     private long sendNanos;
+    private long dataSendNanos;
+    private long heartbeatSendNanos;
+    private long catchUpNanos;
     private long catchUpBudgetBytes = CATCH_UP_BYTES_PER_TICK;
 
     ConsensusLink(NodeTime time) {
         this.time = time;
+        monitor = new LinkMonitor(time);
+    }
+
+    /**
+     * Records that {@code frame} arrived, and returns whether it is the latest evidence that the peer works. A heartbeat is none
+     * on a link that delivers nothing else.
+     */
+    boolean recordArrival(Frame frame) {
+        Heartbeat heartbeat = frame.heartbeat();
+        if (heartbeat == null) {
+            dataReceiveNanos = time.getNanos();
+            monitor.recordDataFrame(frame.id());
+        } else {
+            monitor.recordHeartbeat(frame.id(), heartbeat);
+        }
+        return isNewest(frame) && !time.hasElapsed(dataReceiveNanos, Timeouts.DATA_SILENCE_NANOS);
     }
 
     /** Frames of different processes have no order. A delayed one is corrected by the next from the live process. */
-    boolean isNewest(Frame frame) {
+    private boolean isNewest(Frame frame) {
         return frame.id().bootNonce() != newestFrameId.bootNonce()
                 || frame.id().sendNanos() > newestFrameId.sendNanos();
     }
@@ -41,6 +70,9 @@ final class ConsensusLink {
         newestFrameId = frame.id();
         echo = frame.echo().bootNonce() == localBootNonce ? frame.echo() : FrameId.NONE;
         receiveNanos = time.getNanos();
+        if (isConnected()) {
+            monitor.recordRoundTrip(Math.max(0, receiveNanos - echo.sendNanos() - frame.echoDelayNanos()));
+        }
         if (changed) {
             replaceSummaries(frame.summaries());
         }
@@ -60,6 +92,10 @@ final class ConsensusLink {
     @Nullable
     ReplicaSummary getSummary(int group) {
         return summaries.get(group);
+    }
+
+    LinkMonitor getMonitor() {
+        return monitor;
     }
 
     long getBootNonce() {
@@ -94,31 +130,68 @@ final class ConsensusLink {
         }
     }
 
+    /** Returns the queued messages, without the acknowledgements that a later one of the same group supersedes. */
     List<Envelope> getOutbox() {
+        if (pacer.getIntervalNanos() > 0) {
+            Map<Integer, Envelope> lastAcks = new HashMap<>();
+            Predicate<Envelope> isAck = envelope -> envelope.message() instanceof Message.Ack;
+            outbox.stream().filter(isAck).forEach(envelope -> lastAcks.put(envelope.group(), envelope));
+            outbox.removeIf(isAck.and(envelope -> !envelope.equals(lastAcks.get(envelope.group()))));
+        }
         return outbox;
     }
 
     boolean isFrameDue() {
-        return !outbox.isEmpty() || time.hasElapsed(sendNanos, Timeouts.HEARTBEAT_NANOS);
+        return time.getNanos() >= getFrameDueNanos();
+    }
+
+    long getFrameDueNanos() {
+        if (outbox.isEmpty()) {
+            return dataSendNanos + Timeouts.DATA_KEEPALIVE_NANOS;
+        }
+        return dataSendNanos + pacer.getIntervalNanos();
+    }
+
+    /** Returns the backlog that new entries cause on the link to a peer that is fit to keep up with them, and otherwise 0. */
+    long getOverloadNanos() {
+        return isConnected() && !monitor.isPeerDegraded() && time.hasElapsed(catchUpNanos, BACKLOG_REPORT_NANOS)
+                ? monitor.getOutboundBacklogNanos()
+                : 0;
+    }
+
+    boolean isHeartbeatDue() {
+        return time.hasElapsed(heartbeatSendNanos, Timeouts.HEARTBEAT_NANOS);
     }
 
     Frame createFrame(
             long bootNonce,
             long summaryVersion,
+            @Nullable Heartbeat heartbeat,
             @Nullable List<ReplicaSummary> localSummaries,
             List<Envelope> envelopes) {
         sendNanos = Math.max(sendNanos + 1, time.getNanos());
+        if (heartbeat == null) {
+            dataSendNanos = time.getNanos();
+        } else {
+            heartbeatSendNanos = time.getNanos();
+        }
         return new Frame(
                 new FrameId(bootNonce, sendNanos, summaryVersion),
                 new FrameId(newestFrameId.bootNonce(), newestFrameId.sendNanos(), cachedSummaryVersion),
                 time.getNanos() - receiveNanos,
                 time.getWallMillis(),
+                heartbeat,
                 localSummaries,
                 envelopes);
     }
 
-    void refillCatchUpBudget() {
+    void onTick() {
+        pacer.onTick(monitor.getOutboundBacklogNanos());
         catchUpBudgetBytes = Math.min(catchUpBudgetBytes + CATCH_UP_BYTES_PER_TICK, CATCH_UP_BYTES_PER_TICK);
+        // The backlog that catching up has caused remains its own until it has drained.
+        if (isBacklogged() && !time.hasElapsed(catchUpNanos, BACKLOG_REPORT_NANOS)) {
+            catchUpNanos = time.getNanos();
+        }
     }
 
     /** Extends the budget until the next refill. */
@@ -127,10 +200,15 @@ final class ConsensusLink {
     }
 
     long getCatchUpBudgetBytes() {
-        return catchUpBudgetBytes;
+        return isBacklogged() ? 0 : catchUpBudgetBytes;
+    }
+
+    private boolean isBacklogged() {
+        return monitor.getOutboundBacklogNanos() > MAX_CATCH_UP_BACKLOG_NANOS;
     }
 
     void consumeCatchUpBudget(long byteCount) {
         catchUpBudgetBytes -= byteCount;
+        catchUpNanos = time.getNanos();
     }
 }

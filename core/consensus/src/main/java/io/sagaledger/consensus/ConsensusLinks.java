@@ -11,20 +11,23 @@ import org.jspecify.annotations.Nullable;
 /** The links to all nodes that share a group with this one. Batches their messages into frames. */
 final class ConsensusLinks {
     /** A frame ends with the message that takes its entry payloads past this size. */
-    private static final long FRAME_PAYLOAD_BYTES = 2 << 20;
+    private static final long FRAME_PAYLOAD_BYTES = 256 << 10;
 
     private final ConsensusConfig config;
     private final NodeTime time;
-    private final FrameSender sender;
+    private final ConsensusPorts ports;
+    private final DegradationDetector degradation;
     private final Map<Integer, ConsensusLink> links = new TreeMap<>();
     private final ByteWriter buffer = new ByteWriter();
     private long summaryVersion = 1;
     private long sentSummaryVersion;
+    private long overloadNanos;
 
-    ConsensusLinks(ConsensusConfig config, NodeTime time, FrameSender sender) {
+    ConsensusLinks(ConsensusConfig config, NodeTime time, ConsensusPorts ports) {
         this.config = config;
         this.time = time;
-        this.sender = sender;
+        this.ports = ports;
+        degradation = new DegradationDetector(time);
     }
 
     /** Returns the link to {@code node}. The link to the local node is never connected and sends nothing. */
@@ -49,34 +52,71 @@ final class ConsensusLinks {
         summaryVersion++;
     }
 
-    void refillCatchUpBudgets() {
-        links.values().forEach(ConsensusLink::refillCatchUpBudget);
+    boolean isNodeDegraded() {
+        return degradation.isDegraded();
     }
 
-    void sendFrames(Collection<RaftReplica> replicas) {
+    long getOverloadNanos() {
+        return overloadNanos;
+    }
+
+    void onTick() {
+        degradation.onTick(links.values());
+        overloadNanos = degradation.isDegraded()
+                ? 0
+                : links.values().stream()
+                        .mapToLong(ConsensusLink::getOverloadNanos)
+                        .max()
+                        .orElse(0);
+        links.values().forEach(ConsensusLink::onTick);
+    }
+
+    /** Returns the time at which the next frame, other than a heartbeat, is due. */
+    long sendFrames(Collection<RaftReplica> replicas) {
+        long dueNanos = Long.MAX_VALUE;
         for (Map.Entry<Integer, ConsensusLink> entry : links.entrySet()) {
             if (entry.getValue().isFrameDue() || sentSummaryVersion != summaryVersion) {
                 drainOutbox(entry.getKey(), entry.getValue(), replicas);
             }
+            if (entry.getValue().isHeartbeatDue()) {
+                sendHeartbeat(entry.getKey(), entry.getValue(), replicas);
+            }
+            dueNanos = Math.min(dueNanos, entry.getValue().getFrameDueNanos());
         }
         sentSummaryVersion = summaryVersion;
+        return dueNanos;
+    }
+
+    private void sendHeartbeat(int node, ConsensusLink link, Collection<RaftReplica> replicas) {
+        Heartbeat heartbeat = link.getMonitor().createHeartbeat(degradation.getQuality(), degradation.isDegraded());
+        Frame frame = link.createFrame(
+                config.bootNonce(),
+                summaryVersion,
+                heartbeat,
+                collectUnconfirmedSummaries(node, link, replicas),
+                List.of());
+        ports.heartbeatSender().sendFrame(node, frame.encode(buffer));
     }
 
     private void drainOutbox(int node, ConsensusLink link, Collection<RaftReplica> replicas) {
-        List<ReplicaSummary> summaries =
-                link.hasConfirmedSummaries(summaryVersion) ? null : collectSummaries(node, replicas);
+        List<ReplicaSummary> summaries = collectUnconfirmedSummaries(node, link, replicas);
         List<Envelope> outbox = link.getOutbox();
         int start = 0;
         do {
             int end = findFrameEnd(outbox, start);
-            Frame frame = link.createFrame(config.bootNonce(), summaryVersion, summaries, outbox.subList(start, end));
-            sender.sendFrame(node, frame.encode(buffer));
+            Frame frame =
+                    link.createFrame(config.bootNonce(), summaryVersion, null, summaries, outbox.subList(start, end));
+            ports.sender().sendFrame(node, frame.encode(buffer));
             start = end;
         } while (start < outbox.size());
         outbox.clear();
     }
 
-    private static List<ReplicaSummary> collectSummaries(int node, Collection<RaftReplica> replicas) {
+    private @Nullable List<ReplicaSummary> collectUnconfirmedSummaries(
+            int node, ConsensusLink link, Collection<RaftReplica> replicas) {
+        if (link.hasConfirmedSummaries(summaryVersion)) {
+            return null;
+        }
         List<ReplicaSummary> summaries = new ArrayList<>();
         for (RaftReplica replica : replicas) {
             if (replica.hasPeer(node)) {

@@ -85,7 +85,7 @@ public final class ConsensusNode implements ConsensusCommands {
             return;
         }
         node.time.readClock();
-        if (link.isNewest(decoded)) {
+        if (link.recordArrival(decoded)) {
             observePeer(sourceNode, link, decoded);
         }
         for (Envelope envelope : decoded.envelopes()) {
@@ -127,8 +127,8 @@ public final class ConsensusNode implements ConsensusCommands {
             releaseWalPrefix();
         }
         node.wal.requestSync();
-        node.links.sendFrames(replicas.values());
-        long deadlineNanos = tickNanos + TICK_INTERVAL_NANOS;
+        long frameDueNanos = node.links.sendFrames(replicas.values());
+        long deadlineNanos = Math.min(tickNanos + TICK_INTERVAL_NANOS, frameDueNanos);
         if (readRequested) {
             deadlineNanos = Math.min(deadlineNanos, readRoundNanos + READ_ROUND_INTERVAL_NANOS);
         }
@@ -138,7 +138,7 @@ public final class ConsensusNode implements ConsensusCommands {
     private void runTimers() {
         tickNanos = node.time.getNanos();
         node.clusterClock.onTick();
-        node.links.refillCatchUpBudgets();
+        node.links.onTick();
         replicas.values().forEach(RaftReplica::onTick);
         balancer.onTick(replicas.values());
         if (node.time.hasElapsed(commitRecordNanos, COMMIT_RECORD_INTERVAL_NANOS)) {
@@ -283,6 +283,19 @@ public final class ConsensusNode implements ConsensusCommands {
 
     public ClockStatus getClockStatus() {
         return node.clusterClock.getStatus();
+    }
+
+    /** Returns whether this node gives its groups away, because its network is slow or lossy or it stalled recently. */
+    public boolean isDegraded() {
+        return node.links.isNodeDegraded();
+    }
+
+    /**
+     * Returns how long new entries wait for this node's fullest link. A peer that is degraded or catching up does not count, so a
+     * lasting backlog means that the cluster admits more than its links carry.
+     */
+    public long getLinkBacklogNanos() {
+        return node.links.getOverloadNanos();
     }
 
     public List<GroupMetrics> getMetrics() {

@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Everything that one node sends to another in one flush. Without summaries and envelopes it is a heartbeat.
+ * Everything that one node sends to another in one flush, or a heartbeat, which has no envelopes and may overtake other frames.
  *
  * @param id identifies this frame
  * @param echo the id of the newest frame received from the destination, with the summary version that is cached
@@ -19,9 +19,10 @@ record Frame(
         FrameId echo,
         long echoDelayNanos,
         long wallMillis,
+        @Nullable Heartbeat heartbeat,
         @Nullable List<ReplicaSummary> summaries,
         List<Envelope> envelopes) {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
 
     static Frame decode(byte[] bytes) {
         var reader = new ByteReader(bytes);
@@ -34,6 +35,7 @@ record Frame(
                 FrameId.readFrom(reader),
                 Fields.readCounter(reader),
                 reader.readVarLong(),
+                reader.readNullable(Heartbeat::readFrom),
                 reader.readBoolean() ? reader.readList(ReplicaSummary::readFrom) : null,
                 reader.readList(Envelope::readFrom));
         if (reader.hasRemaining()) {
@@ -50,6 +52,7 @@ record Frame(
         echo.writeTo(buffer);
         buffer.writeVarLong(echoDelayNanos);
         buffer.writeVarLong(wallMillis);
+        buffer.writeNullable(heartbeat, Heartbeat::writeTo);
         buffer.writeBoolean(summaries != null);
         if (summaries != null) {
             buffer.writeList(summaries, ReplicaSummary::writeTo);

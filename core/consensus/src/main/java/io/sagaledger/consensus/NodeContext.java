@@ -22,7 +22,7 @@ final class NodeContext {
         listener = ports.listener();
         time = new NodeTime(ports.clock());
         wal = new WalAppender(ports.wal(), time);
-        links = new ConsensusLinks(config, time, ports.sender());
+        links = new ConsensusLinks(config, time, ports);
         clusterClock = new ClusterClock(site, time, listener);
         random = new SplittableRandom(config.bootNonce());
     }
@@ -36,6 +36,6 @@ final class NodeContext {
     }
 
     boolean isDrained(int node) {
-        return drainedNodes.contains(node) || (stopping && node == config.nodeId());
+        return drainedNodes.contains(node) || (node == config.nodeId() && (stopping || links.isNodeDegraded()));
     }
 }

@@ -46,7 +46,7 @@ class FailoverTest {
         cluster.isolateNodes(site);
         long takeoverMillis = awaitOwnersOtherThan(cluster, site);
 
-        assertThat(takeoverMillis).isLessThan(1_200);
+        assertThat(takeoverMillis).isLessThan(1_000);
         for (int id = 0; id < SITE_COUNT; id++) {
             assertThat(cluster.countOwnedGroups(id)).isEqualTo(id == site ? 0 : 5);
         }

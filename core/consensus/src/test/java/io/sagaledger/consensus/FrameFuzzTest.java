@@ -44,7 +44,14 @@ class FrameFuzzTest {
         List<Envelope> envelopes = messages.stream()
                 .map(message -> new Envelope(0, 20_000, 2, incarnations, message))
                 .toList();
-        return new Frame(new FrameId(1, 2, 3), new FrameId(4, 5, 6), 7, 8, List.of(summary), envelopes)
+        return new Frame(
+                        new FrameId(1, 2, 3),
+                        new FrameId(4, 5, 6),
+                        7,
+                        8,
+                        new Heartbeat(9, 10, 11, new NetworkQuality(12, 13), true),
+                        List.of(summary),
+                        envelopes)
                 .encode(new ByteWriter());
     }
 

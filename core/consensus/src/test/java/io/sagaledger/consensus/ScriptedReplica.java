@@ -37,7 +37,7 @@ final class ScriptedReplica implements ConsensusListener, ConsensusClock {
         disk = disk.copyAfterCrash(0);
         consensus = new ConsensusNode(
                 ConsensusConfig.createDefault(LOCAL_SITE, ++sequence),
-                new ConsensusPorts(this, this::recordFrame, disk, this));
+                new ConsensusPorts(this, this::recordFrame, this::recordFrame, disk, this));
         disk.records.forEach(consensus::replayWalRecord);
         consensus.startGroups(diskState, List.of(new GroupSpec(0, new int[] {0, 1, 2, 3, 4}, LogPosition.INITIAL)));
         syncWal();
@@ -81,6 +81,7 @@ final class ScriptedReplica implements ConsensusListener, ConsensusClock {
                 frameIds[site],
                 0,
                 getWallMillis(),
+                null,
                 List.of(summary),
                 List.of(new Envelope(0, 0, term, peerIncarnations, message)));
         consensus.onFrame(site, frame.encode(new ByteWriter()));

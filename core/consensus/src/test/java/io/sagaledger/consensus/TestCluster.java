@@ -35,6 +35,15 @@ final class TestCluster {
     /** The probability of each of loss, delay and delayed duplication of a frame. */
     double frameFaultProbability;
 
+    /** 0 for no limit. */
+    double dataBytesPerMillisecond;
+    /** Of this node's frames, only heartbeats arrive. */
+    int heartbeatOnlyNode = NodeIds.NONE;
+
+    final int[] extraSendDelayMillis = new int[NODE_COUNT];
+    final double[] sendLossProbabilities = new double[NODE_COUNT];
+
+    private final double[][] linkBusyUntilMillis = new double[NODE_COUNT][NODE_COUNT];
     private final Map<Long, List<Runnable>> events = new HashMap<>();
     private boolean[][] blocked = new boolean[NODE_COUNT][NODE_COUNT];
 
@@ -80,6 +89,21 @@ final class TestCluster {
                 .add(event);
     }
 
+    /** Sends a frame that is not a heartbeat. It waits for the earlier ones if the link has a bandwidth limit. */
+    void sendDataFrame(int source, int destination, byte[] frame) {
+        if (source == heartbeatOnlyNode) {
+            return;
+        }
+        if (dataBytesPerMillisecond == 0) {
+            sendFrame(source, destination, frame);
+            return;
+        }
+        double[] busyUntilMillis = linkBusyUntilMillis[source];
+        busyUntilMillis[destination] =
+                Math.max(busyUntilMillis[destination], (double) nowMillis) + frame.length / dataBytesPerMillisecond;
+        scheduleEvent((long) busyUntilMillis[destination] - nowMillis, () -> sendFrame(source, destination, frame));
+    }
+
     void sendFrame(int source, int destination, byte[] frame) {
         sentBytes += frame.length;
         maxFrameBytes = Math.max(maxFrameBytes, frame.length);
@@ -89,7 +113,11 @@ final class TestCluster {
                 receiver.enqueueInput(() -> receiver.consensus.onFrame(source, frame));
             }
         };
-        int delayMillis = ONE_WAY_MILLIS[NodeIds.getSite(source)][NodeIds.getSite(destination)];
+        int delayMillis =
+                ONE_WAY_MILLIS[NodeIds.getSite(source)][NodeIds.getSite(destination)] + extraSendDelayMillis[source];
+        if (sendLossProbabilities[source] > 0 && random.nextDouble() < sendLossProbabilities[source]) {
+            return;
+        }
         if (!drawFrameFault()) {
             scheduleEvent(delayMillis + (drawFrameFault() ? random.nextLong(100) : 0), delivery);
         }

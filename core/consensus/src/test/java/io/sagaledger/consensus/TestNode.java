@@ -45,7 +45,11 @@ final class TestNode implements ConsensusListener, ConsensusClock {
         consensus = new ConsensusNode(
                 cluster.createConfig(id),
                 new ConsensusPorts(
-                        this, (destination, frame) -> cluster.sendFrame(id, destination, frame), disk, this));
+                        this,
+                        (destination, frame) -> cluster.sendDataFrame(id, destination, frame),
+                        (destination, frame) -> cluster.sendFrame(id, destination, frame),
+                        disk,
+                        this));
         consensus.setFenceHandler(fenced -> enqueueInput(() -> rebuildReplica(fenced)));
         disk.records.forEach(consensus::replayWalRecord);
         List<GroupSpec> groups = new ArrayList<>();

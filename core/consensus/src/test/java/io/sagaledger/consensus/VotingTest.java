@@ -75,7 +75,7 @@ class VotingTest {
             replica.restartProcess(DiskState.INTACT);
         }
 
-        replica.advanceTime(690);
+        replica.advanceTime(490);
         assertThat(requestVote(2, 2)).isFalse();
         replica.advanceTime(10);
         assertThat(requestVote(2, 2)).isTrue();

@@ -10,6 +10,7 @@ import io.sagaledger.consensus.DiskState;
 import io.sagaledger.consensus.FrameSender;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.engine.runtime.PaymentProtocol;
+import io.sagaledger.gateway.BuildVersion;
 import io.sagaledger.gateway.Gateway;
 import io.sagaledger.gateway.GatewayConfig;
 import io.sagaledger.gateway.HistoryOrigin;
@@ -64,6 +65,7 @@ import io.sagaledger.transport.TransportConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -208,6 +210,8 @@ public final class Node implements AutoCloseable {
                 config.cluster().id(),
                 config.cluster().computeFingerprint(),
                 config.self().node(),
+                () -> BuildVersion.getVersion().getBytes(StandardCharsets.UTF_8),
+                peer -> NodeIds.getSite(peer) != NodeIds.getSite(config.self().node()),
                 NodeIds::format,
                 config::findPeerProxy,
                 config.tls() == null ? null : config.tls().loadPeerTls(),
@@ -242,6 +246,7 @@ public final class Node implements AutoCloseable {
                 new ConsensusPorts(
                         new SystemClock(),
                         createSender(Lane.CONSENSUS),
+                        createSender(Lane.HEARTBEAT),
                         storage.getWal(),
                         new QueuedConsensusListener(topology, threads.workers)));
         DiskState diskState = storage.replayWal(consensus::replayWalRecord);
@@ -265,7 +270,11 @@ public final class Node implements AutoCloseable {
         transport.startListening(
                 new InetSocketAddress(config.self().listenHost(), config.self().peerPort()), frames);
 
-        threads.consensus.startThread(consensus, (state, _) -> state.flushOutput());
+        threads.consensus.startThread(consensus, (state, _) -> {
+            admission.recordLinkDelay(state.getLinkBacklogNanos(), System.nanoTime());
+            metrics.recordLinkHealth(state.isDegraded(), state.getLinkBacklogNanos());
+            return state.flushOutput();
+        });
 
         placement.startThread(agent);
         threads.scheduleTask(STORAGE_TICK_INTERVAL, storage::onTick);

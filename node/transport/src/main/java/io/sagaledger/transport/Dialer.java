@@ -12,10 +12,8 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.proxy.HttpProxyHandler;
-import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.resolver.NoopAddressResolverGroup;
 import java.net.InetSocketAddress;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +28,17 @@ final class Dialer {
 
     private final TransportConfig config;
     private final EventLoop eventLoop;
+    private final DatagramEndpoint endpoint;
     private final IntFunction<InetSocketAddress> peerAddresses;
 
-    Dialer(TransportConfig config, EventLoop eventLoop, IntFunction<InetSocketAddress> peerAddresses) {
+    Dialer(
+            TransportConfig config,
+            EventLoop eventLoop,
+            DatagramEndpoint endpoint,
+            IntFunction<InetSocketAddress> peerAddresses) {
         this.config = config;
         this.eventLoop = eventLoop;
+        this.endpoint = endpoint;
         this.peerAddresses = peerAddresses;
     }
 
@@ -42,8 +46,26 @@ final class Dialer {
         return config.getNodeName(node);
     }
 
-    /** Connects and sends the handshake. {@code handler} receives the acceptor's frames. */
-    ChannelFuture dialPeer(int node, Lane lane, ChannelHandler handler) {
+    Handshake createHandshake(int node) {
+        return Handshake.createRandom(config, node);
+    }
+
+    /** Starts the session on a connection whose {@code handshake} was accepted. */
+    OutboundSession createSession(Channel channel, Handshake handshake, ConnectionType type) {
+        int node = handshake.destinationNode();
+        boolean wideArea =
+                type != ConnectionType.HEARTBEAT && config.wideAreaPeers().test(node);
+        return new OutboundSession(
+                channel,
+                endpoint,
+                handshake,
+                wideArea,
+                config.proxyAddresses().apply(node).isPresent());
+    }
+
+    /** Connects and sends {@code handshake}. {@code handler} receives the acceptor's records. */
+    ChannelFuture dialPeer(Handshake handshake, ChannelHandler handler) {
+        int node = handshake.destinationNode();
         InetSocketAddress proxyAddress = config.proxyAddresses().apply(node).orElse(null);
         ChannelFuture connected = new Bootstrap()
                 .group(eventLoop)
@@ -59,11 +81,10 @@ final class Dialer {
                     }
                 })
                 .connect(peerAddresses.apply(node));
-        Handshake handshake = new Handshake(config.clusterId(), config.sharedSettings(), config.node(), node, lane);
         return connected.addListener(_ -> {
             Channel channel = connected.channel();
             if (connected.isSuccess()) {
-                channel.writeAndFlush(Frame.createControl(handshake.encode()).encode(channel.alloc()));
+                channel.writeAndFlush(StreamRecord.encode(StreamRecord.HANDSHAKE, handshake.encode(), channel.alloc()));
             }
         });
     }
@@ -80,9 +101,6 @@ final class Dialer {
         if (config.tls() != null) {
             pipeline.addLast(config.tls().createDialerHandler(channel.alloc(), getNodeName(node)));
         }
-        pipeline.addLast(
-                new ReadTimeoutHandler(config.silenceTimeoutMillis(), TimeUnit.MILLISECONDS),
-                new FrameDecoder(),
-                handler);
+        pipeline.addLast(new SilenceDetector(config.silenceTimeoutMillis()), new StreamRecordDecoder(), handler);
     }
 }

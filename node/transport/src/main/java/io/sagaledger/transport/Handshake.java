@@ -3,25 +3,53 @@ package io.sagaledger.transport;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
+import java.security.SecureRandom;
 import org.jspecify.annotations.Nullable;
 
-/** The dialer's first frame. The acceptor answers with a keepalive, or with the text of its refusal. */
-record Handshake(String clusterId, String sharedSettings, int sourceNode, int destinationNode, Lane lane) {
-    static final int PROTOCOL_VERSION = 1;
+/**
+ * The dialer's first record, which opens a session.
+ *
+ * @param sessionId identifies the session in its datagrams
+ * @param datagramKey encrypts and authenticates those datagrams; random for each session, and as secret as the connection
+ */
+@SuppressWarnings("ArrayRecordComponent") // Handshakes are never compared.
+record Handshake(
+        String clusterId,
+        String sharedSettings,
+        int sourceNode,
+        int destinationNode,
+        int sessionId,
+        byte[] datagramKey) {
+    static final int PROTOCOL_VERSION = 2;
 
-    static Handshake decode(byte[] payload) {
-        ByteReader reader = new ByteReader(payload);
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    static Handshake createRandom(TransportConfig config, int destinationNode) {
+        byte[] key = new byte[DatagramCipher.KEY_BYTES];
+        RANDOM.nextBytes(key);
+        return new Handshake(
+                config.clusterId(), config.sharedSettings(), config.node(), destinationNode, RANDOM.nextInt(), key);
+    }
+
+    static Handshake readFrom(ByteReader reader) {
         int version = reader.readInt();
         if (version != PROTOCOL_VERSION) {
             throw new MalformedDataException(
-                    "peer protocol version=%d, expected %d".formatted(version, PROTOCOL_VERSION));
+                    "the dialer has peer protocol version=%d and the acceptor has version=%d; stop all nodes and start them with one release"
+                            .formatted(version, PROTOCOL_VERSION));
         }
-        return new Handshake(
+        var handshake = new Handshake(
                 reader.readString(),
                 reader.readString(),
                 reader.readVarInt(),
                 reader.readVarInt(),
-                Lane.values()[reader.readByte()]);
+                reader.readInt(),
+                reader.readBytes());
+        if (handshake.datagramKey.length != DatagramCipher.KEY_BYTES) {
+            throw new MalformedDataException("datagramKey has length=%d, expected %d"
+                    .formatted(handshake.datagramKey.length, DatagramCipher.KEY_BYTES));
+        }
+        return handshake;
     }
 
     byte[] encode() {
@@ -31,7 +59,8 @@ record Handshake(String clusterId, String sharedSettings, int sourceNode, int de
         writer.writeString(sharedSettings);
         writer.writeVarLong(sourceNode);
         writer.writeVarLong(destinationNode);
-        writer.writeByte(lane.ordinal());
+        writer.writeInt(sessionId);
+        writer.writeBytes(datagramKey);
         return writer.toByteArray();
     }
 

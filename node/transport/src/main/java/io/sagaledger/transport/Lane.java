@@ -1,12 +1,41 @@
 package io.sagaledger.transport;
 
-/** A class of traffic. Each lane has its own connection to a peer, so a backlog on one never delays another. */
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A class of traffic. A lost packet or a backlog on one lane does not change the order of another. */
 public enum Lane {
-    CONSENSUS,
+    CONSENSUS(0, ConnectionType.INTERACTIVE),
     /** Requests, responses and channel messages, each addressed to a shard worker. */
-    SHARD,
+    SHARD(1, ConnectionType.INTERACTIVE),
     /** Latency histograms for the web console, and load reports. */
-    CONSOLE,
+    CONSOLE(2, ConnectionType.INTERACTIVE),
     /** Snapshots and repairs. */
-    STORAGE
+    STORAGE(3, ConnectionType.BULK),
+    /** Small frames that wait behind no other. They can be lost, reordered or duplicated. */
+    HEARTBEAT(4, ConnectionType.HEARTBEAT);
+
+    private static final List<Lane> LANES_BY_CODE =
+            Stream.of(values()).sorted(Comparator.comparingInt(Lane::getCode)).toList();
+
+    private final int code;
+    private final ConnectionType connectionType;
+
+    Lane(int code, ConnectionType connectionType) {
+        this.code = code;
+        this.connectionType = connectionType;
+    }
+
+    static Lane fromCode(int code) {
+        return LANES_BY_CODE.get(code);
+    }
+
+    int getCode() {
+        return code;
+    }
+
+    ConnectionType getConnectionType() {
+        return connectionType;
+    }
 }

@@ -6,6 +6,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.sagaledger.transport.session.Carrier;
+import io.sagaledger.transport.session.SessionStatus;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.Queue;
@@ -20,8 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends the frames of one lane to one peer, dialing on demand. A frame is written to at most
- * one connection, so it can be lost but never duplicated. All methods except {@link #enqueueFrame} run on the event loop.
+ * Maintains one connection to one peer, dialing on demand. A frame enters at most one session, so it can be lost but never
+ * duplicated. Unless stated, methods run on the event loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, and onClosed handles that.
 final class OutboundLink {
@@ -33,62 +35,62 @@ final class OutboundLink {
 
     private final Dialer dialer;
     private final EventLoop eventLoop;
-    private final Executor writeExecutor;
     private final int node;
-    private final Lane lane;
-    private final Queue<Frame> queue = new MpscUnboundedArrayQueue<>(QUEUE_CHUNK_SIZE);
+    private final ConnectionType type;
+    private final Queue<OutboundFrame> queue = new MpscUnboundedArrayQueue<>(QUEUE_CHUNK_SIZE);
     private final AtomicLong queuedBytes = new AtomicLong();
-    private final AtomicBoolean drainScheduled = new AtomicBoolean();
-
-    private volatile State state = State.DISCONNECTED;
+    private final DrainTask immediateDrain;
+    private final DrainTask shardDrain;
+    private volatile long sessionQueuedBytes;
+    private volatile byte @Nullable [] peerDescription;
+    private volatile SessionStatus status = SessionStatus.NONE;
     private @Nullable Channel channel;
-    private boolean wroteSinceKeepalive;
+    private @Nullable OutboundSession session;
+    private boolean backingOff;
     private @Nullable String reportedFailure;
 
-    private enum State {
-        DISCONNECTED,
-        CONNECTING,
-        ESTABLISHED,
-        BACKING_OFF
-    }
-
-    OutboundLink(Dialer dialer, EventLoop eventLoop, Executor writeExecutor, int node, Lane lane) {
+    /** {@code shardExecutor} runs the writes that frames of {@link Lane#SHARD} cause. */
+    OutboundLink(Dialer dialer, EventLoop eventLoop, Executor shardExecutor, int node, ConnectionType type) {
         this.dialer = dialer;
         this.eventLoop = eventLoop;
-        this.writeExecutor = writeExecutor;
         this.node = node;
-        this.lane = lane;
+        this.type = type;
+        immediateDrain = new DrainTask(eventLoop);
+        shardDrain = new DrainTask(shardExecutor);
     }
 
-    /** Returns false, dropping {@code frame}, if the queue is full or the transport is closed. */
-    boolean enqueueFrame(Frame frame) {
-        if (queuedBytes.get() >= MAX_QUEUED_BYTES) {
+    /** Returns false, dropping {@code frame}, if the queue is full or the transport is closed. Thread-safe. */
+    boolean enqueueFrame(OutboundFrame frame) {
+        if (queuedBytes.get() + sessionQueuedBytes >= MAX_QUEUED_BYTES) {
             return false;
         }
-        queuedBytes.addAndGet(frame.getEncodedSize());
+        queuedBytes.addAndGet(frame.payload().length);
         queue.add(frame);
-        try {
-            if (!drainScheduled.getAndSet(true)) {
-                writeExecutor.execute(this::drainQueue);
-            }
-            return true;
-        } catch (RejectedExecutionException _) {
-            return false;
-        }
+        return (frame.lane() == Lane.SHARD ? shardDrain : immediateDrain).trySchedule();
     }
 
-    boolean isEstablished() {
-        return state == State.ESTABLISHED;
+    boolean trySendDatagram(OutboundFrame frame) {
+        return session != null && session.trySendDatagram(frame);
     }
 
-    void maintainConnection() {
-        if (state == State.DISCONNECTED && lane == Lane.SHARD && !eventLoop.isShuttingDown()) {
-            // Requests fail over to any node, and must not then wait several round trips for a connection.
-            openConnection();
-        } else if (state == State.ESTABLISHED && !wroteSinceKeepalive && channel != null) {
-            channel.writeAndFlush(Frame.KEEPALIVE.encode(channel.alloc()));
+    /** Returns null unless the connection is established. Thread-safe. */
+    byte @Nullable [] getPeerDescription() {
+        return peerDescription;
+    }
+
+    /** Returns the status at the last {@link #maintainConnection}. Thread-safe. */
+    SessionStatus getStatus() {
+        return status;
+    }
+
+    void maintainConnection(long keepaliveNanos) {
+        if (session != null) {
+            status = session.getStatus();
+            sessionQueuedBytes = session.getQueuedBytes();
+            session.sendKeepalives(keepaliveNanos);
+        } else if (type == ConnectionType.INTERACTIVE) {
+            openConnectionIfClosed();
         }
-        wroteSinceKeepalive = false;
     }
 
     void closeConnection() {
@@ -98,35 +100,30 @@ final class OutboundLink {
     }
 
     private void drainQueue() {
-        drainScheduled.set(false);
-        if (queue.isEmpty() || eventLoop.isShuttingDown()) {
-            return;
-        }
-        if (state == State.DISCONNECTED) {
-            openConnection();
-        } else if (state == State.ESTABLISHED) {
-            writeFrames(Objects.requireNonNull(channel));
+        OutboundSession current = session;
+        if (current != null) {
+            for (int count = queue.size(); count > 0; count--) {
+                current.addFrame(removeFrame());
+            }
+            current.flushOutput();
+            sessionQueuedBytes = current.getQueuedBytes();
+        } else if (!queue.isEmpty()) {
+            openConnectionIfClosed();
         }
     }
 
-    private void writeFrames(Channel target) {
-        while (target.isWritable() && !queue.isEmpty()) {
-            target.write(removeFrame().encode(target.alloc()), target.voidPromise());
-        }
-        wroteSinceKeepalive = true;
-        target.flush();
-    }
-
-    private Frame removeFrame() {
-        Frame frame = queue.remove();
-        queuedBytes.addAndGet(-frame.getEncodedSize());
+    private OutboundFrame removeFrame() {
+        OutboundFrame frame = queue.remove();
+        queuedBytes.addAndGet(-frame.payload().length);
         return frame;
     }
 
-    private void openConnection() {
-        state = State.CONNECTING;
-        Connection connection = new Connection();
-        ChannelFuture connected = dialer.dialPeer(node, lane, connection);
+    private void openConnectionIfClosed() {
+        if (channel != null || backingOff || eventLoop.isShuttingDown()) {
+            return;
+        }
+        var connection = new Connection(dialer.createHandshake(node));
+        ChannelFuture connected = dialer.dialPeer(connection.handshake, connection);
         channel = connected.channel();
         connected.addListener(_ -> {
             if (connected.isSuccess()) {
@@ -139,7 +136,11 @@ final class OutboundLink {
 
     private void onClosed(String reason) {
         channel = null;
-        state = State.BACKING_OFF;
+        session = null;
+        peerDescription = null;
+        status = SessionStatus.NONE;
+        sessionQueuedBytes = 0;
+        backingOff = true;
         // Senders retransmit what they still need; a backlog would only delay that after the outage.
         for (int count = queue.size(); count > 0; count--) {
             removeFrame();
@@ -149,37 +150,75 @@ final class OutboundLink {
         }
         if (!reason.equals(reportedFailure)) {
             reportedFailure = reason;
-            LOG.warn("No {} connection to {}: {}", lane, dialer.getNodeName(node), reason);
+            LOG.warn("No {} connection to {}: {}", type, dialer.getNodeName(node), reason);
         }
         eventLoop.schedule(this::endBackoff, REDIAL_DELAY_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     private void endBackoff() {
-        state = State.DISCONNECTED;
+        backingOff = false;
         drainQueue();
     }
 
-    private void onEstablished() {
-        state = State.ESTABLISHED;
+    private void onAccepted(OutboundSession opened, byte[] description) {
+        session = opened;
+        peerDescription = description;
         if (reportedFailure != null) {
             reportedFailure = null;
-            LOG.info("Established the {} connection to {}", lane, dialer.getNodeName(node));
+            LOG.info("Established the {} connection to {}", type, dialer.getNodeName(node));
         }
         drainQueue();
     }
 
-    /** Reads the acceptor's confirmations on one connection. */
-    private final class Connection extends SimpleChannelInboundHandler<Frame> {
-        private String closeReason = "the connection was closed";
+    /** Has at most one call of {@link #drainQueue} waiting in an executor. */
+    private final class DrainTask implements Runnable {
+        private final Executor executor;
+        private final AtomicBoolean scheduled = new AtomicBoolean();
+
+        DrainTask(Executor executor) {
+            this.executor = executor;
+        }
+
+        boolean trySchedule() {
+            try {
+                if (!scheduled.getAndSet(true)) {
+                    executor.execute(this);
+                }
+                return true;
+            } catch (RejectedExecutionException _) {
+                return false;
+            }
+        }
 
         @Override
-        protected void channelRead0(ChannelHandlerContext context, Frame frame) {
-            if (frame.payload().length > 0) {
-                closeReason =
-                        "refused: " + new String(frame.payload(), StandardCharsets.UTF_8).replaceAll("\\P{Print}", "?");
+        public void run() {
+            scheduled.set(false);
+            drainQueue();
+        }
+    }
+
+    /** Reads the acceptor's records on one connection. */
+    private final class Connection extends SimpleChannelInboundHandler<StreamRecord> {
+        private final Handshake handshake;
+        private String closeReason = "the connection was closed";
+
+        Connection(Handshake handshake) {
+            this.handshake = handshake;
+        }
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, StreamRecord record) {
+            if (!context.channel().isOpen()) {
+                return;
+            }
+            if (session != null) {
+                session.onAcknowledgement(Carrier.STREAM, record.payload());
+            } else if (record.type() == StreamRecord.ACCEPTANCE) {
+                onAccepted(dialer.createSession(context.channel(), handshake, type), record.copyPayload());
+            } else {
+                closeReason = "refused: "
+                        + new String(record.copyPayload(), StandardCharsets.UTF_8).replaceAll("\\P{Print}", "?");
                 context.close();
-            } else if (state == State.CONNECTING) {
-                onEstablished();
             }
         }
 
@@ -187,7 +226,7 @@ final class OutboundLink {
         public void channelWritabilityChanged(ChannelHandlerContext context) {
             if (context.channel().isWritable()) {
                 // This event can fire inside flush, where a nested flush has no effect.
-                eventLoop.execute(OutboundLink.this::drainQueue);
+                immediateDrain.trySchedule();
             }
         }
 

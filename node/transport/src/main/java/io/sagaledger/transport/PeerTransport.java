@@ -8,24 +8,25 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.FixedRecvByteBufAllocator;
-import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.sagaledger.transport.session.SessionLimits;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
 
 /**
- * Exchanges frames with the other nodes of a cluster, on one event loop thread. A frame arrives intact and at most once. It is
- * lost if its connection fails or its send queue is full, and can be reordered across a reconnection. Thread-safe.
+ * Exchanges frames with the other nodes of a cluster, on one event loop thread. A frame arrives intact and, except on
+ * {@link Lane#HEARTBEAT}, at most once and in the order of its lane. It is lost if its connection fails or its send queue is full,
+ * and can be reordered across a reconnection. Thread-safe.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The keepalive task ends with the event loop.
 public final class PeerTransport implements AutoCloseable {
+    private static final long MAINTENANCE_INTERVAL_MILLIS = 100;
     private static final int RECEIVE_BUFFER_BYTES = 256 << 10;
     /** Limits how long one busy connection delays the others. */
     private static final int MAX_READS_PER_POLL = 4;
@@ -34,9 +35,8 @@ public final class PeerTransport implements AutoCloseable {
     private final EventLoopGroup group;
     private final EventLoop eventLoop;
     private final Map<Integer, InetSocketAddress> addresses = new ConcurrentHashMap<>();
-    /** Each peer's links, indexed by the ordinal of their lane. */
-    private final Map<Integer, List<OutboundLink>> links = new ConcurrentHashMap<>();
-
+    private final Map<Integer, PeerConnections> peers = new ConcurrentHashMap<>();
+    private final DatagramEndpoint endpoint = new DatagramEndpoint();
     private final Dialer dialer;
     /** Only the shard lane carries traffic to a number of peers that grows with the cluster. */
     private final WritePacer shardPacer;
@@ -45,21 +45,33 @@ public final class PeerTransport implements AutoCloseable {
     private final LongAdder sentBytes = new LongAdder();
     private final LongAdder droppedFrameCount = new LongAdder();
 
-    /** Counts the frames that entered a send queue, and those dropped because it was full or the peer unknown. */
-    public record Metrics(long sentFrameCount, long sentBytes, long droppedFrameCount) {}
+    /**
+     * @param sentFrameCount the frames that entered a send queue
+     * @param droppedFrameCount the frames that did not, because it was full or the peer unknown
+     * @param lossyPeerCount the peers to which data travels as datagrams, because packets were lost recently
+     * @param datagramBlockedPeerCount the connected peers in other sites that no datagram reaches
+     */
+    public record Metrics(
+            long sentFrameCount,
+            long sentBytes,
+            long droppedFrameCount,
+            long lossyPeerCount,
+            long datagramBlockedPeerCount) {}
 
     public PeerTransport(TransportConfig config, LongSupplier pollIntervalNanos) {
         this.config = config;
         group = EventLoops.createGroup("peer-io", 1, pollIntervalNanos);
         eventLoop = group.next();
-        dialer = new Dialer(config, eventLoop, node -> Objects.requireNonNull(addresses.get(node)));
+        dialer = new Dialer(config, eventLoop, endpoint, node -> Objects.requireNonNull(addresses.get(node)));
         shardPacer = new WritePacer(eventLoop, config.shardWriteIntervalNanos());
-        long intervalMillis = config.getKeepaliveIntervalMillis();
         eventLoop.scheduleWithFixedDelay(
-                this::maintainConnections, intervalMillis, intervalMillis, TimeUnit.MILLISECONDS);
+                () -> peers.values().forEach(PeerConnections::maintainConnections),
+                MAINTENANCE_INTERVAL_MILLIS,
+                MAINTENANCE_INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
     }
 
-    /** Starts accepting connections and returns the bound address. */
+    /** Starts accepting connections, and datagrams on the same port, and returns the bound address. */
     public InetSocketAddress startListening(InetSocketAddress address, FrameReceiver receiver) throws IOException {
         ChannelFuture bound = new ServerBootstrap()
                 .group(group)
@@ -74,12 +86,20 @@ public final class PeerTransport implements AutoCloseable {
                         addInboundHandlers(channel, receiver);
                     }
                 })
-                .bind(address)
-                .awaitUninterruptibly();
-        if (!bound.isSuccess()) {
+                .bind(address);
+        InetSocketAddress boundAddress = awaitBinding(bound, "TCP", address);
+        ChannelFuture datagrams =
+                EventLoops.createDatagramBootstrap(group).handler(endpoint).bind(boundAddress);
+        awaitBinding(datagrams, "UDP", boundAddress);
+        return boundAddress;
+    }
+
+    private static InetSocketAddress awaitBinding(ChannelFuture bound, String protocol, InetSocketAddress address)
+            throws IOException {
+        if (!bound.awaitUninterruptibly().isSuccess()) {
             throw new IOException(
-                    "cannot listen for peers on %s: %s"
-                            .formatted(address, bound.cause().getMessage()),
+                    "cannot listen for peers on %s (%s): %s"
+                            .formatted(address, protocol, bound.cause().getMessage()),
                     bound.cause());
         }
         return (InetSocketAddress) bound.channel().localAddress();
@@ -88,28 +108,29 @@ public final class PeerTransport implements AutoCloseable {
     /** Adds a peer or changes its address. An unresolved {@code address} is resolved at each connection attempt. */
     public void setPeerAddress(int node, InetSocketAddress address) {
         InetSocketAddress previous = addresses.put(node, address);
-        List<OutboundLink> peerLinks = links.computeIfAbsent(node, this::createLinks);
+        PeerConnections peer =
+                peers.computeIfAbsent(node, _ -> new PeerConnections(config, dialer, eventLoop, shardPacer, node));
         if (previous != null && !previous.equals(address)) {
-            eventLoop.execute(() -> peerLinks.forEach(OutboundLink::closeConnection));
+            eventLoop.execute(peer::closeConnections);
         }
     }
 
     /** Closes the connections to {@code node} and drops later frames for it. */
     public void removePeer(int node) {
-        List<OutboundLink> peerLinks = links.remove(node);
-        if (peerLinks != null) {
-            eventLoop.execute(() -> peerLinks.forEach(OutboundLink::closeConnection));
+        PeerConnections peer = peers.remove(node);
+        if (peer != null) {
+            eventLoop.execute(peer::closeConnections);
         }
     }
 
     /** Queues {@code payload}, which must not change afterwards, without blocking. */
     public void sendFrame(int node, Lane lane, int worker, byte[] payload) {
-        if (payload.length > Frame.MAX_PAYLOAD_BYTES) {
+        if (payload.length > SessionLimits.MAX_FRAME_BYTES) {
             throw new IllegalArgumentException(
-                    "payload length=%d exceeds %d".formatted(payload.length, Frame.MAX_PAYLOAD_BYTES));
+                    "payload length=%d exceeds %d".formatted(payload.length, SessionLimits.MAX_FRAME_BYTES));
         }
-        List<OutboundLink> peerLinks = links.get(node);
-        if (peerLinks != null && peerLinks.get(lane.ordinal()).enqueueFrame(new Frame(worker, payload))) {
+        PeerConnections peer = peers.get(node);
+        if (peer != null && peer.enqueueFrame(new OutboundFrame(lane, worker, payload))) {
             sentFrameCount.increment();
             sentBytes.add(payload.length);
         } else {
@@ -117,14 +138,26 @@ public final class PeerTransport implements AutoCloseable {
         }
     }
 
-    /** Returns whether {@code node} has confirmed a frame or a keepalive within the silence timeout. */
+    /** Returns whether {@code node} has acknowledged a frame or a keepalive within the silence timeout. */
     public boolean isConnected(int node) {
-        List<OutboundLink> peerLinks = links.get(node);
-        return peerLinks != null && peerLinks.get(Lane.SHARD.ordinal()).isEstablished();
+        return findPeerDescription(node).isPresent();
+    }
+
+    /** Returns the {@link TransportConfig#description} of the process that runs {@code node}, while it is connected. */
+    public Optional<byte[]> findPeerDescription(int node) {
+        return Optional.ofNullable(peers.get(node))
+                .map(peer -> peer.getLink(ConnectionType.INTERACTIVE).getPeerDescription());
     }
 
     public Metrics getMetrics() {
-        return new Metrics(sentFrameCount.sum(), sentBytes.sum(), droppedFrameCount.sum());
+        return new Metrics(
+                sentFrameCount.sum(),
+                sentBytes.sum(),
+                droppedFrameCount.sum(),
+                peers.values().stream().filter(PeerConnections::isLossy).count(),
+                peers.values().stream()
+                        .filter(PeerConnections::isDatagramPathBlocked)
+                        .count());
     }
 
     @Override
@@ -132,25 +165,12 @@ public final class PeerTransport implements AutoCloseable {
         EventLoops.shutDownGroup(group);
     }
 
-    private List<OutboundLink> createLinks(int node) {
-        return Arrays.stream(Lane.values())
-                .map(lane ->
-                        new OutboundLink(dialer, eventLoop, lane == Lane.SHARD ? shardPacer : eventLoop, node, lane))
-                .toList();
-    }
-
     private void addInboundHandlers(Channel channel, FrameReceiver receiver) {
         if (config.tls() != null) {
             channel.pipeline().addLast(config.tls().createAcceptorHandler(channel.alloc()));
         }
+        var silence = new SilenceDetector(config.silenceTimeoutMillis());
         channel.pipeline()
-                .addLast(
-                        new ReadTimeoutHandler(config.silenceTimeoutMillis(), TimeUnit.MILLISECONDS),
-                        new FrameDecoder(),
-                        new InboundConnection(config, receiver));
-    }
-
-    private void maintainConnections() {
-        links.values().forEach(peerLinks -> peerLinks.forEach(OutboundLink::maintainConnection));
+                .addLast(silence, new StreamRecordDecoder(), new InboundSession(config, endpoint, receiver, silence));
     }
 }

@@ -1,8 +1,8 @@
 package io.sagaledger.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.MalformedDataException;
 import java.util.Random;
 import net.jqwik.api.ForAll;
@@ -12,18 +12,23 @@ import org.junit.jupiter.api.Test;
 class HandshakeTest {
     @Property
     void reportsMutatedHandshakeOnlyAsMalformed(@ForAll Random random) {
-        byte[] encoded = new Handshake("cluster", "settings", 1, 2, Lane.SHARD).encode();
+        byte[] encoded = new Handshake("cluster", "settings", 1, 2, 3, new byte[DatagramCipher.KEY_BYTES]).encode();
         encoded[random.nextInt(encoded.length)] = (byte) random.nextInt();
 
         try {
-            assertThat(Handshake.decode(encoded).sourceNode()).isNotNegative();
+            assertThat(Handshake.readFrom(new ByteReader(encoded)).sourceNode()).isNotNegative();
         } catch (MalformedDataException exception) {
             assertThat(exception.getMessage()).isNotEmpty();
         }
     }
 
     @Test
-    void rejectsOtherProtocolVersion() {
-        assertThatThrownBy(() -> Handshake.decode(new byte[] {2, 0, 0, 0})).hasMessageContaining("version=2");
+    void hasPinnedEncoding() {
+        assertThat(new Handshake("c", "s", 1, 2, 3, new byte[] {4}).encode())
+                .asHexString()
+                .isEqualTo("02000000016301730102030000000104");
+        assertThat(Lane.values())
+                .extracting(lane -> lane + "=" + lane.getCode())
+                .containsExactly("CONSENSUS=0", "SHARD=1", "CONSOLE=2", "STORAGE=3", "HEARTBEAT=4");
     }
 }

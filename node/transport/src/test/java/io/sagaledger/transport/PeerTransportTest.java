@@ -6,12 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.sagaledger.codec.ByteWriter;
 import java.io.BufferedReader;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
@@ -28,8 +29,8 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,10 @@ class PeerTransportTest {
     private static final int DIALER = 1;
     private static final int ACCEPTOR = 2;
     private static final byte[] PAYLOAD = {1, 2, 3};
+    private static final byte[] KEY = new byte[DatagramCipher.KEY_BYTES];
+
+    /** Packet 0 with frame 0 of lane 1, whose payload is one byte. */
+    private static final byte[] FIRST_DATA_PACKET = {1, 0, 1, 0, 0, 0, 1, 0, 1, 7};
 
     private record Delivery(int sourceNode, Lane lane, int worker, byte[] payload) {}
 
@@ -89,10 +94,57 @@ class PeerTransportTest {
     void refusesMismatchedHandshake(String clusterId, String settings, int destination, String reason)
             throws Exception {
         try (Socket socket = new Socket(LOOPBACK, startAcceptor(null).getPort())) {
-            assertThat(exchangeHandshake(socket, new Handshake(clusterId, settings, DIALER, destination, Lane.SHARD)))
+            assertThat(exchangeHandshake(socket, new Handshake(clusterId, settings, DIALER, destination, 0, KEY)))
                     .contains(reason);
         }
         assertThat(deliveries).isEmpty();
+    }
+
+    @Test
+    void tellsDialerOfReleasedProtocolVersionWhyItIsRefused() throws Exception {
+        var handshake = new ByteWriter();
+        handshake.writeInt(1);
+        handshake.writeString("cluster");
+
+        try (Socket socket = new Socket(LOOPBACK, startAcceptor(null).getPort())) {
+            assertThat(exchangeHandshake(socket, handshake.toByteArray()))
+                    .contains("the dialer has peer protocol version=1 and the acceptor has version=2");
+        }
+        assertThat(deliveries).isEmpty();
+    }
+
+    @Test
+    void reportsDescriptionOfConnectedPeerOnly() throws Exception {
+        PeerTransport dialer = createTransport(createConfig(DIALER, null));
+        assertThat(dialer.findPeerDescription(ACCEPTOR)).isEmpty();
+
+        dialer.setPeerAddress(ACCEPTOR, startAcceptor(null));
+        waitUntil(() -> dialer.isConnected(ACCEPTOR));
+        assertThat(dialer.findPeerDescription(ACCEPTOR).orElseThrow()).containsExactly(ACCEPTOR);
+
+        transports.getLast().close();
+        waitUntil(() -> dialer.findPeerDescription(ACCEPTOR).isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deliversHeartbeatsWithAndWithoutDatagrams(boolean dialerHasUdpSocket) throws Exception {
+        CertificateAuthority authority = new CertificateAuthority("test");
+        PeerTransport dialer = createTransport(createConfig(DIALER, createTls(authority, "node1")));
+        if (dialerHasUdpSocket) {
+            dialer.startListening(new InetSocketAddress(LOOPBACK, 0), (_, _, _, _) -> {});
+        }
+        dialer.setPeerAddress(ACCEPTOR, startAcceptor(createTls(authority, "node2")));
+        waitUntil(() -> dialer.isConnected(ACCEPTOR)
+                && dialer.getMetrics().datagramBlockedPeerCount() == (dialerHasUdpSocket ? 0 : 1));
+
+        for (byte[] payload : List.of(PAYLOAD, new byte[5_000])) {
+            dialer.sendFrame(ACCEPTOR, Lane.HEARTBEAT, 0, payload);
+
+            Delivery delivery = deliveries.take();
+            assertThat(delivery.lane()).isEqualTo(Lane.HEARTBEAT);
+            assertThat(delivery.payload()).isEqualTo(payload);
+        }
     }
 
     @Test
@@ -136,7 +188,7 @@ class PeerTransportTest {
             dialer.setPeerAddress(ACCEPTOR, getAddress(server));
 
             try (Socket first = server.accept()) {
-                first.getOutputStream().write(encodeFrames(Frame.KEEPALIVE));
+                first.getOutputStream().write(encodeRecord(StreamRecord.ACCEPTANCE, new byte[0]));
                 server.accept().close();
             }
 
@@ -174,6 +226,8 @@ class PeerTransportTest {
                             "cluster",
                             "settings",
                             DIALER,
+                            () -> new byte[0],
+                            _ -> true,
                             node -> "node" + node,
                             _ -> Optional.of(getAddress(proxy)),
                             null,
@@ -197,23 +251,34 @@ class PeerTransportTest {
         int port = startAcceptor(createTls(authority, "node2")).getPort();
         try (Socket socket =
                 createJdkContext(authority, credentials).getSocketFactory().createSocket(LOOPBACK, port)) {
-            return exchangeHandshake(socket, new Handshake("cluster", "settings", DIALER, ACCEPTOR, Lane.SHARD));
+            return exchangeHandshake(socket, new Handshake("cluster", "settings", DIALER, ACCEPTOR, 0, KEY));
         }
     }
 
     /** Sends a handshake followed by a data frame, and returns everything that the acceptor answers. */
     private static String exchangeHandshake(Socket socket, Handshake handshake) throws IOException {
-        socket.getOutputStream().write(encodeFrames(Frame.createControl(handshake.encode()), new Frame(0, PAYLOAD)));
+        return exchangeHandshake(socket, handshake.encode());
+    }
+
+    private static String exchangeHandshake(Socket socket, byte[] handshake) throws IOException {
+        var records = new ByteArrayOutputStream();
+        records.writeBytes(encodeRecord(StreamRecord.HANDSHAKE, handshake));
+        records.writeBytes(encodeRecord(StreamRecord.PACKET, FIRST_DATA_PACKET));
+        socket.getOutputStream().write(records.toByteArray());
         return new String(socket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1);
     }
 
-    private static byte[] encodeFrames(Frame... frames) {
-        ByteBuf encoded = Unpooled.wrappedBuffer(Stream.of(frames)
-                .map(frame -> frame.encode(ByteBufAllocator.DEFAULT))
-                .toArray(ByteBuf[]::new));
+    private static byte[] encodeRecord(int type, byte[] payload) {
+        ByteBuf encoded = StreamRecord.encode(type, payload, ByteBufAllocator.DEFAULT);
         byte[] bytes = ByteBufUtil.getBytes(encoded);
         encoded.release();
         return bytes;
+    }
+
+    private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+        while (!condition.getAsBoolean()) {
+            Thread.sleep(10);
+        }
     }
 
     private static InetSocketAddress getAddress(ServerSocket server) {
@@ -225,6 +290,8 @@ class PeerTransportTest {
                 "cluster",
                 "settings",
                 node,
+                () -> new byte[] {(byte) node},
+                _ -> true,
                 id -> "node" + id,
                 _ -> Optional.empty(),
                 tls,

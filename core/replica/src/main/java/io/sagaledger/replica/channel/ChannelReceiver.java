@@ -43,6 +43,7 @@ public final class ChannelReceiver {
     private static final class Inbox {
         final MessageQueue messages = new MessageQueue();
         final StallTimer stallTimer = new StallTimer();
+        final ResendGuard resendGuard = new ResendGuard();
 
         long relayUntilNanos = Long.MIN_VALUE;
         long nextPositionNanos = Long.MIN_VALUE;
@@ -163,7 +164,12 @@ public final class ChannelReceiver {
         receiveDeferredMessages(Long.MAX_VALUE);
         anyRelayUntilNanos = context.getNowNanos() + RELAY_DURATION_NANOS;
         inboxes[source].relayUntilNanos = anyRelayUntilNanos;
-        relayMessages(source, receivedSequence);
+        ResendGuard guard = inboxes[source].resendGuard;
+        PeerLink leader = replica.findLinkToLeader();
+        if (leader != null && !guard.isResendInFlight()) {
+            relayMessages(source, receivedSequence);
+            guard.recordResend(leader);
+        }
     }
 
     private void requestRelay(PeerLink link, int source) {

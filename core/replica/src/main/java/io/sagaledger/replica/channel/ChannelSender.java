@@ -31,6 +31,7 @@ public final class ChannelSender {
     private final long[] reportedSequences;
 
     private final StallTimer[] stallTimers;
+    private final ResendGuard[] resendGuards;
     private final BitSet unconfirmedDestinations = new BitSet();
 
     public ChannelSender(
@@ -43,6 +44,8 @@ public final class ChannelSender {
         reportedSequences = new long[groupCount];
         stallTimers = new StallTimer[groupCount];
         Arrays.setAll(stallTimers, _ -> new StallTimer());
+        resendGuards = new ResendGuard[groupCount];
+        Arrays.setAll(resendGuards, _ -> new ResendGuard());
     }
 
     public void onStateReplaced() {
@@ -86,12 +89,16 @@ public final class ChannelSender {
     public void onPosition(int node, int destination, long appliedSequence, long receivedSequence) {
         reportedSequences[destination] = Math.max(reportedSequences[destination], appliedSequence);
         MessageQueue outbox = getOutboxes().loadQueue(destination);
+        ResendGuard guard = resendGuards[destination];
         // A replica that is behind the trimmed sequence gets those messages from its own log.
-        if (receivedSequence >= outbox.getTrimmedSequence()) {
+        if (receivedSequence >= outbox.getTrimmedSequence()
+                && receivedSequence < outbox.getLastSequence()
+                && !guard.isResendInFlight()) {
             long lastSequence = Math.min(outbox.getLastSequence(), receivedSequence + MAX_RESENT_MESSAGES);
             for (long sequence = receivedSequence + 1; sequence <= lastSequence; sequence++) {
                 sendToNode(node, destination, sequence, outbox.get(sequence));
             }
+            guard.recordResend(context.getLinkToReplica(node, destination));
         }
     }
 

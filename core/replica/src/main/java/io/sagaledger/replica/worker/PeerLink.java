@@ -20,6 +20,8 @@ public final class PeerLink {
     private int messageStart;
     private long sentFrameCount;
 
+    private long confirmedFrameNumber;
+    private long awaitedFrameNumber;
     private long peerProcessId;
     private long highestFrameNumber;
     /** Frames up to this number were received or declared lost. */
@@ -27,8 +29,12 @@ public final class PeerLink {
 
     private long missingFrameCount;
     private long missingSinceNanos;
-    private long inboundLossCount;
-    private long outboundLossCount;
+    private long lastMissingFrameNumber;
+    private long lastLostFrameNumber;
+
+    /** The loss of an outbound frame up to this number needs no further interruption. */
+    private long interruptedFrameNumber;
+
     private int interruptionCount;
 
     private long nextPingNanos = Long.MIN_VALUE;
@@ -52,6 +58,17 @@ public final class PeerLink {
     /** Counts pings rather than time, so that a pause of this process does not make its peers look dead. */
     public boolean isResponsive() {
         return unansweredPingCount <= RESPONSE_TIMEOUT_NANOS / PING_INTERVAL_NANOS;
+    }
+
+    /** Pings until the peer has received the frame of the latest message, and returns the number of that frame. */
+    public long requestConfirmation() {
+        awaitedFrameNumber = sentFrameCount;
+        return awaitedFrameNumber;
+    }
+
+    /** Returns whether the peer has received {@code frameNumber} or a later frame. */
+    public boolean isFrameConfirmed(long frameNumber) {
+        return confirmedFrameNumber >= frameNumber;
     }
 
     /** Starts a message, whose content the caller writes before it starts another. */
@@ -91,12 +108,13 @@ public final class PeerLink {
         if (processId != peerProcessId) {
             if (highestFrameNumber > 0) {
                 interruptionCount++;
+                interruptedFrameNumber = getFinishedFrameNumber();
             }
             peerProcessId = processId;
             highestFrameNumber = 0;
             settledFrameNumber = 0;
             missingFrameCount = 0;
-            outboundLossCount = 0;
+            lastLostFrameNumber = 0;
         }
         if (frameNumber <= settledFrameNumber) {
             return false;
@@ -108,22 +126,33 @@ public final class PeerLink {
         if (missingFrameCount == 0) {
             missingSinceNanos = context.getNowNanos();
         }
+        if (frameNumber > highestFrameNumber + 1) {
+            lastMissingFrameNumber = frameNumber - 1;
+        }
         missingFrameCount += frameNumber - highestFrameNumber - 1;
         highestFrameNumber = frameNumber;
         return true;
     }
 
     public void onPing() {
-        beginMessage(MessageType.PONG, 0).writeVarLong(inboundLossCount);
+        ByteWriter pong = beginMessage(MessageType.PONG, 0);
+        pong.writeVarLong(lastLostFrameNumber);
+        pong.writeVarLong(highestFrameNumber);
     }
 
-    public void onPong(long lossCount) {
+    public void onPong(long lostFrameNumber, long receivedFrameNumber) {
+        confirmedFrameNumber = receivedFrameNumber;
         // Other frames do not count: behind a one-way partition they arrive although the peer receives nothing.
         unansweredPingCount = 0;
-        if (lossCount > outboundLossCount) {
-            outboundLossCount = lossCount;
+        if (lostFrameNumber > interruptedFrameNumber) {
+            interruptedFrameNumber = getFinishedFrameNumber();
             interruptionCount++;
         }
+    }
+
+    /** Returns the last frame that can get no further message. */
+    private long getFinishedFrameNumber() {
+        return frame.isEmpty() ? sentFrameCount : sentFrameCount - 1;
     }
 
     /** Called on every tick by whoever waits for the peer. An idle link sends nothing. */
@@ -142,10 +171,10 @@ public final class PeerLink {
         if (missingFrameCount > 0 && context.getNowNanos() - missingSinceNanos > REORDERING_TIMEOUT_NANOS) {
             missingFrameCount = 0;
             settledFrameNumber = highestFrameNumber;
-            inboundLossCount++;
+            lastLostFrameNumber = lastMissingFrameNumber;
             interruptionCount++;
         }
-        if (!isResponsive()) {
+        if (!isResponsive() || !isFrameConfirmed(awaitedFrameNumber)) {
             pingIfDue();
         }
     }

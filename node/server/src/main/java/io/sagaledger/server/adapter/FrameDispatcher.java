@@ -36,7 +36,8 @@ public final class FrameDispatcher implements FrameReceiver {
     @Override
     public void onFrame(int sourceNode, Lane lane, int worker, byte[] payload) {
         switch (lane) {
-            case CONSENSUS -> queueFrame(threads.consensus, payload, node -> node.onFrame(sourceNode, payload));
+            case CONSENSUS, HEARTBEAT ->
+                queueFrame(threads.consensus, payload, node -> node.onFrame(sourceNode, payload));
             case SHARD -> {
                 if (worker == NodePlacement.GOSSIP_WORKER) {
                     queueFrame(threads.placement, payload, agent -> agent.onFrame(sourceNode, payload));

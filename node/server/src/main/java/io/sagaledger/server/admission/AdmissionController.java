@@ -18,12 +18,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which new requests a node refuses in an overload. Every replica applies the writes of all sites, so all nodes exchange their
- * workers' queue delays and their participants' demands, and derive the same limit per participant: the heaviest users are refused first,
+ * workers' and links' queue delays and their participants' demands, and derive the same limit per participant: the heaviest users are refused first,
  * and one below the limit is never refused. A worker that stays behind nevertheless has a hot shard, and its site applies a lower limit
  * to that worker's requests. A refusal is decided on the caller's thread, so it waits in no queue.
  */
 public final class AdmissionController {
     private static final long CLUSTER_TARGET_NANOS = Duration.ofMillis(40).toNanos();
+    private static final long LINK_TARGET_NANOS = Duration.ofMillis(150).toNanos();
     private static final long WORKER_TARGET_NANOS = Duration.ofMillis(200).toNanos();
 
     /** Bounds the reaction to a stall, after which a delay says nothing about the load. */
@@ -57,6 +58,7 @@ public final class AdmissionController {
 
     private final int localNode;
     private final List<WorkerDelay> workers;
+    private final WorkerDelay links;
     private final LoadReports reports = new LoadReports();
     private final DemandMeter demandMeter;
 
@@ -73,12 +75,18 @@ public final class AdmissionController {
         workers = Stream.generate(() -> new WorkerDelay(nowNanos))
                 .limit(workerCount)
                 .toList();
+        links = new WorkerDelay(nowNanos);
         demandMeter = new DemandMeter(nowNanos);
     }
 
     /** Called by {@code worker} after each cycle. */
     public void recordQueueDelay(int worker, long delayNanos, long nowNanos) {
         workers.get(worker).recordCycle(delayNanos, nowNanos);
+    }
+
+    /** Called by the consensus thread after each cycle, with the backlog of the node's fullest link to another site. */
+    public void recordLinkDelay(long delayNanos, long nowNanos) {
+        links.recordCycle(delayNanos, nowNanos);
     }
 
     public void recordReport(int node, byte[] report, long nowNanos) {
@@ -89,12 +97,14 @@ public final class AdmissionController {
     byte @Nullable [] updateLimits(Topology topology, long nowNanos) {
         Demands demands = demandMeter.measureDemands(nowNanos);
         var report = new LoadReport(
-                nowNanos < overloadedUntilNanos || workers.stream().anyMatch(WorkerDelay::isOverloaded),
+                nowNanos < overloadedUntilNanos
+                        || links.isOverloaded()
+                        || workers.stream().anyMatch(WorkerDelay::isOverloaded),
                 demands.heaviest().stream().anyMatch(Demand::isSurging),
                 workers.stream()
-                        .mapToLong(worker ->
-                                TimeUnit.NANOSECONDS.toMicros(Math.min(MAX_REPORTED_DELAY_NANOS, worker.getNanos())))
+                        .mapToLong(AdmissionController::getReportedMicros)
                         .toArray(),
+                getReportedMicros(links),
                 demands);
         reports.removeExpiredReports(nowNanos);
         reports.recordReport(localNode, report, nowNanos);
@@ -108,6 +118,10 @@ public final class AdmissionController {
         }
         limits = episode.computeLimits(topology, nowNanos);
         return report.encode();
+    }
+
+    private static long getReportedMicros(WorkerDelay delay) {
+        return TimeUnit.NANOSECONDS.toMicros(Math.min(MAX_REPORTED_DELAY_NANOS, delay.getNanos()));
     }
 
     public boolean isLimiting() {
@@ -160,6 +174,8 @@ public final class AdmissionController {
     /** The controllers of one overload or surge. */
     private final class Episode {
         private final RefusalController clusterController = new RefusalController(CLUSTER_TARGET_NANOS);
+        private final RefusalController linkController =
+                new RefusalController(LINK_TARGET_NANOS, RefusalController.Gains.FOR_LINKS);
         private final RunawayLimiter runawayLimiter = new RunawayLimiter();
         private final List<RefusalController> shardControllers;
         private long updateNanos;
@@ -176,8 +192,10 @@ public final class AdmissionController {
             long elapsedNanos = Math.min(nowNanos - updateNanos, MAX_UPDATE_INTERVAL_NANOS);
             updateNanos = nowNanos;
             Demands demands = reports.combineDemands();
-            double fairRate = demands.computeFairRate(clusterController.updateFraction(
-                    reports.computeClusterDelayNanos(LoadReport::overloaded), elapsedNanos));
+            double fairRate = demands.computeFairRate(Math.max(
+                    clusterController.updateFraction(
+                            reports.computeClusterDelayNanos(LoadReport::overloaded), elapsedNanos),
+                    linkController.updateFraction(reports.computeLinkDelayNanos(), elapsedNanos)));
             double[] fairRatesByShard = new double[shardControllers.size()];
             Arrays.setAll(
                     fairRatesByShard,

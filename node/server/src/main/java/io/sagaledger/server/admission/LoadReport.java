@@ -8,13 +8,16 @@ import io.sagaledger.codec.ByteWriter;
  *
  * @param overloaded whether its delays have lasted longer than a burst, or it is refusing because of such delays
  * @param surging whether one of its participants asks for much more than usual
+ * @param linkDelayMicros how long its entries wait for its fullest link to another site
  */
-record LoadReport(boolean overloaded, boolean surging, long[] workerDelaysMicros, Demands demands) {
+record LoadReport(
+        boolean overloaded, boolean surging, long[] workerDelaysMicros, long linkDelayMicros, Demands demands) {
     byte[] encode() {
         ByteWriter writer = new ByteWriter();
         writer.writeBoolean(overloaded);
         writer.writeBoolean(surging);
         writer.writeVarLongs(workerDelaysMicros);
+        writer.writeVarLong(linkDelayMicros);
         demands.writeTo(writer);
         return writer.toByteArray();
     }
@@ -22,6 +25,10 @@ record LoadReport(boolean overloaded, boolean surging, long[] workerDelaysMicros
     static LoadReport decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
         return new LoadReport(
-                reader.readBoolean(), reader.readBoolean(), reader.readVarLongs(), Demands.readFrom(reader));
+                reader.readBoolean(),
+                reader.readBoolean(),
+                reader.readVarLongs(),
+                reader.readVarLong(),
+                Demands.readFrom(reader));
     }
 }

@@ -62,6 +62,16 @@ final class LoadReports {
                                 entry -> Arrays.stream(entry.getValue().report().workerDelaysMicros()))))));
     }
 
+    /** Returns the lasting backlog of the fullest link. Every site stores every entry, so no transfer can avoid that link's sites. */
+    long computeLinkDelayNanos() {
+        return TimeUnit.MICROSECONDS.toNanos(reportsByNode.values().stream()
+                .map(Received::report)
+                .filter(LoadReport::overloaded)
+                .mapToLong(LoadReport::linkDelayMicros)
+                .max()
+                .orElse(0));
+    }
+
     private static long findSecondHighest(LongStream values) {
         long[] sorted = values.sorted().toArray();
         return sorted.length < 2 ? 0 : sorted[sorted.length - 2];

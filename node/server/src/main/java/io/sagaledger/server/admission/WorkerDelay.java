@@ -2,7 +2,7 @@ package io.sagaledger.server.admission;
 
 import java.util.concurrent.TimeUnit;
 
-/** The latest queue delay of one worker, and whether it has lasted longer than a burst. The worker writes, and any thread reads. */
+/** The latest queue delay of one worker or of a node's links, and whether it has lasted longer than a burst. One thread writes, and any thread reads. */
 final class WorkerDelay {
     private static final long BACKLOG_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 

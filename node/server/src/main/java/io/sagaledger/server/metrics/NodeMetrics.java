@@ -31,6 +31,8 @@ public final class NodeMetrics {
     private static final String PREFIX = "sagaledger_";
 
     private final PrometheusRegistry registry = new PrometheusRegistry();
+    private volatile boolean degraded;
+    private volatile long linkBacklogNanos;
 
     public NodeMetrics() {
         JvmMemoryMetrics.builder().register(registry);
@@ -192,6 +194,28 @@ public final class NodeMetrics {
                 "peer_dropped_frames",
                 "Frames dropped at a full send or receive queue",
                 () -> transport.getMetrics().droppedFrameCount() + frames.getDroppedFrameCount());
+        addGauge(
+                "peer_lossy_links",
+                "Peers that get data as datagrams, because packets were lost in the last 30 s",
+                () -> transport.getMetrics().lossyPeerCount());
+        addGauge(
+                "peer_udp_blocked_links",
+                "Connected peers in other sites that no datagram reaches",
+                () -> transport.getMetrics().datagramBlockedPeerCount());
+        addGauge(
+                "peer_backlog_seconds",
+                "How long new entries wait for the fullest link to another site",
+                () -> linkBacklogNanos / 1e9);
+        addGauge(
+                "degraded",
+                "1 while the node leads no shard, because it is slow, loses packets or stalled recently",
+                () -> degraded ? 1 : 0);
+    }
+
+    /** Called by the consensus thread. */
+    public void recordLinkHealth(boolean nodeDegraded, long backlogNanos) {
+        degraded = nodeDegraded;
+        linkBacklogNanos = backlogNanos;
     }
 
     public void registerApprovals(ApprovalPoster approvals) {

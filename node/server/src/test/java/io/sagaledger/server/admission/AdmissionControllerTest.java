@@ -57,6 +57,22 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void refusesAtEveryGatewayWhileOneLinkStaysFull() {
+        for (; nowNanos < 6 * SECOND; nowNanos += SECOND / 100) {
+            busyController.recordLinkDelay(SECOND / 2, nowNanos);
+            byte[] report = busyController.updateLimits(TOPOLOGY, nowNanos);
+            if (report != null) {
+                gatewayController.recordReport(BUSY_NODE, report, nowNanos);
+            }
+            gatewayController.admitOperation(CALLER.participantId(), WorkClass.NEW_WRITE, 1);
+            gatewayController.updateLimits(TOPOLOGY, nowNanos);
+            assertThat(gatewayController.isLimiting()).isEqualTo(nowNanos >= 4 * SECOND);
+        }
+
+        assertThat(countRefusedAtGateway()).isPositive();
+    }
+
+    @Test
     void toleratesAShortBurstUnlessRequestsAreBeingRefused() {
         for (; nowNanos < 3 * SECOND; nowNanos += SECOND / 100) {
             busyController.recordQueueDelay(0, SECOND, nowNanos);
@@ -145,7 +161,7 @@ class AdmissionControllerTest {
     /** Returns the report of an overloaded node at which only the caller is active. */
     private static byte[] encodeReport(long firstDelayMillis, long secondDelayMillis) {
         var demands = Demands.summarize(List.of(new Demand(CALLER.participantId(), 100, 100)));
-        return new LoadReport(true, false, new long[] {1_000 * firstDelayMillis, 1_000 * secondDelayMillis}, demands)
+        return new LoadReport(true, false, new long[] {1_000 * firstDelayMillis, 1_000 * secondDelayMillis}, 0, demands)
                 .encode();
     }
 

@@ -31,11 +31,21 @@ record ClusterContext(
     /** Sends {@code frame} to whichever process runs on {@code destination} when it arrives. */
     void sendFrame(int source, int destination, byte[] frame, Consumer<NodeProcess> receiver) {
         trace.updateDigest(Arrays.hashCode(frame));
-        network.sendFrame(source, destination, () -> {
+        network.sendFrame(source, destination, frame.length, createDelivery(destination, receiver));
+    }
+
+    /** Like {@link #sendFrame}, but waits for no other frame on a full link. */
+    void sendHeartbeat(int source, int destination, byte[] frame, Consumer<NodeProcess> receiver) {
+        trace.updateDigest(Arrays.hashCode(frame));
+        network.sendHeartbeat(source, destination, createDelivery(destination, receiver));
+    }
+
+    private Runnable createDelivery(int destination, Consumer<NodeProcess> receiver) {
+        return () -> {
             NodeProcess process = nodes.get(destination).findProcess();
             if (process != null) {
                 receiver.accept(process);
             }
-        });
+        };
     }
 }

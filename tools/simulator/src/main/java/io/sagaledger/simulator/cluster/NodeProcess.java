@@ -217,14 +217,26 @@ public final class NodeProcess {
                 capacities.retainedLogBytes(),
                 capacities.unappliedBytes(),
                 capacities.windowBytes());
-        FrameSender sender = (destination, frame) -> sendFrame(
-                destination,
-                frame,
-                peer -> peer.consensusLoop.execute(() -> peer.consensus.onFrame(node.getId(), frame)));
+        FrameSender sender = (destination, frame) ->
+                sendFrame(destination, frame, peer -> peer.onConsensusFrame(node.getId(), frame));
+        FrameSender heartbeatSender = (destination, frame) -> {
+            if (isAlive()) {
+                context.sendHeartbeat(
+                        node.getId(), destination, frame, peer -> peer.onConsensusFrame(node.getId(), frame));
+            }
+        };
         return new ConsensusNode(
                 config,
                 new ConsensusPorts(
-                        node.getClock(), sender, wal, new CheckedConsensusListener(context, node, this::getWorker)));
+                        node.getClock(),
+                        sender,
+                        heartbeatSender,
+                        wal,
+                        new CheckedConsensusListener(context, node, this::getWorker)));
+    }
+
+    private void onConsensusFrame(int sourceNode, byte[] frame) {
+        consensusLoop.execute(() -> consensus.onFrame(sourceNode, frame));
     }
 
     private ShardWorker createWorker(int worker, long bootNonce) {

@@ -19,6 +19,8 @@ import java.util.function.Consumer;
 /** Partitions of every shape, and unreliable links. */
 final class NetworkFaults {
     private static final double MAX_FRAME_FAULT_PROBABILITY = 0.3;
+    private static final long MIN_BYTES_PER_SECOND = 500;
+    private static final long MAX_BYTES_PER_SECOND = 100_000;
 
     private final SimulatedCluster cluster;
     private final SimulatedNetwork network;
@@ -41,6 +43,7 @@ final class NetworkFaults {
                 new Fault("partition-bridge", this::cutAroundBridge),
                 new Fault("partition-random-links", _ -> cutRandomLinks()),
                 new Fault("partition-flapping", this::startFlapping),
+                new Fault("bandwidth-limit", this::limitBandwidth),
                 new Fault("frame-loss", _ -> setProbability(network::setLossProbability, MAX_FRAME_FAULT_PROBABILITY)),
                 new Fault(
                         "frame-reordering",
@@ -79,6 +82,12 @@ final class NetworkFaults {
         return interruptLinks(Link.listOneWay(ids, ids).stream()
                 .filter(link -> link.source() != link.destination() && random.nextDouble() < probability)
                 .toList());
+    }
+
+    private Runnable limitBandwidth(SimulatedNode node) {
+        return network.limitBandwidth(
+                cluster.listBoundaryLinks(random.nextBoolean() ? getSiteNodes(node) : chooseTwoSites(node)),
+                Randoms.generateLogUniform(random, MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND));
     }
 
     private Runnable startFlapping(SimulatedNode node) {

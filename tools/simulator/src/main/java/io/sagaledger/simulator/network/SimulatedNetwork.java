@@ -21,11 +21,16 @@ public final class SimulatedNetwork {
 
     private static final class LinkState {
         final List<Runnable> heldDeliveries = new ArrayList<>();
+        final BandwidthLimiter limiter;
         long delayNanos;
         long lastArrivalNanos;
         long lastDeliveryNanos;
         int cutCount;
         int holdCount;
+
+        LinkState(Scheduler scheduler) {
+            limiter = new BandwidthLimiter(scheduler);
+        }
     }
 
     private final Scheduler scheduler;
@@ -43,13 +48,20 @@ public final class SimulatedNetwork {
         links = new LinkState[nodeCount * nodeCount];
         for (int index = 0; index < links.length; index++) {
             int distance = Math.abs(NodeIds.getSite(index / nodeCount) - NodeIds.getSite(index % nodeCount));
-            links[index] = new LinkState();
+            links[index] = new LinkState(scheduler);
             links[index].delayNanos = LOCAL_DELAY_NANOS + maxSiteDelayNanos * distance / (NodeIds.SITE_COUNT - 1);
         }
     }
 
     /** Runs {@code delivery} when the frame arrives, if it does. */
-    public void sendFrame(int source, int destination, Runnable delivery) {
+    public void sendFrame(int source, int destination, int byteCount, Runnable delivery) {
+        getState(source, destination)
+                .limiter
+                .enqueueFrame(byteCount, () -> sendHeartbeat(source, destination, delivery));
+    }
+
+    /** Like {@link #sendFrame}, but ahead of the frames that wait for a full link, as in the real transport. */
+    public void sendHeartbeat(int source, int destination, Runnable delivery) {
         LinkState link = getState(source, destination);
         if (source == destination) {
             delivery.run();
@@ -72,6 +84,18 @@ public final class SimulatedNetwork {
         return () -> states.forEach(link -> setHoldCount(link, Math.max(0, link.holdCount - 1)));
     }
 
+    /** Limits each of {@code targets}, which must not include a node's link to itself, until the returned action runs. */
+    public Runnable limitBandwidth(List<Link> targets, long bytesPerSecond) {
+        List<LinkState> states = getStates(targets);
+        states.forEach(link -> link.limiter.setLimit(bytesPerSecond));
+        return () -> states.forEach(link -> link.limiter.removeLimit());
+    }
+
+    /** Returns the bytes of all frames so far on {@code link}, except heartbeats. */
+    public long getOfferedBytes(Link link) {
+        return getState(link.source(), link.destination()).limiter.getOfferedBytes();
+    }
+
     public void setLossProbability(double probability) {
         lossProbability = probability;
     }
@@ -88,6 +112,7 @@ public final class SimulatedNetwork {
         for (LinkState link : getStates(Link.listOneWay(nodes, nodes))) {
             link.cutCount = 0;
             setHoldCount(link, 0);
+            link.limiter.removeLimit();
         }
     }
 

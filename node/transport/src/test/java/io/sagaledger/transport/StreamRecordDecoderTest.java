@@ -6,6 +6,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.sagaledger.codec.MalformedDataException;
 import java.io.ByteArrayOutputStream;
@@ -17,9 +19,9 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
-class FrameDecoderTest {
+class StreamRecordDecoderTest {
     @Property(tries = 300)
-    void decodesFramesAtAnyFragmentation(@ForAll List<byte[]> payloads, @ForAll Random random) {
+    void decodesRecordsAtAnyFragmentation(@ForAll List<byte[]> payloads, @ForAll Random random) {
         List<byte[]> decoded = new ArrayList<>();
 
         assertThat(decodeStream(encodeStream(payloads), random, decoded)).isTrue();
@@ -27,12 +29,12 @@ class FrameDecoderTest {
     }
 
     @Property(tries = 300)
-    void deliversOnlyFramesBeforeFlippedBit(
+    void deliversOnlyRecordsBeforeFlippedBit(
             @ForAll List<byte[]> intact, @ForAll byte[] damaged, @ForAll Random random) {
         byte[] stream = encodeStream(Stream.of(intact, List.of(damaged), intact)
                 .flatMap(List::stream)
                 .toList());
-        int index = encodeStream(intact).length + random.nextInt(Frame.HEADER_BYTES + damaged.length);
+        int index = encodeStream(intact).length + random.nextInt(StreamRecord.HEADER_BYTES + damaged.length);
         stream[index] = (byte) (stream[index] ^ (1 << random.nextInt(Byte.SIZE)));
         List<byte[]> decoded = new ArrayList<>();
 
@@ -41,7 +43,7 @@ class FrameDecoderTest {
     }
 
     @Property
-    void decodesNoFrameFromRandomBytes(@ForAll byte[] stream, @ForAll Random random) {
+    void decodesNoRecordFromRandomBytes(@ForAll byte[] stream, @ForAll Random random) {
         List<byte[]> decoded = new ArrayList<>();
 
         decodeStream(stream, random, decoded);
@@ -50,8 +52,8 @@ class FrameDecoderTest {
     }
 
     @Test
-    void rejectsLargeFrameBeforeHandshake() {
-        byte[] stream = encodeStream(List.of(new byte[Frame.MAX_CONTROL_PAYLOAD_BYTES + 1]));
+    void rejectsLargeRecordBeforeHandshake() {
+        byte[] stream = encodeStream(List.of(new byte[StreamRecord.MAX_HANDSHAKE_BYTES + 1]));
 
         assertThat(decodeStream(stream, new Random(1), new ArrayList<>())).isFalse();
     }
@@ -59,7 +61,7 @@ class FrameDecoderTest {
     private static byte[] encodeStream(List<byte[]> payloads) {
         ByteArrayOutputStream stream = new ByteArrayOutputStream();
         for (byte[] payload : payloads) {
-            ByteBuf encoded = new Frame(0, payload).encode(ByteBufAllocator.DEFAULT);
+            ByteBuf encoded = StreamRecord.encode(StreamRecord.PACKET, payload, ByteBufAllocator.DEFAULT);
             stream.writeBytes(ByteBufUtil.getBytes(encoded));
             encoded.release();
         }
@@ -68,7 +70,13 @@ class FrameDecoderTest {
 
     /** Feeds the whole stream in random fragments, and returns whether the decoder reported no error. */
     private static boolean decodeStream(byte[] stream, Random random, List<byte[]> output) {
-        EmbeddedChannel channel = new EmbeddedChannel(new FrameDecoder());
+        EmbeddedChannel channel =
+                new EmbeddedChannel(new StreamRecordDecoder(), new SimpleChannelInboundHandler<StreamRecord>() {
+                    @Override
+                    protected void channelRead0(ChannelHandlerContext context, StreamRecord record) {
+                        output.add(record.copyPayload());
+                    }
+                });
         boolean valid = true;
         for (int offset = 0; offset < stream.length; ) {
             int length = Math.min(1 + random.nextInt(300), stream.length - offset);
@@ -79,7 +87,6 @@ class FrameDecoderTest {
             }
             offset += length;
         }
-        channel.inboundMessages().forEach(frame -> output.add(((Frame) frame).payload()));
         return valid;
     }
 }

@@ -1,0 +1,104 @@
+package io.sagaledger.consensus;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.function.ToIntFunction;
+
+/**
+ * Keeps this node from leading while it is reachable but unfit: its network is much slower or loses much more than that of its
+ * peers, or it was recently paused or cut off from all of them. A condition that the peers share, such as full links, is no reason to move a group.
+ */
+final class DegradationDetector {
+    /** Exceeds the difference between the nearest neighbors of any two sites that are 20 to 80 ms apart. */
+    private static final int MAX_EXTRA_ROUND_TRIP_MILLIS = 150;
+
+    private static final int MAX_EXTRA_LOSS_PERMILLE = 100;
+
+    /** Exceeds the time in which the peers' reports show a change that affects them too. */
+    private static final long CONFIRMATION_NANOS = 600 * Timeouts.MILLISECOND_NANOS;
+
+    private static final long MIN_BACKOFF_NANOS = 10_000 * Timeouts.MILLISECOND_NANOS;
+    private static final long MAX_BACKOFF_NANOS = 320_000 * Timeouts.MILLISECOND_NANOS;
+
+    /** A fault within this time after the end of a backoff doubles the next one. */
+    private static final long PROBATION_NANOS = 60_000 * Timeouts.MILLISECOND_NANOS;
+
+    private final NodeTime time;
+    private NetworkQuality quality = NetworkQuality.UNKNOWN;
+    private long normalQualityNanos;
+    private long contactNanos;
+    private long backoffNanos;
+    private long faultNanos;
+
+    DegradationDetector(NodeTime time) {
+        this.time = time;
+    }
+
+    void onTick(Collection<ConsensusLink> links) {
+        // The contact as of the previous tick reveals a pause too, although frames have arrived since it ended.
+        if (time.hasElapsed(contactNanos, Timeouts.FAILURE_NANOS)) {
+            // An outage that outlasts the backoff is no cycle, and delays nothing.
+            recordFault(contactNanos);
+        }
+        contactNanos =
+                links.stream().mapToLong(ConsensusLink::getReceiveNanos).max().orElse(0);
+        List<LinkMonitor> connected = links.stream()
+                .filter(ConsensusLink::isConnected)
+                .map(ConsensusLink::getMonitor)
+                .toList();
+        updateQuality(connected);
+        if (connected.size() < NodeIds.QUORUM_SIZE - 1 || !isWorseThanPeers(connected)) {
+            normalQualityNanos = time.getNanos();
+        } else if (time.hasElapsed(normalQualityNanos, CONFIRMATION_NANOS)) {
+            recordFault(time.getNanos());
+        }
+    }
+
+    /** A slow peer raises the round trip of one link, and only a slow local network raises that of the best. */
+    private void updateQuality(List<LinkMonitor> connected) {
+        List<NetworkQuality> qualities =
+                connected.stream().map(LinkMonitor::getLinkQuality).toList();
+        quality = new NetworkQuality(
+                qualities.stream()
+                        .mapToInt(NetworkQuality::roundTripMillis)
+                        .min()
+                        .orElse(0),
+                (int) qualities.stream()
+                        .mapToInt(NetworkQuality::lossPermille)
+                        .average()
+                        .orElse(0));
+    }
+
+    private boolean isWorseThanPeers(List<LinkMonitor> connected) {
+        return quality.roundTripMillis() - computePeerMedian(connected, NetworkQuality::roundTripMillis)
+                        > MAX_EXTRA_ROUND_TRIP_MILLIS
+                || quality.lossPermille() - computePeerMedian(connected, NetworkQuality::lossPermille)
+                        > MAX_EXTRA_LOSS_PERMILLE;
+    }
+
+    private static int computePeerMedian(List<LinkMonitor> connected, ToIntFunction<NetworkQuality> measure) {
+        return connected.stream()
+                .map(LinkMonitor::getPeerQuality)
+                .mapToInt(measure)
+                .sorted()
+                .toArray()[connected.size() / 2];
+    }
+
+    private void recordFault(long newFaultNanos) {
+        long sinceBackoffNanos = newFaultNanos - (faultNanos + backoffNanos);
+        if (sinceBackoffNanos > PROBATION_NANOS) {
+            backoffNanos = MIN_BACKOFF_NANOS;
+        } else if (sinceBackoffNanos > 0) {
+            backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);
+        }
+        faultNanos = Math.max(faultNanos, newFaultNanos);
+    }
+
+    NetworkQuality getQuality() {
+        return quality;
+    }
+
+    boolean isDegraded() {
+        return !time.hasElapsed(faultNanos, backoffNanos);
+    }
+}

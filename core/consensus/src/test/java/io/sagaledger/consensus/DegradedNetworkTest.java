@@ -1,0 +1,119 @@
+package io.sagaledger.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class DegradedNetworkTest {
+    private static final int GROUP_COUNT = 5;
+    private static final int SICK_NODE = 1;
+
+    private final TestCluster cluster = TestCluster.startBalanced(1, GROUP_COUNT);
+
+    @Test
+    void keepsEveryLeaseWhileFullLinksDelayEntriesBySeconds() {
+        List<Long> terms = getTerms();
+        cluster.payloadBytes = 1_000;
+        cluster.dataBytesPerMillisecond = 3;
+
+        cluster.startLoad(20, 10_000);
+        for (int step = 0; step < 1_000; step++) {
+            cluster.runFor(10);
+            assertThat(cluster.isBalanced()).as("step=%d", step).isTrue();
+        }
+
+        assertThat(getTerms()).isEqualTo(terms);
+    }
+
+    @Test
+    void movesNoGroupWhenAllLinksAreSlowAndLossy() {
+        List<Long> terms = getTerms();
+        Arrays.fill(cluster.sendLossProbabilities, 0.05);
+        Arrays.fill(cluster.extraSendDelayMillis, 50);
+
+        cluster.startLoad(50, 60_000);
+        cluster.runFor(60_000);
+
+        assertThat(getTerms()).isEqualTo(terms);
+    }
+
+    @Test
+    void replacesLeaderWhoseLinksCarryOnlyHeartbeats() {
+        cluster.heartbeatOnlyNode = SICK_NODE;
+
+        long takeoverMillis = cluster.runUntil(this::isOwnedByOthers);
+
+        assertThat(takeoverMillis).isLessThan(4_000);
+        cluster.commitEntries(SICK_NODE, 10);
+    }
+
+    @Test
+    void movesGroupsFromSlowNodeAndReturnsThemAfterBackoff() {
+        cluster.extraSendDelayMillis[SICK_NODE] = 200;
+        assertSickNodeStaysWithoutGroups();
+
+        cluster.extraSendDelayMillis[SICK_NODE] = 0;
+
+        assertThat(cluster.runUntil(cluster::isBalanced)).isBetween(10_000L, 15_000L);
+    }
+
+    @Test
+    void movesGroupsFromLossyNodeAndReturnsThemAfterBackoff() {
+        cluster.sendLossProbabilities[SICK_NODE] = 0.2;
+        assertSickNodeStaysWithoutGroups();
+
+        cluster.sendLossProbabilities[SICK_NODE] = 0;
+
+        assertThat(cluster.runUntil(cluster::isBalanced)).isGreaterThan(5_000L);
+    }
+
+    @Test
+    void returnsNoGroupToNodeThatStallsInCycles() {
+        pauseSickNode(2_000);
+        List<Long> terms = getTerms();
+
+        for (int cycle = 0; cycle < 5; cycle++) {
+            cluster.runFor(6_000);
+            pauseSickNode(2_000);
+        }
+
+        assertThat(getTerms()).isEqualTo(terms);
+        cluster.runUntil(cluster::isBalanced);
+    }
+
+    @Test
+    void doublesBackoffOfNodeThatStallsAgainAfterItsReturn() {
+        pauseSickNode(2_000);
+        assertThat(cluster.runUntil(cluster::isBalanced)).isBetween(7_000L, 12_000L);
+
+        pauseSickNode(2_000);
+
+        assertThat(cluster.runUntil(cluster::isBalanced)).isBetween(17_000L, 22_000L);
+    }
+
+    private void assertSickNodeStaysWithoutGroups() {
+        assertThat(cluster.runUntil(this::isOwnedByOthers)).isLessThan(8_000);
+        List<Long> terms = getTerms();
+        cluster.runFor(30_000);
+        assertThat(getTerms()).isEqualTo(terms);
+    }
+
+    private void pauseSickNode(long durationMillis) {
+        cluster.getNode(SICK_NODE).pausedUntilMillis = cluster.nowMillis + durationMillis;
+        cluster.runFor(durationMillis);
+    }
+
+    private boolean isOwnedByOthers() {
+        return cluster.holdsForAllGroups(
+                group -> cluster.findOwner(group) != NodeIds.NONE && cluster.findOwner(group) != SICK_NODE);
+    }
+
+    private List<Long> getTerms() {
+        return IntStream.range(0, GROUP_COUNT)
+                .mapToObj(group -> cluster.getNode(0).statuses.get(group).term())
+                .toList();
+    }
+}

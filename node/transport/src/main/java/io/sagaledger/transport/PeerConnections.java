@@ -1,0 +1,84 @@
+package io.sagaledger.transport;
+
+import io.netty.channel.EventLoop;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The connections that this node dials to one peer. */
+final class PeerConnections {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerConnections.class);
+
+    /** How many consecutive checks must find a connection without datagrams before that is logged. */
+    private static final int CHECKS_BEFORE_WARNING = 100;
+
+    private final Map<ConnectionType, OutboundLink> links = new EnumMap<>(ConnectionType.class);
+    private final OutboundLink interactive;
+    private final EventLoop eventLoop;
+    private final TransportConfig config;
+    private final int node;
+    private int blockedCheckCount;
+
+    PeerConnections(TransportConfig config, Dialer dialer, EventLoop eventLoop, Executor shardExecutor, int node) {
+        this.config = config;
+        this.eventLoop = eventLoop;
+        this.node = node;
+        for (ConnectionType type : ConnectionType.values()) {
+            links.put(type, new OutboundLink(dialer, eventLoop, shardExecutor, node, type));
+        }
+        interactive = getLink(ConnectionType.INTERACTIVE);
+    }
+
+    /** Returns false if {@code frame} was dropped. Thread-safe. */
+    boolean enqueueFrame(OutboundFrame frame) {
+        if (frame.lane() != Lane.HEARTBEAT) {
+            return getLink(frame.lane().getConnectionType()).enqueueFrame(frame);
+        }
+        try {
+            eventLoop.execute(() -> sendHeartbeat(frame));
+            return true;
+        } catch (RejectedExecutionException _) {
+            return false;
+        }
+    }
+
+    private void sendHeartbeat(OutboundFrame frame) {
+        if (interactive.getPeerDescription() != null && !interactive.trySendDatagram(frame)) {
+            getLink(ConnectionType.HEARTBEAT).enqueueFrame(frame);
+        }
+    }
+
+    OutboundLink getLink(ConnectionType type) {
+        return Objects.requireNonNull(links.get(type));
+    }
+
+    /** Returns whether the peer is in another site and accepts connections, but no datagram reaches it. Thread-safe. */
+    boolean isDatagramPathBlocked() {
+        return config.wideAreaPeers().test(node)
+                && interactive.getPeerDescription() != null
+                && !interactive.getStatus().hasDatagramPath();
+    }
+
+    /** Thread-safe. */
+    boolean isLossy() {
+        return interactive.getStatus().usesDatagrams();
+    }
+
+    void maintainConnections() {
+        links.values().forEach(link -> link.maintainConnection(config.getKeepaliveIntervalNanos()));
+        blockedCheckCount = isDatagramPathBlocked() ? Math.min(blockedCheckCount, CHECKS_BEFORE_WARNING) + 1 : 0;
+        if (blockedCheckCount == CHECKS_BEFORE_WARNING) {
+            LOG.warn(
+                    "No UDP datagram reaches {}, so packet loss will lower the throughput. Allow UDP between the peer ports of all sites.",
+                    config.getNodeName(node));
+        }
+    }
+
+    void closeConnections() {
+        links.values().forEach(OutboundLink::closeConnection);
+    }
+}

@@ -1,0 +1,27 @@
+package io.sagaledger.transport.session;
+
+/** Spreads a window of datagrams over most of a round trip, because a burst would overflow a router's or the receiver's buffer. */
+final class DatagramPacer {
+    /** The datagrams of this much time may be sent together. */
+    private static final long BURST_NANOS = 2 * SessionLimits.MILLISECOND_NANOS;
+
+    private static final double ROUND_TRIP_FRACTION = 0.8;
+
+    private long nextSendNanos;
+
+    DatagramPacer(long nowNanos) {
+        nextSendNanos = nowNanos;
+    }
+
+    /** Returns how long the next datagram must wait, or 0. */
+    long getDelayNanos(long nowNanos) {
+        long aheadNanos = nextSendNanos - nowNanos;
+        return aheadNanos <= BURST_NANOS ? 0 : aheadNanos - BURST_NANOS / 2;
+    }
+
+    void recordDatagram(int byteCount, long windowBytes, long rttNanos, long nowNanos) {
+        nextSendNanos = nowNanos
+                + Math.max(0, nextSendNanos - nowNanos)
+                + (long) (ROUND_TRIP_FRACTION * byteCount * rttNanos / windowBytes);
+    }
+}

@@ -1,0 +1,113 @@
+package io.sagaledger.transport.session;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.MalformedDataException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The receiving end of a session. It has no timer: it acknowledges only when a packet arrives, so that every acknowledgement
+ * measures the round trip, and the sender sends a probe if it needs one sooner.
+ */
+public final class SessionReceiver {
+    static final long STREAM_ACK_INTERVAL_NANOS = 25 * SessionLimits.MILLISECOND_NANOS;
+
+    static final long DATAGRAM_ACK_INTERVAL_NANOS = 10 * SessionLimits.MILLISECOND_NANOS;
+    private static final long MAX_UNACKNOWLEDGED_BYTES = 512 << 10;
+
+    /** The sender needlessly retransmits a packet whose range is discarded before an acknowledgement of it arrives. */
+    private static final int MAX_ACK_RANGES = 48;
+
+    private final PacketSink sink;
+    private final FrameConsumer consumer;
+    private final List<FrameAssembler> assemblers;
+    private final RangeSet packetNumbers = new RangeSet();
+    private final ParityDecoder parityDecoder = new ParityDecoder();
+    private final ByteWriter buffer = new ByteWriter();
+    private long nextStreamAckNanos;
+    private long nextDatagramAckNanos;
+    private long unacknowledgedBytes;
+    private long recoveredPacketCount;
+
+    public SessionReceiver(PacketSink sink, FrameConsumer consumer, long nowNanos) {
+        this.sink = sink;
+        this.consumer = consumer;
+        assemblers = IntStream.range(0, SessionLimits.LANE_COUNT)
+                .mapToObj(laneCode -> new FrameAssembler(laneCode, consumer))
+                .toList();
+        nextStreamAckNanos = nowNanos;
+        nextDatagramAckNanos = nowNanos;
+    }
+
+    /** Throws MalformedDataException, after which the session is unusable, if {@code packet} cannot be decoded. */
+    public void onPacket(Carrier carrier, ByteReader packet, long nowNanos) {
+        unacknowledgedBytes += packet.getRemaining();
+        if (packet.duplicate().readByte() != PacketType.PARITY) {
+            readNumberedPacket(carrier, packet);
+            acknowledgeIfDue(carrier, nowNanos);
+            return;
+        }
+        packet.skipBytes(1);
+        byte[] recovered = parityDecoder.recoverPacket(packet);
+        if (recovered != null && readNumberedPacket(carrier, new ByteReader(recovered))) {
+            recoveredPacketCount++;
+        }
+    }
+
+    /** Returns false for a duplicate. */
+    private boolean readNumberedPacket(Carrier carrier, ByteReader packet) {
+        int start = packet.getPosition();
+        int end = start + packet.getRemaining();
+        int type = packet.readByte();
+        long packetNumber = packet.readVarLong();
+        if (packetNumbers.contains(packetNumber)) {
+            return false;
+        }
+        switch (type) {
+            case PacketType.DATA -> {
+                while (packet.hasRemaining()) {
+                    assemblers.get(readLaneCode(packet)).readFragment(packet);
+                }
+            }
+            case PacketType.UNRELIABLE_FRAME ->
+                consumer.onFrame(readLaneCode(packet), packet.readVarInt(), packet.readBytes());
+            default -> throw new MalformedDataException("packet type=%d is unknown".formatted(type));
+        }
+        if (carrier == Carrier.DATAGRAM) {
+            parityDecoder.addPacket(packetNumber, Arrays.copyOfRange(packet.getArray(), start, end));
+        }
+        packetNumbers.addRange(packetNumber, packetNumber + 1);
+        packetNumbers.retainLastRanges(MAX_ACK_RANGES);
+        return true;
+    }
+
+    private static int readLaneCode(ByteReader packet) {
+        int laneCode = packet.readByte();
+        if (laneCode < 0 || laneCode >= SessionLimits.LANE_COUNT) {
+            throw new MalformedDataException("laneCode=%d is unknown".formatted(laneCode));
+        }
+        return laneCode;
+    }
+
+    /** Answers on the carrier of the packet, which tells the sender that this carrier works in both directions. */
+    private void acknowledgeIfDue(Carrier carrier, long nowNanos) {
+        if (carrier == Carrier.DATAGRAM && nowNanos - nextDatagramAckNanos >= 0) {
+            nextDatagramAckNanos = nowNanos + DATAGRAM_ACK_INTERVAL_NANOS;
+            sendAcknowledgement(carrier, nowNanos);
+        } else if (carrier == Carrier.STREAM
+                && (nowNanos - nextStreamAckNanos >= 0 || unacknowledgedBytes >= MAX_UNACKNOWLEDGED_BYTES)
+                && sink.isStreamWritable()) {
+            nextStreamAckNanos = nowNanos + STREAM_ACK_INTERVAL_NANOS;
+            sendAcknowledgement(carrier, nowNanos);
+        }
+    }
+
+    private void sendAcknowledgement(Carrier carrier, long nowNanos) {
+        buffer.clear();
+        new Acknowledgement(packetNumbers, recoveredPacketCount, nowNanos).writeTo(buffer);
+        sink.sendPacket(carrier, buffer);
+        unacknowledgedBytes = 0;
+    }
+}

@@ -1,0 +1,157 @@
+package io.sagaledger.transport.session;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/** A real sender and receiver, joined by a simulated link with a delay, loss and a bottleneck. */
+final class SimulatedSession {
+    static final long MILLISECOND = 1_000_000;
+    static final int HEARTBEAT_LANE = 4;
+
+    private static final int PACKET_OVERHEAD_BYTES = 60;
+
+    record Delivery(int laneCode, int worker, byte[] payload, long nanos) {}
+
+    private record Event(long nanos, long sequence, Runnable action) {}
+
+    final List<Delivery> deliveries = new ArrayList<>();
+    final SplittableRandom random;
+    final SessionSender sender;
+    long nowNanos;
+    long oneWayNanos = 80 * MILLISECOND;
+    long extraReturnNanos;
+    long maxJitterNanos;
+    double lossProbability;
+    double duplicateProbability;
+    boolean datagramsBlocked;
+    boolean streamBlocked;
+
+    /** Of the direction from the sender; 0 for no limit. */
+    long bytesPerSecond;
+
+    long maxQueueNanos = 2_000 * MILLISECOND;
+    long datagramBytes;
+    long streamBytes;
+
+    private final PriorityQueue<Event> events =
+            new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::sequence));
+    private final SessionReceiver receiver;
+    private long eventCount;
+    private long busyUntilNanos;
+    private long timerNanos = Long.MAX_VALUE;
+
+    SimulatedSession(long seed) {
+        random = new SplittableRandom(seed);
+        sender = new SessionSender(new Direction(true), true, 0);
+        receiver = new SessionReceiver(
+                new Direction(false),
+                (laneCode, worker, payload) -> deliveries.add(new Delivery(laneCode, worker, payload, nowNanos)),
+                getReceiverNanos());
+        repeatTask(100 * MILLISECOND, Long.MAX_VALUE, () -> sender.sendKeepalives(375 * MILLISECOND, nowNanos));
+        runFor(1_000);
+    }
+
+    /** Runs {@code task} and flushes the sender, periodically until {@code endNanos}. */
+    void repeatTask(long intervalNanos, long endNanos, Runnable task) {
+        if (nowNanos < endNanos) {
+            task.run();
+            flushSender();
+            scheduleEvent(nowNanos + intervalNanos, () -> repeatTask(intervalNanos, endNanos, task));
+        }
+    }
+
+    void runFor(long durationMillis) {
+        long endNanos = nowNanos + durationMillis * MILLISECOND;
+        while (events.element().nanos() <= endNanos) {
+            Event event = events.remove();
+            nowNanos = event.nanos();
+            event.action().run();
+        }
+        nowNanos = endNanos;
+    }
+
+    /** The receiver's clock has another origin, and runs 0.1% faster. */
+    private long getReceiverNanos() {
+        return Long.MIN_VALUE / 3 + nowNanos + nowNanos / 1_000;
+    }
+
+    private void flushSender() {
+        long delayNanos = sender.flushOutput(nowNanos);
+        if (delayNanos != Long.MAX_VALUE && (timerNanos <= nowNanos || nowNanos + delayNanos < timerNanos)) {
+            timerNanos = nowNanos + delayNanos;
+            scheduleEvent(timerNanos, this::flushSender);
+        }
+    }
+
+    private void scheduleEvent(long nanos, Runnable action) {
+        events.add(new Event(nanos, eventCount++, action));
+    }
+
+    private final class Direction implements PacketSink {
+        private final boolean fromSender;
+        private long streamArrivalNanos;
+
+        Direction(boolean fromSender) {
+            this.fromSender = fromSender;
+        }
+
+        @Override
+        public boolean isStreamWritable() {
+            return true;
+        }
+
+        @Override
+        public void sendPacket(Carrier carrier, ByteWriter packet) {
+            if (packet.size() > carrier.getMaxPacketBytes()) {
+                throw new AssertionError(
+                        "packet size=%d exceeds the limit of carrier=%s".formatted(packet.size(), carrier));
+            }
+            byte[] bytes = packet.toByteArray();
+            Consumer<Long> deliverAt = nanos -> scheduleEvent(nanos, () -> deliverPacket(carrier, bytes));
+            boolean overflows = fromSender && busyUntilNanos - nowNanos > maxQueueNanos;
+            boolean lost = overflows || random.nextDouble() < lossProbability;
+            long arrivalNanos = (overflows ? nowNanos : passBottleneck(carrier, bytes.length))
+                    + oneWayNanos
+                    + (fromSender ? 0 : extraReturnNanos);
+            if (carrier == Carrier.STREAM && !streamBlocked) {
+                streamArrivalNanos = Math.max(streamArrivalNanos, arrivalNanos + (lost ? 2 * oneWayNanos : 0));
+                deliverAt.accept(streamArrivalNanos);
+                if (lost && fromSender) {
+                    scheduleEvent(nowNanos + 2 * oneWayNanos, () -> sender.onStreamLoss(nowNanos));
+                }
+            } else if (carrier == Carrier.DATAGRAM && !datagramsBlocked && !lost) {
+                do {
+                    deliverAt.accept(arrivalNanos + random.nextLong(maxJitterNanos + 1));
+                } while (random.nextDouble() < duplicateProbability);
+            }
+        }
+
+        /** Returns when the packet has left the bottleneck. */
+        private long passBottleneck(Carrier carrier, int packetBytes) {
+            if (!fromSender) {
+                return nowNanos;
+            }
+            long byteCount = (long) packetBytes + PACKET_OVERHEAD_BYTES;
+            datagramBytes += carrier == Carrier.DATAGRAM ? byteCount : 0;
+            streamBytes += carrier == Carrier.STREAM ? byteCount : 0;
+            busyUntilNanos = Math.max(busyUntilNanos, nowNanos)
+                    + (bytesPerSecond == 0 ? 0 : byteCount * 1_000 * MILLISECOND / bytesPerSecond);
+            return busyUntilNanos;
+        }
+
+        private void deliverPacket(Carrier carrier, byte[] bytes) {
+            if (fromSender) {
+                receiver.onPacket(carrier, new ByteReader(bytes), getReceiverNanos());
+            } else {
+                sender.onAcknowledgement(carrier, new ByteReader(bytes), nowNanos);
+                flushSender();
+            }
+        }
+    }
+}
