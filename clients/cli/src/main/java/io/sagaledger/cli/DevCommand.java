@@ -100,7 +100,7 @@ final class DevCommand {
     @Command(
             name = "fault",
             description =
-                    "Apply kill, stop, restart, pause, resume, wipe, partition or heal to sites (s2) or nodes (s2n1).")
+                    "Apply kill, stop, restart, pause, resume, wipe, partition, delay=MS, loss=PERCENT, bandwidth=MBIT_S or heal to sites (s2) or nodes (s2n1).")
     void injectFault(
             @Option(names = "--directory", paramLabel = "DIRECTORY", required = true) Path directory,
             @Parameters(paramLabel = "ACTION", index = "0") String action,

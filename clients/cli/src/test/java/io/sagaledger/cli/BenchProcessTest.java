@@ -43,6 +43,15 @@ class BenchProcessTest {
         assertThat(report.at("/faults/0/action").asText()).isEqualTo("pause");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"loss=5", "bandwidth=0.12"})
+    void answersEveryRequestCorrectlyOverBadLinks(String action) throws IOException {
+        JsonNode report = runBench("--workload transfers --tls --fault 0:%s:s1,s2,s3,s4,s5".formatted(action), 0);
+
+        assertThat(report.at("/checks/key_count").asInt()).isEqualTo(300);
+        assertThat(report.at("/faults/0/action").asText()).isEqualTo(action);
+    }
+
     @Test
     void completesSagasThroughApprovalEndpoint() throws IOException {
         JsonNode report = runBench("--workload approval", 0);

@@ -26,11 +26,14 @@ public final class ClusterFaults {
             case "resume" -> resumeNodes(targets);
             case "wipe" -> wipeNodes(targets);
             case "partition" -> partitionNodes(targets);
-            case "heal" -> setCutLinks(Set.of());
+            case "heal" -> healNetwork();
             default ->
-                throw new IllegalArgumentException(
-                        "action=%s is not one of kill, stop, restart, pause, resume, wipe, partition, heal"
-                                .formatted(action));
+                degradeLinks(
+                        targets,
+                        LinkCondition.parseAction(action)
+                                .orElseThrow(() -> new IllegalArgumentException(
+                                        "action=%s is not one of kill, stop, restart, pause, resume, wipe, partition, heal, delay=MS, loss=PERCENT, bandwidth=MBIT_S"
+                                                .formatted(action))));
         }
     }
 
@@ -83,12 +86,38 @@ public final class ClusterFaults {
 
     /** Replaces the set of directions in which no byte passes. */
     public void setCutLinks(Set<Link> links) throws IOException, InterruptedException {
+        updateProxy(LinkProxy.CUT_LINKS_PATH, links);
+    }
+
+    /** Applies {@code condition} to each direction between a target and a node of another site, replacing any earlier condition. */
+    public void degradeLinks(List<String> targets, LinkCondition condition) throws IOException, InterruptedException {
+        Set<Link> links = new HashSet<>();
+        List<ClusterFile.Node> nodes = cluster.getNodes();
+        for (ClusterFile.Node target : cluster.resolveTargets(targets)) {
+            for (ClusterFile.Node other : nodes) {
+                if (!other.site().equals(target.site())) {
+                    links.add(new Link(target.id(), other.id()));
+                    links.add(new Link(other.id(), target.id()));
+                }
+            }
+        }
+        updateProxy(LinkProxy.CONDITION_PATH, new LinkCondition.Assignment(links, condition));
+    }
+
+    /** Ends any partition and any link condition. */
+    public void healNetwork() throws IOException, InterruptedException {
+        setCutLinks(Set.of());
+        updateProxy(LinkProxy.CONDITION_PATH, new LinkCondition.Assignment(Set.of(), LinkCondition.NORMAL));
+    }
+
+    private void updateProxy(String path, Object body) throws IOException, InterruptedException {
         URI url = URI.create("http://127.0.0.1:" + cluster.getOptions().getProxyPort());
         cluster.createPoller()
                 .repeatUntilSuccess(
                         LocalCluster.PROXY_NAME,
                         cluster.readClusterFile().getLinkProxyPid(),
                         url,
-                        new AdminRequest("PUT", "/cut-links", links, StartupPoller.REQUEST_TIMEOUT));
+                        new AdminRequest(
+                                "PUT", path, ClusterFile.MAPPER.valueToTree(body), StartupPoller.REQUEST_TIMEOUT));
     }
 }

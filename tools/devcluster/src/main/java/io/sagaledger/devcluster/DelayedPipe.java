@@ -7,7 +7,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Forwards one direction of a proxied connection after its delay. During a cut it keeps the bytes, as TCP retransmission would. */
@@ -21,15 +20,13 @@ final class DelayedPipe extends ChannelInboundHandlerAdapter {
     private record Segment(long dueNanos, @Nullable ByteBuf data) {}
 
     private final Channel target;
-    private final long delayNanos;
-    private final BooleanSupplier isCut;
+    private final ProxiedLink link;
     private final ArrayDeque<Segment> segments = new ArrayDeque<>();
     private long bufferedBytes;
 
-    DelayedPipe(Channel target, long delayNanos, BooleanSupplier isCut) {
+    DelayedPipe(Channel target, ProxiedLink link) {
         this.target = target;
-        this.delayNanos = delayNanos;
-        this.isCut = isCut;
+        this.link = link;
     }
 
     @Override
@@ -50,7 +47,8 @@ final class DelayedPipe extends ChannelInboundHandlerAdapter {
     }
 
     private void enqueueData(Channel source, @Nullable ByteBuf data) {
-        segments.add(new Segment(System.nanoTime() + delayNanos, data));
+        segments.add(new Segment(
+                link.transmitStreamBytes(data == null ? 0 : data.readableBytes(), System.nanoTime()), data));
         if (segments.size() == 1) {
             deliverDueSegments(source);
         } else if (bufferedBytes >= MAX_BUFFERED_BYTES) {
@@ -60,7 +58,7 @@ final class DelayedPipe extends ChannelInboundHandlerAdapter {
 
     private void deliverDueSegments(Channel source) {
         long nowNanos = System.nanoTime();
-        boolean blocked = isCut.getAsBoolean() || (target.isActive() && !target.isWritable());
+        boolean blocked = link.isCut() || (target.isActive() && !target.isWritable());
         while (!blocked && !segments.isEmpty() && segments.element().dueNanos() <= nowNanos) {
             ByteBuf data = segments.remove().data();
             if (data == null) {

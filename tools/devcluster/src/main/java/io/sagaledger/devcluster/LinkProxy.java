@@ -33,21 +33,27 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /**
- * An HTTP CONNECT proxy on loopback that delays and cuts the links between the nodes of a local cluster. A PUT request replaces the
- * set of cut links.
+ * An HTTP CONNECT proxy and UDP relay on loopback that delays, limits and cuts the links between the nodes of a local cluster. A
+ * PUT request replaces the set of cut links, or the links' condition.
  */
 public final class LinkProxy implements AutoCloseable {
+    static final String CUT_LINKS_PATH = "/cut-links";
+    static final String CONDITION_PATH = "/condition";
+
     private static final int MAX_CONTROL_BYTES = 1 << 20;
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(2 << 20, 4 << 20);
 
-    private final NetworkProfile network;
+    private final ProxiedLinks links;
     private final Supplier<Map<Integer, String>> nodesByPeerPort;
     private final EventLoopGroup eventLoops;
+
+    /** Separate, so that heartbeats do not wait for busy connections. */
+    private final EventLoopGroup relayLoop = EventLoops.createGroup("datagram-relay", 1);
+
     private final Channel listener;
-    private volatile Set<Link> cutLinks = Set.of();
 
     LinkProxy(int port, NetworkProfile network, Supplier<Map<Integer, String>> nodesByPeerPort) {
-        this.network = network;
+        links = new ProxiedLinks(network);
         this.nodesByPeerPort = nodesByPeerPort;
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 5, 1, 6);
         eventLoops = EventLoops.createGroup("link-proxy", threadCount);
@@ -67,6 +73,10 @@ public final class LinkProxy implements AutoCloseable {
                 .bind(InetAddress.getLoopbackAddress(), port)
                 .syncUninterruptibly()
                 .channel();
+        EventLoops.createDatagramBootstrap(relayLoop)
+                .handler(new DatagramRelay(links, nodesByPeerPort))
+                .bind(listener.localAddress())
+                .syncUninterruptibly();
     }
 
     /** Serves the local cluster in the directory {@code arguments[0]} until the process is stopped. */
@@ -83,12 +93,13 @@ public final class LinkProxy implements AutoCloseable {
         return ((InetSocketAddress) listener.localAddress()).getPort();
     }
 
-    void setCutLinks(Set<Link> links) {
-        cutLinks = links;
+    ProxiedLinks getLinks() {
+        return links;
     }
 
     @Override
     public void close() {
+        EventLoops.shutDownGroup(relayLoop);
         eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
     }
 
@@ -117,16 +128,20 @@ public final class LinkProxy implements AutoCloseable {
     }
 
     private void addPipe(Channel source, Channel target, Link link) {
-        source.pipeline()
-                .addLast(new DelayedPipe(
-                        target,
-                        network.getDelayNanos(link.from(), link.to()),
-                        () -> !cutLinks.isEmpty() && cutLinks.contains(link)));
+        source.pipeline().addLast(new DelayedPipe(target, links.getLink(link)));
         source.config()
                 .setAllocator(PooledByteBufAllocator.DEFAULT)
                 .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(2048, 16 << 10, 512 << 10))
                 .setWriteBufferWaterMark(WATER_MARK)
                 .setAutoRead(true);
+    }
+
+    private void applyFault(String path, String body) throws IOException {
+        if (path.equals(CONDITION_PATH)) {
+            links.assignCondition(ClusterFile.MAPPER.readValue(body, LinkCondition.Assignment.class));
+        } else {
+            links.setCutLinks(Set.of(ClusterFile.MAPPER.readValue(body, Link[].class)));
+        }
     }
 
     private static void respondAndClose(Channel channel, HttpResponseStatus status) {
@@ -138,8 +153,7 @@ public final class LinkProxy implements AutoCloseable {
         @Override
         protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) throws IOException {
             if (request.method().equals(HttpMethod.PUT)) {
-                setCutLinks(Set.of(ClusterFile.MAPPER.readValue(
-                        request.content().toString(StandardCharsets.UTF_8), Link[].class)));
+                applyFault(request.uri(), request.content().toString(StandardCharsets.UTF_8));
                 respondAndClose(context.channel(), HttpResponseStatus.OK);
                 return;
             }

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
@@ -21,6 +24,7 @@ import org.junit.jupiter.api.Test;
 class LinkProxyTest {
     private static final int READ_TIMEOUT_MILLIS = 30_000;
     private static final Duration S1_TO_S5_DELAY = Duration.ofMillis(80);
+    private static final byte[] S1_TO_S5_DATAGRAM = {0, 0, 0, 4, 1, 2, 3, 4, 5};
 
     private ServerSocket peerListener;
     private LinkProxy proxy;
@@ -53,7 +57,7 @@ class LinkProxyTest {
     @Test
     void cutsOneDirectionWithoutClosingTheConnection() throws IOException {
         try (Socket acceptor = openTunnel()) {
-            proxy.setCutLinks(Set.of(new Link("s1n1", "s5n1")));
+            proxy.getLinks().setCutLinks(Set.of(new Link("s1n1", "s5n1")));
 
             dialer.getOutputStream().write(1);
             acceptor.getOutputStream().write(2);
@@ -68,14 +72,50 @@ class LinkProxyTest {
         byte[] payload = new byte[1 << 20];
         new Random(1).nextBytes(payload);
         try (Socket acceptor = openTunnel()) {
-            proxy.setCutLinks(Set.of(new Link("s1n1", "s5n1")));
+            proxy.getLinks().setCutLinks(Set.of(new Link("s1n1", "s5n1")));
             dialer.getOutputStream().write(payload);
             dialer.close();
             assertReadTimesOut(acceptor);
 
-            proxy.setCutLinks(Set.of());
+            proxy.getLinks().setCutLinks(Set.of());
 
             assertThat(acceptor.getInputStream().readAllBytes()).isEqualTo(payload);
+        }
+    }
+
+    @Test
+    void limitsBandwidthOfConnection() throws IOException {
+        try (Socket acceptor = openTunnel()) {
+            assignCondition("bandwidth=8");
+            long startNanos = System.nanoTime();
+
+            dialer.getOutputStream().write(new byte[500_000]);
+
+            assertThat(acceptor.getInputStream().readNBytes(500_000)).hasSize(500_000);
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(S1_TO_S5_DELAY.plusMillis(500));
+        }
+    }
+
+    @Test
+    void relaysDatagramsWithDelayUnlessLinkIsCutOrLosesThem() throws IOException {
+        try (var socket = new DatagramSocket(peerListener.getLocalSocketAddress())) {
+            socket.setSoTimeout(READ_TIMEOUT_MILLIS);
+            long startNanos = System.nanoTime();
+            sendDatagram(socket);
+            var received = new DatagramPacket(new byte[100], 100);
+            socket.receive(received);
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThanOrEqualTo(S1_TO_S5_DELAY);
+            assertThat(Arrays.copyOf(received.getData(), received.getLength())).isEqualTo(S1_TO_S5_DATAGRAM);
+            socket.setSoTimeout(4 * (int) S1_TO_S5_DELAY.toMillis());
+
+            assignCondition("loss=100");
+            sendDatagram(socket);
+            assertThatThrownBy(() -> socket.receive(received)).isInstanceOf(SocketTimeoutException.class);
+
+            assignCondition("loss=0");
+            proxy.getLinks().setCutLinks(Set.of(new Link("s1n1", "s5n1")));
+            sendDatagram(socket);
+            assertThatThrownBy(() -> socket.receive(received)).isInstanceOf(SocketTimeoutException.class);
         }
     }
 
@@ -89,6 +129,18 @@ class LinkProxyTest {
     @Test
     void refusesUnknownDialer() throws IOException {
         assertThat(sendConnect("s9n9", peerListener.getLocalPort())).startsWith("HTTP/1.1 403");
+    }
+
+    private void assignCondition(String action) {
+        proxy.getLinks()
+                .assignCondition(new LinkCondition.Assignment(
+                        Set.of(new Link("s1n1", "s5n1")),
+                        LinkCondition.parseAction(action).orElseThrow()));
+    }
+
+    private void sendDatagram(DatagramSocket socket) throws IOException {
+        socket.send(new DatagramPacket(
+                S1_TO_S5_DATAGRAM, S1_TO_S5_DATAGRAM.length, InetAddress.getLoopbackAddress(), proxy.getPort()));
     }
 
     private Socket openTunnel() throws IOException {

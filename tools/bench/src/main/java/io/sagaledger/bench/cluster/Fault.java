@@ -1,5 +1,6 @@
 package io.sagaledger.bench.cluster;
 
+import io.sagaledger.devcluster.LinkCondition;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -19,8 +20,9 @@ public record Fault(double atSeconds, String action, List<String> targets) {
         if (!Double.isFinite(atSeconds) || atSeconds < 0) {
             throw new IllegalArgumentException("at_s=%s must be a number of at least 0".formatted(atSeconds));
         }
-        if (!ACTIONS.contains(action)) {
-            throw new IllegalArgumentException("action=%s is not one of %s".formatted(action, ACTIONS));
+        if (!ACTIONS.contains(action) && LinkCondition.parseAction(action).isEmpty()) {
+            throw new IllegalArgumentException("action=%s is not one of %s, delay=MS, loss=PERCENT or bandwidth=MBIT_S"
+                    .formatted(action, ACTIONS));
         }
         if (targets.isEmpty() && !action.equals("heal")) {
             throw new IllegalArgumentException("action=%s requires a target".formatted(action));

@@ -83,6 +83,9 @@ public final class FaultSchedule {
             case ONE_WAY_PARTITION -> network.cutOneDirection();
             case BRIDGE_PARTITION -> network.createBridge();
             case FLAPPING -> network.flapLinks();
+            case PACKET_LOSS -> network.losePackets();
+            case BANDWIDTH_LIMIT -> network.limitBandwidth();
+            case SICK_NODE -> network.degradeNode();
             case FAILURE_DURING_TAKEOVER -> hosts.killDuringTakeover();
             case FAILURE_DURING_CATCH_UP -> hosts.killDuringCatchUp();
             case MAJORITY_KILL -> hosts.killMajority();

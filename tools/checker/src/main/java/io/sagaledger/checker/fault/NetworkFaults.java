@@ -2,16 +2,19 @@ package io.sagaledger.checker.fault;
 
 import io.sagaledger.devcluster.ClusterFile;
 import io.sagaledger.devcluster.Link;
+import io.sagaledger.devcluster.LinkCondition;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Partitions between sites. Clients and the approval endpoint reach every side. */
+/** Partitions and bad links between sites. Clients and the approval endpoint reach every side. */
 final class NetworkFaults {
     private static final Duration PARTITION_DURATION = Duration.ofSeconds(8);
     private static final int FLAP_COUNT = 5;
+    private static final int STALL_COUNT = 2;
+    private static final Duration STALL_DURATION = Duration.ofSeconds(2);
 
     private final FaultContext context;
     private final List<String> sites;
@@ -53,6 +56,45 @@ final class NetworkFaults {
             waitAndHealPartition(context.generateDuration(200, 1_500), minority);
             Thread.sleep(context.generateDuration(100, 800));
         }
+    }
+
+    void losePackets() throws IOException, InterruptedException {
+        applyCondition(sites, new LinkCondition(0, context.random().nextBoolean() ? 1 : 5, 0));
+    }
+
+    /** Limits all links, or those of one site, to about the traffic of the default workload or less. */
+    void limitBandwidth() throws IOException, InterruptedException {
+        applyCondition(
+                context.random().nextBoolean() ? sites : context.getSite(0),
+                new LinkCondition(0, 0, context.random().nextDouble(0.15, 0.5)));
+    }
+
+    /** Makes one node slow or lossy, or stalls it in cycles. */
+    void degradeNode() throws IOException, InterruptedException {
+        List<ClusterFile.Node> candidates = context.cluster().resolveTargets(context.getSite(0));
+        List<String> node = List.of(
+                candidates.get(context.random().nextInt(candidates.size())).id());
+        switch (context.random().nextInt(3)) {
+            case 0 -> applyCondition(node, new LinkCondition(100, 0, 0));
+            case 1 -> applyCondition(node, new LinkCondition(0, 20, 0));
+            default -> stallInCycles(node);
+        }
+    }
+
+    private void stallInCycles(List<String> node) throws IOException, InterruptedException {
+        for (int stall = 0; stall < STALL_COUNT; stall++) {
+            context.cluster().getFaults().pauseNodes(node);
+            context.waitForFaultDuration(STALL_DURATION, List.of());
+            context.cluster().getFaults().resumeNodes(node);
+            Thread.sleep(FaultContext.SHORT_FAULT);
+        }
+    }
+
+    private void applyCondition(List<String> targets, LinkCondition condition)
+            throws IOException, InterruptedException {
+        context.cluster().getFaults().degradeLinks(targets, condition);
+        context.waitForFaultDuration(FaultContext.LONG_FAULT, List.of());
+        context.cluster().getFaults().healNetwork();
     }
 
     private void waitAndHealPartition(Duration duration, List<String> minority)

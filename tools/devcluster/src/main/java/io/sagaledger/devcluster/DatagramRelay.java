@@ -1,0 +1,66 @@
+package io.sagaledger.devcluster;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.DatagramPacket;
+import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.transport.DatagramHeader;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Forwards each datagram over its {@link ProxiedLink} to the peer port of the node that its header names. */
+final class DatagramRelay extends SimpleChannelInboundHandler<DatagramPacket> {
+    /** Due times are rounded up to this, so that one timer wakeup serves many datagrams. */
+    private static final long TIMER_RESOLUTION_NANOS = 1_000_000;
+
+    private static final long ADDRESS_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private final ProxiedLinks links;
+    private final Supplier<Map<Integer, String>> nodesByPeerPort;
+    private final Map<String, InetSocketAddress> addressesByNode = new HashMap<>();
+    private long addressExpiryNanos = System.nanoTime();
+
+    DatagramRelay(ProxiedLinks links, Supplier<Map<Integer, String>> nodesByPeerPort) {
+        this.links = links;
+        this.nodesByPeerPort = nodesByPeerPort;
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, DatagramPacket datagram) {
+        DatagramHeader header = DatagramHeader.findHeader(datagram.content());
+        if (header == null) {
+            return;
+        }
+        long nowNanos = System.nanoTime();
+        refreshAddresses(nowNanos);
+        var link = new Link(NodeIds.format(header.sourceNode()), NodeIds.format(header.destinationNode()));
+        InetSocketAddress destination = addressesByNode.get(link.to());
+        if (destination == null || !addressesByNode.containsKey(link.from())) {
+            return;
+        }
+        long dueNanos = links.getLink(link).transmitDatagram(datagram.content().readableBytes(), nowNanos);
+        if (dueNanos != ProxiedLink.NEVER) {
+            // A copy, because the datagram is a slice of the large buffer of one read.
+            var forwarded = new DatagramPacket(datagram.content().copy(), destination);
+            long delayNanos =
+                    Math.ceilDiv(dueNanos, TIMER_RESOLUTION_NANOS) * TIMER_RESOLUTION_NANOS - System.nanoTime();
+            var _ = context.executor()
+                    .schedule(() -> context.writeAndFlush(forwarded), delayNanos, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void refreshAddresses(long nowNanos) {
+        if (nowNanos - addressExpiryNanos >= 0) {
+            addressExpiryNanos = nowNanos + ADDRESS_LIFETIME_NANOS;
+            addressesByNode.clear();
+            nodesByPeerPort
+                    .get()
+                    .forEach((port, node) ->
+                            addressesByNode.put(node, new InetSocketAddress(InetAddress.getLoopbackAddress(), port)));
+        }
+    }
+}
