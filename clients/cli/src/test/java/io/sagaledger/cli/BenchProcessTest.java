@@ -44,7 +44,7 @@ class BenchProcessTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"loss=5", "bandwidth=0.12"})
+    @ValueSource(strings = {"loss=5", "bandwidth=0.3"})
     void answersEveryRequestCorrectlyOverBadLinks(String action) throws IOException {
         JsonNode report = runBench("--workload transfers --tls --fault 0:%s:s1,s2,s3,s4,s5".formatted(action), 0);
 

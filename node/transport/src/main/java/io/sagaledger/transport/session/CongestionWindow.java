@@ -10,7 +10,7 @@ package io.sagaledger.transport.session;
 final class CongestionWindow {
     static final long MAX_BYTES = 32 << 20;
 
-    private static final long MIN_BYTES = 12 << 10;
+    private static final long MIN_BYTES = 6 << 10;
     private static final long INITIAL_BYTES = 512 << 10;
     private static final long MIN_ROUND_NANOS = 50 * SessionLimits.MILLISECOND_NANOS;
     private static final long MAX_QUEUE_DELAY_NANOS = 50 * SessionLimits.MILLISECOND_NANOS;

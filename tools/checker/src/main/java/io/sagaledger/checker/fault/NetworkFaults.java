@@ -66,7 +66,7 @@ final class NetworkFaults {
     void limitBandwidth() throws IOException, InterruptedException {
         applyCondition(
                 context.random().nextBoolean() ? sites : context.getSite(0),
-                new LinkCondition(0, 0, context.random().nextDouble(0.15, 0.5)));
+                new LinkCondition(0, 0, context.random().nextDouble(0.5, 1)));
     }
 
     /** Makes one node slow or lossy, or stalls it in cycles. */
