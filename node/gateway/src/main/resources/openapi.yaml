@@ -666,6 +666,18 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/ClusterMap'}}}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/cluster/finalize-upgrade:
+    post:
+      operationId: finalizeUpgrade
+      tags: [cluster]
+      summary: Raise the feature level to the highest one of the nodes' releases (operator)
+      description: Answers 409 and names the nodes that lack that level or are unreachable. Repeat it until `pending_shards` is empty.
+      responses:
+        '200':
+          description: The level is final. A node that lacks it no longer starts.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Finalization'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
   /v1/cluster/local:
     get:
       operationId: getLocalState
@@ -866,13 +878,21 @@ components:
     LocalState:
       type: object
       additionalProperties: false
-      required: [id, version, owned_shards, recovering_shards, blocked_shards]
+      required: [id, version, build_version, owned_shards, recovering_shards, blocked_shards]
       properties:
         id: {type: string}
         version: {type: integer, format: int64, description: The version of this node's cluster map.}
+        build_version: {type: string}
         owned_shards: {$ref: '#/components/schemas/ShardIds'}
         recovering_shards: {$ref: '#/components/schemas/ShardIds'}
         blocked_shards: {$ref: '#/components/schemas/ShardIds'}
+    Finalization:
+      type: object
+      additionalProperties: false
+      required: [feature_level, pending_shards]
+      properties:
+        feature_level: {type: integer}
+        pending_shards: {$ref: '#/components/schemas/ShardIds'}
     ForcedRecovery:
       type: object
       additionalProperties: false
@@ -1331,11 +1351,12 @@ components:
     Status:
       type: object
       additionalProperties: false
-      required: [node, site, version, has_quorum, sites, nodes, shards]
+      required: [node, site, version, feature_level, has_quorum, sites, nodes, shards]
       properties:
         node: {type: string}
         site: {type: string}
         version: {type: string, description: The build version of the answering node., example: 0.2.0+1a2b3c4d5e}
+        feature_level: {type: integer, nullable: true, description: The lowest feature level of `shards`; null if there are none.}
         has_quorum: {type: boolean}
         sites: {type: array, items: {$ref: '#/components/schemas/SiteStatus'}}
         nodes: {type: array, items: {$ref: '#/components/schemas/NodeStatus'}}
@@ -1351,11 +1372,13 @@ components:
     NodeStatus:
       type: object
       additionalProperties: false
-      required: [id, site, reachable]
+      required: [id, site, reachable, version, max_feature_level]
       properties:
         id: {type: string}
         site: {type: string}
         reachable: {type: boolean}
+        version: {type: string, nullable: true, description: The node's build version; null if it is unreachable.}
+        max_feature_level: {type: integer, nullable: true, description: The highest feature level of that build.}
     ShardStatus:
       type: object
       additionalProperties: false

@@ -4,18 +4,24 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The cluster as the answering node's site sees it. {@code version} is that node's build version. */
+/**
+ * The cluster as the answering node's site sees it.
+ *
+ * @param version the answering node's build version
+ * @param featureLevel the lowest one of {@code shards}, or null if there are none
+ */
 public record ClusterStatus(
         String node,
         String site,
-        String version,
+        String version, @JsonInclude @Nullable Integer featureLevel,
         boolean hasQuorum,
         List<Site> sites,
         List<Node> nodes,
         List<Shard> shards) {
     public record Site(String id, boolean reachable, int ownedShards) {}
 
-    public record Node(String id, String site, boolean reachable) {}
+    /** {@code version} and {@code maxFeatureLevel} are null if the node is unreachable. */
+public record Node(String id, String site, boolean reachable, @JsonInclude @Nullable String version, @JsonInclude @Nullable Integer maxFeatureLevel) {}
 
     /**
      * A shard as its replica in the answering site sees it.

@@ -4,7 +4,9 @@ package io.sagaledger.replica;
 public final class UnsupportedFeatureLevelException extends IllegalStateException {
     private static final long serialVersionUID = 1;
 
-    UnsupportedFeatureLevelException(String message) {
-        super(message);
-    }
+    private final int level;
+
+public UnsupportedFeatureLevelException(int level, String message) { super(message); this.level = level; }
+
+public int getLevel() { return level; }
 }

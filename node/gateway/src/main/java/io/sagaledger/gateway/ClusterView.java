@@ -1,5 +1,7 @@
 package io.sagaledger.gateway;
 
+import org.jspecify.annotations.Nullable;
+
 import java.util.List;
 
 /**
@@ -8,5 +10,6 @@ import java.util.List;
  * @param nodes every node of the cluster, including this one
  */
 public record ClusterView(boolean hasQuorum, List<Node> nodes) {
-    public record Node(int id, boolean reachable) {}
+    /** {@code release} is null if the node is unreachable. */
+public record Node(int id, @Nullable Release release) { public boolean reachable() { return release != null; } }
 }

@@ -219,7 +219,7 @@ class FakeBackend implements Backend {
 
     @Override
     public ClusterView getClusterView() {
-        return new ClusterView(hasQuorum, List.of(new ClusterView.Node(0, true), new ClusterView.Node(1, false)));
+        return new ClusterView(hasQuorum, List.of(new ClusterView.Node(0, Release.CURRENT), new ClusterView.Node(1, null)));
     }
 
     @Override

@@ -1,5 +1,10 @@
 package io.sagaledger.server;
 
+import io.sagaledger.server.upgrade.ActiveFeatureLevel;
+import io.sagaledger.server.upgrade.NodeDescriptions;
+import io.sagaledger.gateway.Release;
+import io.sagaledger.server.upgrade.UpgradeFinalizer;
+
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -94,13 +99,15 @@ public final class Node implements AutoCloseable {
     private final long bootNonce = new SecureRandom().nextLong();
     private final Consumer<Throwable> onFatalError;
     private final DivergenceMarkers divergenceMarkers;
-    private final Topology topology;
+    private final ActiveFeatureLevel featureLevel;
+private final Topology topology;
     private final HeapPlan heapPlan;
     private final DiskSpace diskSpace;
     private final NodeCapacity capacity;
     private final NodeThreads threads;
     private final PeerTransport transport;
     private final Membership membership;
+private final NodeDescriptions descriptions;
     private final ApprovalPoster approvals;
     private final EventLoopGroup apiLoops;
     private final AdmissionController admission;
@@ -111,12 +118,13 @@ public final class Node implements AutoCloseable {
     private final NodeBackend backend;
     private @Nullable NodeStorage openedStorage;
 
-    private Node(NodeConfig config, Consumer<Throwable> fatalErrorHandler) throws IOException {
+    private Node(NodeConfig config, Release release, Consumer<Throwable> fatalErrorHandler) throws IOException {
         this.config = config;
         node = config.self().node();
         divergenceMarkers = new DivergenceMarkers(config.dataDirectory());
-        Consumer<Throwable> recordError = divergenceMarkers::recordError;
-        onFatalError = recordError.andThen(fatalErrorHandler);
+        featureLevel = new ActiveFeatureLevel(release, config.cluster().initialFeatureLevel());
+Consumer<Throwable> recordError = divergenceMarkers::recordError;
+        onFatalError = recordError.andThen(featureLevel::recordError).andThen(fatalErrorHandler);
         topology = config.cluster().createInitialTopology();
         long maxHeapBytes = Runtime.getRuntime().maxMemory();
         heapPlan = new HeapPlan(
@@ -126,6 +134,7 @@ public final class Node implements AutoCloseable {
         threads = new NodeThreads(topology.workerCount(), config.tuning().batchIntervalNanos(), onFatalError);
         transport = new PeerTransport(createTransportConfig(config), threads::getPeerPollIntervalNanos);
         membership = new Membership(config, transport);
+descriptions = new NodeDescriptions(node, featureLevel, membership, transport);
         approvals = new ApprovalPoster(
                 SslContextBuilder.forClient()
                         .endpointIdentificationAlgorithm("HTTPS")
@@ -135,9 +144,10 @@ public final class Node implements AutoCloseable {
         apiLoops = EventLoops.createGroup("api", config.tuning().apiThreadCount(), threads::getApiPollIntervalNanos);
         admission = new AdmissionController(node, topology.workerCount(), System.nanoTime());
         requests = new RequestDispatcher(topology, threads.workers, admission);
-        health = new HealthMonitor(config, threads, transport, requests, membership);
+        health = new HealthMonitor(config, threads, descriptions, requests, membership);
         latencies = new LatencyCollector(node, createSender(Lane.CONSOLE), health::getClusterView);
-        backend = new NodeBackend(
+        UpgradeFinalizer finalizer = new UpgradeFinalizer(descriptions, requests::executeRequest, threads.workers.getFirst(), topology.sharding().getGroupCount());
+backend = new NodeBackend(
                 requests,
                 threads::getBatchIntervalNanos,
                 health,
@@ -145,7 +155,7 @@ public final class Node implements AutoCloseable {
                 Stream.of(
                                 ConsoleRoutes.createRoutes(latencies),
                                 new BackupRoutes(config, threads.workers).createRoutes(),
-                                new ClusterRoutes(config, membership, threads.placement, threads.consensus)
+                                new ClusterRoutes(config, membership, threads.placement, threads.consensus, finalizer)
                                         .createRoutes())
                         .flatMap(List::stream)
                         .toList());
@@ -157,7 +167,11 @@ public final class Node implements AutoCloseable {
      * @param onFatalError receives uncaught errors and failed disk writes on any thread, and must end the process
      */
     public static Node start(NodeConfig config, Consumer<Throwable> onFatalError) throws IOException {
-        Node node = new Node(config, onFatalError);
+        return start(config, Release.CURRENT, onFatalError);
+}
+
+static Node start(NodeConfig config, Release release, Consumer<Throwable> onFatalError) throws IOException {
+Node node = new Node(config, release, onFatalError);
         try {
             NodeStorage storage = node.openStorage();
             node.startReplicas(storage);
@@ -236,7 +250,8 @@ public final class Node implements AutoCloseable {
                         clusterId, node, bootNonce, StorageSizes.createDefault(heapPlan.getIndexCacheBytes())),
                 ports);
         new FixedSettingsFile(ports.fileSystem()).checkSettings(config.cluster());
-        divergenceMarkers.deleteMarkedReplicas(openedStorage);
+        featureLevel.loadLevel(ports.fileSystem());
+divergenceMarkers.deleteMarkedReplicas(openedStorage);
         return openedStorage;
     }
 
@@ -262,6 +277,11 @@ public final class Node implements AutoCloseable {
                 storage,
                 placement);
         membership.applyMap(agent.getMap());
+if (diskState == DiskState.LOST) {
+// An empty or old disk cannot tell whether this release may join the cluster.
+descriptions.awaitFirstPeer();
+featureLevel.raiseLevel(descriptions.getHighestActiveLevel());
+}
         startWorkers(frames);
         agent.startReplicas(consensus, diskState);
         // Peers must not see this node as a candidate for leadership while its workers still load checkpoints.
@@ -307,7 +327,7 @@ public final class Node implements AutoCloseable {
                     tuning.checkpointLogBytes(),
                     tuning.maxInFlightSagas(),
                     HostConfig.DEFAULT_MIN_WRITE_WINDOW,
-                    FeatureLevelConfig.DEFAULT);
+                    featureLevel.createReplicaConfig());
             worker.startThread(
                     new ShardHost(
                             hostConfig,
@@ -342,13 +362,21 @@ public final class Node implements AutoCloseable {
         threads.scheduleTask(LoadReporter.INTERVAL, () -> reporter.reportLoad(membership.getMap()));
         RecoveryMonitor recovery = new RecoveryMonitor(threads.consensus, storage);
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, recovery::pollState);
-        metrics.registerRecovery(recovery);
+        threads.scheduleTask(HealthMonitor.POLL_INTERVAL, this::pollFeatureLevel);
+metrics.registerRecovery(recovery);
         metrics.registerHealth(health);
         metrics.registerAudit(audit);
         metrics.registerApprovals(approvals);
     }
 
-    private void startRetentionAdoption() {
+    private void pollFeatureLevel() {
+int level = Math.max(requests.getSettings().featureLevel(), descriptions.getHighestActiveLevel());
+if (level > featureLevel.getLevel()) {
+threads.storageWrites.execute(() -> featureLevel.raiseLevel(level));
+}
+}
+
+private void startRetentionAdoption() {
         Integer retentionHours = config.retentionHours();
         if (retentionHours != null) {
             RetentionAdopter adopter = new RetentionAdopter(retentionHours, requests::executeRequest);

@@ -1,5 +1,7 @@
 package io.sagaledger.server;
 
+import io.sagaledger.replica.UnsupportedFeatureLevelException;
+
 import io.sagaledger.gateway.BuildVersion;
 import io.sagaledger.server.config.NodeConfig;
 import java.io.IOException;
@@ -11,7 +13,10 @@ public final class NodeProcess {
     /** EX_SOFTWARE of sysexits.h. */
     private static final int FATAL_ERROR_STATUS = 70;
 
-    private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+    /** EX_CONFIG of sysexits.h: a restart cannot help. */
+private static final int UNSUPPORTED_LEVEL_STATUS = 78;
+
+private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
     private NodeProcess() {}
 
@@ -19,8 +24,12 @@ public final class NodeProcess {
     public static void runNode(NodeConfig config) throws IOException, InterruptedException {
         Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltProcess(error));
         LOG.info("Starting sagaledger {}", BuildVersion.getVersion());
-        Node node = Node.start(config, NodeProcess::haltProcess);
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(node), "shutdown"));
+        try {
+Node node = Node.start(config, NodeProcess::haltProcess);
+Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(node), "shutdown"));
+} catch (UnsupportedFeatureLevelException exception) {
+haltProcess(exception);
+}
         Thread.currentThread().join();
     }
 
@@ -36,6 +45,10 @@ public final class NodeProcess {
 
     /** Skips the shutdown hook: after a failed sync or a broken invariant, the node must acknowledge nothing more. */
     private static void haltProcess(Throwable error) {
+if (error instanceof UnsupportedFeatureLevelException) {
+LOG.error("This node cannot run: {}", error.getMessage());
+Runtime.getRuntime().halt(UNSUPPORTED_LEVEL_STATUS);
+}
         try {
             LOG.error(
                     "Halting after a fatal error on thread {}: {}",

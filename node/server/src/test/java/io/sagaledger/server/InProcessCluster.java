@@ -1,5 +1,7 @@
 package io.sagaledger.server;
 
+import io.sagaledger.gateway.Release;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -85,7 +87,11 @@ final class InProcessCluster implements AutoCloseable {
     }
 
     void startNode(int node) throws IOException {
-        nodes.put(node, Node.start(getConfig(node), fatalErrors::add));
+        startNode(node, Release.CURRENT);
+}
+
+void startNode(int node, Release release) throws IOException {
+nodes.put(node, Node.start(getConfig(node), release, fatalErrors::add));
     }
 
     void startAllNodes() throws Exception {

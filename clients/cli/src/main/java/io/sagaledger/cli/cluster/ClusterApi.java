@@ -26,12 +26,13 @@ final class ClusterApi implements AutoCloseable {
 
     record Placement(long version, int controlShard, List<Node> nodes, List<Move> moves) {}
 
-    record Plan(List<Move> moves) {}
+    record Finalization(int featureLevel, List<Integer> pendingShards) {}
+
+record Plan(List<Move> moves) {}
 
     record LocalState(
             String id,
-            long version,
-            List<Integer> ownedShards,
+            long version, String buildVersion, List<Integer> ownedShards,
             List<Integer> recoveringShards,
             List<Integer> blockedShards) {}
 
@@ -86,7 +87,11 @@ final class ClusterApi implements AutoCloseable {
                 Placement.class);
     }
 
-    void removeNode(String node) throws IOException, InterruptedException {
+    Finalization finalizeUpgrade() throws IOException, InterruptedException {
+return callAnyNode("POST", "/finalize-upgrade", Map.of(), Finalization.class);
+}
+
+void removeNode(String node) throws IOException, InterruptedException {
         callAnyNode("DELETE", "/nodes/" + ApiUrls.encodeComponent(node), Map.of(), Placement.class);
     }
 

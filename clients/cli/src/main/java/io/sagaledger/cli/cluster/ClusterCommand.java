@@ -1,5 +1,7 @@
 package io.sagaledger.cli.cluster;
 
+import java.time.Duration;
+
 import io.sagaledger.cli.api.ApiInvocation;
 import io.sagaledger.cli.api.ConnectionOptions;
 import io.sagaledger.cli.api.Table;
@@ -19,9 +21,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code cluster} commands. Each may be interrupted and repeated. */
-@Command(name = "cluster", description = "Add, replace, drain and remove nodes, and move shards between them.")
+@Command(name = "cluster", description = "Add, replace, drain and remove nodes, move shards between them, and finalize upgrades.")
 public final class ClusterCommand {
     private static final int DEFAULT_API_PORT = 7100;
+private static final Duration ACTIVATION_POLL_INTERVAL = Duration.ofSeconds(1);
 
     static final class AddressOptions {
         @Parameters(paramLabel = "NODE", description = "The node's id, such as s1n4.")
@@ -206,8 +209,20 @@ public final class ClusterCommand {
         setDrained(connection, target, false);
     }
 
-    @Command(
-            name = "force-recovery",
+    @Command(name = "finalize-upgrade", description = "Activate the feature level of the release that every node runs. No node can be rolled back afterwards.")
+void finalizeUpgrade(@Mixin ConnectionOptions connection) throws IOException, InterruptedException {
+try (ClusterApi client = new ClusterApi(connection.createConfig())) {
+ClusterApi.Finalization result = client.finalizeUpgrade();
+while (!result.pendingShards().isEmpty()) {
+System.err.printf("Waiting for shards %s to activate feature level %d.%n", result.pendingShards(), result.featureLevel());
+Thread.sleep(ACTIVATION_POLL_INTERVAL);
+result = client.finalizeUpgrade();
+}
+System.out.printf("Every shard has feature level %d.%n", result.featureLevel());
+}
+}
+
+@Command( name = "force-recovery",
             description = "Finish the blocked recoveries with only the connected sites. Read the runbook first.")
     void forceRecovery(
             @Mixin ConnectionOptions connection,

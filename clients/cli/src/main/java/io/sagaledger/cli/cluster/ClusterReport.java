@@ -27,7 +27,7 @@ record ClusterReport(ClusterApi.Placement placement, Map<String, ClusterApi.Loca
     }
 
     String formatText() {
-        Table table = new Table("NODE", "ADDRESS", "STATE", "REPLICAS", "OWNED", "RECOVERING", "MAP_VERSION");
+        Table table = new Table("NODE", "ADDRESS", "STATE", "REPLICAS", "OWNED", "RECOVERING", "MAP_VERSION", "VERSION");
         placement.nodes().forEach(node -> addRow(table, node));
         StringBuilder text = new StringBuilder(table.formatRows());
         for (ClusterApi.Move move : placement.moves()) {
@@ -51,7 +51,7 @@ record ClusterReport(ClusterApi.Placement placement, Map<String, ClusterApi.Loca
         String address = node.host() + ":" + node.apiPort();
         String suffix = node.drained() ? ",drained" : "";
         if (state == null) {
-            table.addRow(node.id(), address, "down" + suffix, node.shards().size(), null, null, null);
+            table.addRow(node.id(), address, "down" + suffix, node.shards().size(), null, null, null, null);
         } else {
             table.addRow(
                     node.id(),
@@ -60,7 +60,7 @@ record ClusterReport(ClusterApi.Placement placement, Map<String, ClusterApi.Loca
                     node.shards().size(),
                     state.ownedShards().size(),
                     state.recoveringShards().size(),
-                    state.version());
+                    state.version(), state.buildVersion());
         }
     }
 }

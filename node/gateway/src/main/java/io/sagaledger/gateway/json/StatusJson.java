@@ -1,5 +1,7 @@
 package io.sagaledger.gateway.json;
 
+import io.sagaledger.gateway.Release;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.gateway.BuildVersion;
@@ -20,7 +22,8 @@ public final class StatusJson {
         json.writeStringField("node", NodeIds.format(node));
         json.writeStringField("site", NodeIds.formatSite(NodeIds.getSite(node)));
         json.writeStringField("version", BuildVersion.getVersion());
-        json.writeBooleanField("has_quorum", view.hasQuorum());
+        writeFeatureLevel(json, status);
+json.writeBooleanField("has_quorum", view.hasQuorum());
         json.writeArrayFieldStart("sites");
         for (int site = 0; site < NodeIds.SITE_COUNT; site++) {
             writeSite(json, site, view, status);
@@ -37,7 +40,12 @@ public final class StatusJson {
         json.writeEndObject();
     }
 
-    private static void writeSite(JsonGenerator json, int site, ClusterView view, Response.SiteStatus status)
+    /** Writes the level that all reported shards have activated. */
+private static void writeFeatureLevel(JsonGenerator json, Response.SiteStatus status) throws IOException {
+json.writeObjectField("feature_level", status.shards().stream().map(ShardStatus::featureLevel).min(Comparator.naturalOrder()).orElse(null));
+}
+
+private static void writeSite(JsonGenerator json, int site, ClusterView view, Response.SiteStatus status)
             throws IOException {
         json.writeStartObject();
         json.writeStringField("id", NodeIds.formatSite(site));
@@ -62,6 +70,9 @@ public final class StatusJson {
             json.writeStringField("id", NodeIds.format(node.id()));
             json.writeStringField("site", NodeIds.formatSite(NodeIds.getSite(node.id())));
             json.writeBooleanField("reachable", node.reachable());
+Release release = node.release();
+json.writeStringField("version", release == null ? null : release.version());
+json.writeObjectField("max_feature_level", release == null ? null : release.maxFeatureLevel());
             json.writeEndObject();
         }
         json.writeEndArray();

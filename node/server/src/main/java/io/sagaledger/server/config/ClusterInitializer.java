@@ -1,5 +1,7 @@
 package io.sagaledger.server.config;
 
+import io.sagaledger.replica.machine.FeatureLevel;
+
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -65,7 +67,7 @@ public final class ClusterInitializer {
                 initialData == null ? random.nextLong() : initialData.getKeyHashSeed(),
                 options.shardCount(),
                 options.nodesPerSite(),
-                options.workerCount());
+                options.workerCount(), FeatureLevel.LATEST);
     }
 
     /** Creates a cluster in {@code directory}. Throws before writing anything if the directory already holds one. */
@@ -155,11 +157,12 @@ public final class ClusterInitializer {
         StringBuilder text = new StringBuilder("""
                 # See docs/configuration.md for all keys.
 
-                # These four keys never change.
+                # These five keys never change.
                 cluster_id: "%s"
                 key_hash_seed: "%016x"
                 shards: %s
                 initial_nodes_per_site: %s
+                initial_feature_level: %s
 
                 worker_threads: %s
                 operator_token_hash: "%s"
@@ -168,7 +171,7 @@ public final class ClusterInitializer {
                         cluster.id(),
                         cluster.keyHashSeed(),
                         cluster.shardCount(),
-                        cluster.initialNodesPerSite(),
+                        cluster.initialNodesPerSite(), cluster.initialFeatureLevel(),
                         cluster.workerCount(),
                         Tokens.hashToken(operatorToken),
                         formatTls()));

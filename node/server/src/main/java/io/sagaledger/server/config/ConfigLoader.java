@@ -1,5 +1,7 @@
 package io.sagaledger.server.config;
 
+import io.sagaledger.replica.machine.FeatureLevel;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -132,7 +134,8 @@ public final class ConfigLoader {
                 HexFormat.fromHexDigitsToLong(root.getMatchingString("key_hash_seed", "[0-9a-f]{16}")),
                 root.getInt("shards", 1, ClusterIdentity.MAX_SHARDS),
                 root.getInt("initial_nodes_per_site", 1, ClusterIdentity.MAX_NODES_PER_SITE),
-                root.getInt("worker_threads", 1, ClusterIdentity.MAX_WORKERS, ClusterIdentity.DEFAULT_WORKERS));
+                root.getInt("worker_threads", 1, ClusterIdentity.MAX_WORKERS, ClusterIdentity.DEFAULT_WORKERS),
+root.getInt("initial_feature_level", FeatureLevel.LEVEL_2, Integer.MAX_VALUE, FeatureLevel.LEVEL_2));
     }
 
     private static RestorePoint parseRestorePoint(ConfigSection source, ClusterIdentity cluster) {

@@ -1,5 +1,7 @@
 package io.sagaledger.server.health;
 
+import io.sagaledger.server.upgrade.NodeDescriptions;
+
 import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.gateway.ClusterView;
 import io.sagaledger.model.Response;
@@ -25,7 +27,7 @@ public final class HealthMonitor {
 
     private final NodeConfig config;
     private final NodeThreads threads;
-    private final PeerTransport transport;
+    private final NodeDescriptions descriptions;
     private final RequestDispatcher requests;
     private final Membership membership;
     private final Poller<ClusterView> clusterView =
@@ -42,12 +44,12 @@ public final class HealthMonitor {
     public HealthMonitor(
             NodeConfig config,
             NodeThreads threads,
-            PeerTransport transport,
+            NodeDescriptions descriptions,
             RequestDispatcher requests,
             Membership membership) {
         this.config = config;
         this.threads = threads;
-        this.transport = transport;
+        this.descriptions = descriptions;
         this.requests = requests;
         this.membership = membership;
         shards = new ShardAvailability(requests, getControlShard(), System.nanoTime());
@@ -138,9 +140,7 @@ public final class HealthMonitor {
     }
 
     private CompletableFuture<ClusterView> queryClusterView() {
-        List<ClusterView.Node> nodes = membership.getMap().nodes().stream()
-                .map(node -> new ClusterView.Node(node, node == config.self().node() || transport.isConnected(node)))
-                .toList();
+        List<ClusterView.Node> nodes = descriptions.listNodes();
         return threads.consensus.postQuery(consensus -> new ClusterView(
                 consensus.getMetrics().stream()
                         .allMatch(group -> group.status().hasQuorum() || isMoving(group.group())),

@@ -1,5 +1,8 @@
 package io.sagaledger.server.placement;
 
+import io.sagaledger.gateway.BuildVersion;
+import io.sagaledger.server.upgrade.UpgradeFinalizer;
+
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -46,11 +49,17 @@ final class ClusterJson {
         return root;
     }
 
-    static ObjectNode formatLocalState(int node, ClusterMap map, ConsensusNode consensus) {
+    static ObjectNode formatFinalization(UpgradeFinalizer.Result result) {
+ObjectNode root = JsonNodeFactory.instance.objectNode().put("feature_level", result.featureLevel());
+result.pendingShards().forEach(root.putArray("pending_shards")::add);
+return root;
+}
+
+static ObjectNode formatLocalState(int node, ClusterMap map, ConsensusNode consensus) {
         ObjectNode root = JsonNodeFactory.instance
                 .objectNode()
                 .put("id", NodeIds.format(node))
-                .put("version", map.version());
+                .put("version", map.version()).put("build_version", BuildVersion.getVersion());
         ArrayNode ownedShards = root.putArray("owned_shards");
         ArrayNode recoveringShards = root.putArray("recovering_shards");
         for (GroupMetrics group : consensus.getMetrics()) {

@@ -1,5 +1,7 @@
 package io.sagaledger.server.placement;
 
+import io.sagaledger.server.upgrade.UpgradeFinalizer;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.gateway.Access;
@@ -33,16 +35,18 @@ public final class ClusterRoutes {
     private final Membership membership;
     private final Mailbox<PlacementAgent> placement;
     private final Mailbox<ConsensusNode> consensus;
+private final UpgradeFinalizer finalizer;
 
     public ClusterRoutes(
             NodeConfig config,
             Membership membership,
             Mailbox<PlacementAgent> placement,
-            Mailbox<ConsensusNode> consensus) {
+            Mailbox<ConsensusNode> consensus, UpgradeFinalizer finalizer) {
         this.config = config;
         this.membership = membership;
         this.placement = placement;
         this.consensus = consensus;
+this.finalizer = finalizer;
     }
 
     public List<ExtraRoute> createRoutes() {
@@ -68,6 +72,7 @@ public final class ClusterRoutes {
                         request ->
                                 changeMap(builder -> builder.undrainNodes(request.getTargetNodes(builder.getBase())))),
                 createRoute("POST", "/moves", Set.of("shard", "destination"), this::startMove),
+createRoute("POST", "/finalize-upgrade", Set.of(), _ -> finalizer.finalizeUpgrade().thenApply(ClusterJson::formatFinalization)),
                 createRoute("GET", "/local", Set.of(), _ -> queryLocalState()),
                 createRoute("POST", "/local/force-recovery", Set.of("accept_data_loss"), this::forceRecovery));
     }
