@@ -1,5 +1,8 @@
 package io.sagaledger.cli;
 
+import io.sagaledger.gateway.BuildVersion;
+import io.sagaledger.replica.machine.FeatureLevel;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.client.NewAccount;
@@ -117,7 +120,15 @@ class ClusterCommandTest {
     }
 
     @Test
-    void refusesInvalidRequests() throws Exception {
+void finalizesTheLevelOfTheRunningRelease() throws Exception {
+assertThat(runCommand("finalize-upgrade")).isZero();
+
+assertThat(sendRequest("s1n1", "GET", "/v1/status", "").body()).contains("\"feature_level\":" + FeatureLevel.LATEST);
+assertThat(sendRequest("s1n1", "GET", "/v1/cluster/local", "").body()).contains(BuildVersion.getVersion());
+}
+
+@Test
+void refusesInvalidRequests() throws Exception {
         for (String body :
                 List.of("{", "[]", "{'shard':9,'destination':'s1n1'}", "{'shard':0,'destination':'x'}", "{'size':1}")) {
             assertThat(sendRequest("s1n1", "POST", "/v1/cluster/moves", body).statusCode())
