@@ -132,7 +132,7 @@ Consumer<Throwable> recordError = divergenceMarkers::recordError;
         diskSpace = new DiskSpace(config.dataDirectory(), maxHeapBytes);
         capacity = new NodeCapacity(heapPlan.getReplicaBytes(), diskSpace::getFreeBytes);
         threads = new NodeThreads(topology.workerCount(), config.tuning().batchIntervalNanos(), onFatalError);
-        transport = new PeerTransport(createTransportConfig(config), threads::getPeerPollIntervalNanos);
+        transport = new PeerTransport(createTransportConfig(), threads::getPeerPollIntervalNanos);
         membership = new Membership(config, transport);
 descriptions = new NodeDescriptions(node, featureLevel, membership, transport);
         approvals = new ApprovalPoster(
@@ -219,12 +219,12 @@ Node node = new Node(config, release, onFatalError);
         }
     }
 
-    private static TransportConfig createTransportConfig(NodeConfig config) {
+    private TransportConfig createTransportConfig() {
         return new TransportConfig(
                 config.cluster().id(),
                 config.cluster().computeFingerprint(),
                 config.self().node(),
-                () -> BuildVersion.getVersion().getBytes(StandardCharsets.UTF_8),
+                featureLevel::encodeDescription,
                 peer -> NodeIds.getSite(peer) != NodeIds.getSite(config.self().node()),
                 NodeIds::format,
                 config::findPeerProxy,
