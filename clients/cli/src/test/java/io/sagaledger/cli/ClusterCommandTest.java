@@ -1,8 +1,5 @@
 package io.sagaledger.cli;
 
-import io.sagaledger.gateway.BuildVersion;
-import io.sagaledger.replica.machine.FeatureLevel;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.client.NewAccount;
@@ -14,6 +11,8 @@ import io.sagaledger.devcluster.ClusterOptions;
 import io.sagaledger.devcluster.LocalCluster;
 import io.sagaledger.devcluster.LocalMembership;
 import io.sagaledger.devcluster.NetworkProfile;
+import io.sagaledger.gateway.BuildVersion;
+import io.sagaledger.replica.machine.FeatureLevel;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -120,15 +119,16 @@ class ClusterCommandTest {
     }
 
     @Test
-void finalizesTheLevelOfTheRunningRelease() throws Exception {
-assertThat(runCommand("finalize-upgrade")).isZero();
+    void finalizesTheLevelOfTheRunningRelease() throws Exception {
+        assertThat(runCommand("finalize-upgrade")).isZero();
 
-assertThat(sendRequest("s1n1", "GET", "/v1/status", "").body()).contains("\"feature_level\":" + FeatureLevel.LATEST);
-assertThat(sendRequest("s1n1", "GET", "/v1/cluster/local", "").body()).contains(BuildVersion.getVersion());
-}
+        assertThat(sendRequest("s1n1", "GET", "/v1/status", "").body())
+                .contains("\"feature_level\":" + FeatureLevel.LATEST);
+        assertThat(sendRequest("s1n1", "GET", "/v1/cluster/local", "").body()).contains(BuildVersion.getVersion());
+    }
 
-@Test
-void refusesInvalidRequests() throws Exception {
+    @Test
+    void refusesInvalidRequests() throws Exception {
         for (String body :
                 List.of("{", "[]", "{'shard':9,'destination':'s1n1'}", "{'shard':0,'destination':'x'}", "{'size':1}")) {
             assertThat(sendRequest("s1n1", "POST", "/v1/cluster/moves", body).statusCode())

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 public record ClusterStatus(
         String node,
         String site,
-        String version, @JsonInclude @Nullable Integer featureLevel,
+        String version,
+        @JsonInclude @Nullable Integer featureLevel,
         boolean hasQuorum,
         List<Site> sites,
         List<Node> nodes,
@@ -21,7 +22,12 @@ public record ClusterStatus(
     public record Site(String id, boolean reachable, int ownedShards) {}
 
     /** {@code version} and {@code maxFeatureLevel} are null if the node is unreachable. */
-public record Node(String id, String site, boolean reachable, @JsonInclude @Nullable String version, @JsonInclude @Nullable Integer maxFeatureLevel) {}
+    public record Node(
+            String id,
+            String site,
+            boolean reachable,
+            @JsonInclude @Nullable String version,
+            @JsonInclude @Nullable Integer maxFeatureLevel) {}
 
     /**
      * A shard as its replica in the answering site sees it.

@@ -14,7 +14,8 @@ public record FeatureLevelConfig(int minSupportedLevel, int maxSupportedLevel, i
     /** Throws {@link UnsupportedFeatureLevelException} unless the node supports {@code level}, which {@code source} of {@code shard} has. */
     public void checkSupported(int level, int shard, String source) {
         if (level < minSupportedLevel || level > maxSupportedLevel) {
-            throw new UnsupportedFeatureLevelException(level,
+            throw new UnsupportedFeatureLevelException(
+                    level,
                     "the %s of shard=%d has featureLevel=%d, but this node supports levels %d to %d; run a release that supports it"
                             .formatted(source, shard, level, minSupportedLevel, maxSupportedLevel));
         }

@@ -6,7 +6,12 @@ public final class UnsupportedFeatureLevelException extends IllegalStateExceptio
 
     private final int level;
 
-public UnsupportedFeatureLevelException(int level, String message) { super(message); this.level = level; }
+    public UnsupportedFeatureLevelException(int level, String message) {
+        super(message);
+        this.level = level;
+    }
 
-public int getLevel() { return level; }
+    public int getLevel() {
+        return level;
+    }
 }

@@ -1,8 +1,7 @@
 package io.sagaledger.gateway;
 
-import org.jspecify.annotations.Nullable;
-
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reachability as seen by one node. A site is reachable if any of its nodes is.
@@ -11,5 +10,9 @@ import java.util.List;
  */
 public record ClusterView(boolean hasQuorum, List<Node> nodes) {
     /** {@code release} is null if the node is unreachable. */
-public record Node(int id, @Nullable Release release) { public boolean reachable() { return release != null; } }
+    public record Node(int id, @Nullable Release release) {
+        public boolean reachable() {
+            return release != null;
+        }
+    }
 }

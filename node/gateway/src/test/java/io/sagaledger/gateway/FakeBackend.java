@@ -219,7 +219,8 @@ class FakeBackend implements Backend {
 
     @Override
     public ClusterView getClusterView() {
-        return new ClusterView(hasQuorum, List.of(new ClusterView.Node(0, Release.CURRENT), new ClusterView.Node(1, null)));
+        return new ClusterView(
+                hasQuorum, List.of(new ClusterView.Node(0, Release.CURRENT), new ClusterView.Node(1, null)));
     }
 
     @Override

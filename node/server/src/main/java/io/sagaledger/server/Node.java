@@ -1,10 +1,5 @@
 package io.sagaledger.server;
 
-import io.sagaledger.server.upgrade.ActiveFeatureLevel;
-import io.sagaledger.server.upgrade.NodeDescriptions;
-import io.sagaledger.gateway.Release;
-import io.sagaledger.server.upgrade.UpgradeFinalizer;
-
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -15,15 +10,14 @@ import io.sagaledger.consensus.DiskState;
 import io.sagaledger.consensus.FrameSender;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.engine.runtime.PaymentProtocol;
-import io.sagaledger.gateway.BuildVersion;
 import io.sagaledger.gateway.Gateway;
 import io.sagaledger.gateway.GatewayConfig;
 import io.sagaledger.gateway.HistoryOrigin;
+import io.sagaledger.gateway.Release;
 import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.model.Retention;
 import io.sagaledger.model.Settings;
 import io.sagaledger.placement.PlacementAgent;
-import io.sagaledger.replica.FeatureLevelConfig;
 import io.sagaledger.replica.HostConfig;
 import io.sagaledger.replica.NodeCapacity;
 import io.sagaledger.replica.Topology;
@@ -57,6 +51,9 @@ import io.sagaledger.server.placement.Membership;
 import io.sagaledger.server.placement.NodePlacement;
 import io.sagaledger.server.thread.Actor;
 import io.sagaledger.server.thread.NodeThreads;
+import io.sagaledger.server.upgrade.ActiveFeatureLevel;
+import io.sagaledger.server.upgrade.NodeDescriptions;
+import io.sagaledger.server.upgrade.UpgradeFinalizer;
 import io.sagaledger.storage.NodeStorage;
 import io.sagaledger.storage.StorageConfig;
 import io.sagaledger.storage.StoragePorts;
@@ -70,7 +67,6 @@ import io.sagaledger.transport.TransportConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -100,14 +96,14 @@ public final class Node implements AutoCloseable {
     private final Consumer<Throwable> onFatalError;
     private final DivergenceMarkers divergenceMarkers;
     private final ActiveFeatureLevel featureLevel;
-private final Topology topology;
+    private final Topology topology;
     private final HeapPlan heapPlan;
     private final DiskSpace diskSpace;
     private final NodeCapacity capacity;
     private final NodeThreads threads;
     private final PeerTransport transport;
     private final Membership membership;
-private final NodeDescriptions descriptions;
+    private final NodeDescriptions descriptions;
     private final ApprovalPoster approvals;
     private final EventLoopGroup apiLoops;
     private final AdmissionController admission;
@@ -123,7 +119,7 @@ private final NodeDescriptions descriptions;
         node = config.self().node();
         divergenceMarkers = new DivergenceMarkers(config.dataDirectory());
         featureLevel = new ActiveFeatureLevel(release, config.cluster().initialFeatureLevel());
-Consumer<Throwable> recordError = divergenceMarkers::recordError;
+        Consumer<Throwable> recordError = divergenceMarkers::recordError;
         onFatalError = recordError.andThen(featureLevel::recordError).andThen(fatalErrorHandler);
         topology = config.cluster().createInitialTopology();
         long maxHeapBytes = Runtime.getRuntime().maxMemory();
@@ -134,7 +130,7 @@ Consumer<Throwable> recordError = divergenceMarkers::recordError;
         threads = new NodeThreads(topology.workerCount(), config.tuning().batchIntervalNanos(), onFatalError);
         transport = new PeerTransport(createTransportConfig(), threads::getPeerPollIntervalNanos);
         membership = new Membership(config, transport);
-descriptions = new NodeDescriptions(node, featureLevel, membership, transport);
+        descriptions = new NodeDescriptions(node, featureLevel, membership, transport);
         approvals = new ApprovalPoster(
                 SslContextBuilder.forClient()
                         .endpointIdentificationAlgorithm("HTTPS")
@@ -146,8 +142,12 @@ descriptions = new NodeDescriptions(node, featureLevel, membership, transport);
         requests = new RequestDispatcher(topology, threads.workers, admission);
         health = new HealthMonitor(config, threads, descriptions, requests, membership);
         latencies = new LatencyCollector(node, createSender(Lane.CONSOLE), health::getClusterView);
-        UpgradeFinalizer finalizer = new UpgradeFinalizer(descriptions, requests::executeRequest, threads.workers.getFirst(), topology.sharding().getGroupCount());
-backend = new NodeBackend(
+        UpgradeFinalizer finalizer = new UpgradeFinalizer(
+                descriptions,
+                requests::executeRequest,
+                threads.workers.getFirst(),
+                topology.sharding().getGroupCount());
+        backend = new NodeBackend(
                 requests,
                 threads::getBatchIntervalNanos,
                 health,
@@ -168,10 +168,10 @@ backend = new NodeBackend(
      */
     public static Node start(NodeConfig config, Consumer<Throwable> onFatalError) throws IOException {
         return start(config, Release.CURRENT, onFatalError);
-}
+    }
 
-static Node start(NodeConfig config, Release release, Consumer<Throwable> onFatalError) throws IOException {
-Node node = new Node(config, release, onFatalError);
+    static Node start(NodeConfig config, Release release, Consumer<Throwable> onFatalError) throws IOException {
+        Node node = new Node(config, release, onFatalError);
         try {
             NodeStorage storage = node.openStorage();
             node.startReplicas(storage);
@@ -251,7 +251,7 @@ Node node = new Node(config, release, onFatalError);
                 ports);
         new FixedSettingsFile(ports.fileSystem()).checkSettings(config.cluster());
         featureLevel.loadLevel(ports.fileSystem());
-divergenceMarkers.deleteMarkedReplicas(openedStorage);
+        divergenceMarkers.deleteMarkedReplicas(openedStorage);
         return openedStorage;
     }
 
@@ -277,11 +277,11 @@ divergenceMarkers.deleteMarkedReplicas(openedStorage);
                 storage,
                 placement);
         membership.applyMap(agent.getMap());
-if (diskState == DiskState.LOST) {
-// An empty or old disk cannot tell whether this release may join the cluster.
-descriptions.awaitFirstPeer();
-featureLevel.raiseLevel(descriptions.getHighestActiveLevel());
-}
+        if (diskState == DiskState.LOST) {
+            // An empty or old disk cannot tell whether this release may join the cluster.
+            descriptions.awaitFirstPeer();
+            featureLevel.raiseLevel(descriptions.getHighestActiveLevel());
+        }
         startWorkers(frames);
         agent.startReplicas(consensus, diskState);
         // Peers must not see this node as a candidate for leadership while its workers still load checkpoints.
@@ -363,20 +363,20 @@ featureLevel.raiseLevel(descriptions.getHighestActiveLevel());
         RecoveryMonitor recovery = new RecoveryMonitor(threads.consensus, storage);
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, recovery::pollState);
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, this::pollFeatureLevel);
-metrics.registerRecovery(recovery);
+        metrics.registerRecovery(recovery);
         metrics.registerHealth(health);
         metrics.registerAudit(audit);
         metrics.registerApprovals(approvals);
     }
 
     private void pollFeatureLevel() {
-int level = Math.max(requests.getSettings().featureLevel(), descriptions.getHighestActiveLevel());
-if (level > featureLevel.getLevel()) {
-threads.storageWrites.execute(() -> featureLevel.raiseLevel(level));
-}
-}
+        int level = Math.max(requests.getSettings().featureLevel(), descriptions.getHighestActiveLevel());
+        if (level > featureLevel.getLevel()) {
+            threads.storageWrites.execute(() -> featureLevel.raiseLevel(level));
+        }
+    }
 
-private void startRetentionAdoption() {
+    private void startRetentionAdoption() {
         Integer retentionHours = config.retentionHours();
         if (retentionHours != null) {
             RetentionAdopter adopter = new RetentionAdopter(retentionHours, requests::executeRequest);

@@ -1,8 +1,7 @@
 package io.sagaledger.server;
 
-import io.sagaledger.replica.UnsupportedFeatureLevelException;
-
 import io.sagaledger.gateway.BuildVersion;
+import io.sagaledger.replica.UnsupportedFeatureLevelException;
 import io.sagaledger.server.config.NodeConfig;
 import java.io.IOException;
 import org.slf4j.Logger;
@@ -14,9 +13,9 @@ public final class NodeProcess {
     private static final int FATAL_ERROR_STATUS = 70;
 
     /** EX_CONFIG of sysexits.h: a restart cannot help. */
-private static final int UNSUPPORTED_LEVEL_STATUS = 78;
+    private static final int UNSUPPORTED_LEVEL_STATUS = 78;
 
-private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
+    private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
     private NodeProcess() {}
 
@@ -25,11 +24,11 @@ private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
         Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltProcess(error));
         LOG.info("Starting sagaledger {}", BuildVersion.getVersion());
         try {
-Node node = Node.start(config, NodeProcess::haltProcess);
-Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(node), "shutdown"));
-} catch (UnsupportedFeatureLevelException exception) {
-haltProcess(exception);
-}
+            Node node = Node.start(config, NodeProcess::haltProcess);
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(node), "shutdown"));
+        } catch (UnsupportedFeatureLevelException exception) {
+            haltProcess(exception);
+        }
         Thread.currentThread().join();
     }
 
@@ -45,10 +44,10 @@ haltProcess(exception);
 
     /** Skips the shutdown hook: after a failed sync or a broken invariant, the node must acknowledge nothing more. */
     private static void haltProcess(Throwable error) {
-if (error instanceof UnsupportedFeatureLevelException) {
-LOG.error("This node cannot run: {}", error.getMessage());
-Runtime.getRuntime().halt(UNSUPPORTED_LEVEL_STATUS);
-}
+        if (error instanceof UnsupportedFeatureLevelException) {
+            LOG.error("This node cannot run: {}", error.getMessage());
+            Runtime.getRuntime().halt(UNSUPPORTED_LEVEL_STATUS);
+        }
         try {
             LOG.error(
                     "Halting after a fatal error on thread {}: {}",

@@ -1,7 +1,5 @@
 package io.sagaledger.server;
 
-import io.sagaledger.gateway.Release;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,6 +8,7 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.gateway.Release;
 import io.sagaledger.server.config.ClusterInitializer;
 import io.sagaledger.server.config.ConfigLoader;
 import io.sagaledger.server.config.InitOptions;
@@ -88,10 +87,10 @@ final class InProcessCluster implements AutoCloseable {
 
     void startNode(int node) throws IOException {
         startNode(node, Release.CURRENT);
-}
+    }
 
-void startNode(int node, Release release) throws IOException {
-nodes.put(node, Node.start(getConfig(node), release, fatalErrors::add));
+    void startNode(int node, Release release) throws IOException {
+        nodes.put(node, Node.start(getConfig(node), release, fatalErrors::add));
     }
 
     void startAllNodes() throws Exception {

@@ -81,7 +81,7 @@ class OperatorRoutesTest {
         callRoute("DELETE", "/v1/cluster/drains/{target}", "", "s5");
         callRoute("GET", "/v1/cluster", "");
         callRoute("GET", "/v1/cluster/local", "");
-callRoute("POST", "/v1/cluster/finalize-upgrade", "");
+        callRoute("POST", "/v1/cluster/finalize-upgrade", "");
         callRoute("POST", "/v1/cluster/local/force-recovery", "{'accept_data_loss':true}");
     }
 

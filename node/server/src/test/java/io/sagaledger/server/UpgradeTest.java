@@ -1,25 +1,24 @@
 package io.sagaledger.server;
 
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import io.sagaledger.server.config.ClusterInitializer;
-import io.sagaledger.replica.machine.FeatureLevel;
-import java.nio.file.Files;
-import java.net.http.HttpResponse;
-import java.io.IOException;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.List;
-import io.sagaledger.consensus.NodeIds;
-import java.nio.file.Path;
-import io.sagaledger.gateway.Release;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Timeout;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.gateway.Release;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.server.command.NodeMain;
+import io.sagaledger.server.config.ClusterInitializer;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Upgrades a cluster node by node to a release that differs from this one only in supporting the next feature level. */
 @Timeout(180)
@@ -70,7 +69,10 @@ class UpgradeTest {
 
         cluster.crashNode(LAST_NODE);
         waitForVersions("9.9.9", "9.9.9", "9.9.9", "9.9.9", "null");
-        assertThat(cluster.callApi(0, "POST", FINALIZE_PATH, "").get("feature_level").asInt()).isEqualTo(NEW_LEVEL);
+        assertThat(cluster.callApi(0, "POST", FINALIZE_PATH, "")
+                        .get("feature_level")
+                        .asInt())
+                .isEqualTo(NEW_LEVEL);
     }
 
     @Test
@@ -110,7 +112,9 @@ class UpgradeTest {
     }
 
     private void finalizeUpgrade() throws Exception {
-        cluster.waitUntil(() -> cluster.callApi(0, "POST", FINALIZE_PATH, "").get("pending_shards").isEmpty());
+        cluster.waitUntil(() -> cluster.callApi(0, "POST", FINALIZE_PATH, "")
+                .get("pending_shards")
+                .isEmpty());
         for (int node = 0; node <= LAST_NODE; node++) {
             int observer = node;
             cluster.waitUntil(() -> getStatus(observer).get("feature_level").asInt() == NEW_LEVEL);
@@ -159,7 +163,8 @@ class UpgradeTest {
     }
 
     private void waitForVersions(String... expectedVersions) throws Exception {
-        cluster.waitUntil(() -> getStatus(0).get("nodes").findValuesAsText("version").equals(List.of(expectedVersions)));
+        cluster.waitUntil(
+                () -> getStatus(0).get("nodes").findValuesAsText("version").equals(List.of(expectedVersions)));
     }
 
     private JsonNode getStatus(int node) throws Exception {

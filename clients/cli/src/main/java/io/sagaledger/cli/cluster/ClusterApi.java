@@ -28,11 +28,13 @@ final class ClusterApi implements AutoCloseable {
 
     record Finalization(int featureLevel, List<Integer> pendingShards) {}
 
-record Plan(List<Move> moves) {}
+    record Plan(List<Move> moves) {}
 
     record LocalState(
             String id,
-            long version, String buildVersion, List<Integer> ownedShards,
+            long version,
+            String buildVersion,
+            List<Integer> ownedShards,
             List<Integer> recoveringShards,
             List<Integer> blockedShards) {}
 
@@ -88,10 +90,10 @@ record Plan(List<Move> moves) {}
     }
 
     Finalization finalizeUpgrade() throws IOException, InterruptedException {
-return callAnyNode("POST", "/finalize-upgrade", Map.of(), Finalization.class);
-}
+        return callAnyNode("POST", "/finalize-upgrade", Map.of(), Finalization.class);
+    }
 
-void removeNode(String node) throws IOException, InterruptedException {
+    void removeNode(String node) throws IOException, InterruptedException {
         callAnyNode("DELETE", "/nodes/" + ApiUrls.encodeComponent(node), Map.of(), Placement.class);
     }
 

@@ -1,7 +1,5 @@
 package io.sagaledger.cli.cluster;
 
-import java.time.Duration;
-
 import io.sagaledger.cli.api.ApiInvocation;
 import io.sagaledger.cli.api.ConnectionOptions;
 import io.sagaledger.cli.api.Table;
@@ -11,6 +9,7 @@ import io.sagaledger.server.config.ClusterDirectory;
 import io.sagaledger.server.config.NodeAddress;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -21,10 +20,12 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code cluster} commands. Each may be interrupted and repeated. */
-@Command(name = "cluster", description = "Add, replace, drain and remove nodes, move shards between them, and finalize upgrades.")
+@Command(
+        name = "cluster",
+        description = "Add, replace, drain and remove nodes, move shards between them, and finalize upgrades.")
 public final class ClusterCommand {
     private static final int DEFAULT_API_PORT = 7100;
-private static final Duration ACTIVATION_POLL_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration ACTIVATION_POLL_INTERVAL = Duration.ofSeconds(1);
 
     static final class AddressOptions {
         @Parameters(paramLabel = "NODE", description = "The node's id, such as s1n4.")
@@ -209,20 +210,26 @@ private static final Duration ACTIVATION_POLL_INTERVAL = Duration.ofSeconds(1);
         setDrained(connection, target, false);
     }
 
-    @Command(name = "finalize-upgrade", description = "Activate the feature level of the release that every node runs. No node can be rolled back afterwards.")
-void finalizeUpgrade(@Mixin ConnectionOptions connection) throws IOException, InterruptedException {
-try (ClusterApi client = new ClusterApi(connection.createConfig())) {
-ClusterApi.Finalization result = client.finalizeUpgrade();
-while (!result.pendingShards().isEmpty()) {
-System.err.printf("Waiting for shards %s to activate feature level %d.%n", result.pendingShards(), result.featureLevel());
-Thread.sleep(ACTIVATION_POLL_INTERVAL);
-result = client.finalizeUpgrade();
-}
-System.out.printf("Every shard has feature level %d.%n", result.featureLevel());
-}
-}
+    @Command(
+            name = "finalize-upgrade",
+            description =
+                    "Activate the feature level of the release that every node runs. No node can be rolled back afterwards.")
+    void finalizeUpgrade(@Mixin ConnectionOptions connection) throws IOException, InterruptedException {
+        try (ClusterApi client = new ClusterApi(connection.createConfig())) {
+            ClusterApi.Finalization result = client.finalizeUpgrade();
+            while (!result.pendingShards().isEmpty()) {
+                System.err.printf(
+                        "Waiting for shards %s to activate feature level %d.%n",
+                        result.pendingShards(), result.featureLevel());
+                Thread.sleep(ACTIVATION_POLL_INTERVAL);
+                result = client.finalizeUpgrade();
+            }
+            System.out.printf("Every shard has feature level %d.%n", result.featureLevel());
+        }
+    }
 
-@Command( name = "force-recovery",
+    @Command(
+            name = "force-recovery",
             description = "Finish the blocked recoveries with only the connected sites. Read the runbook first.")
     void forceRecovery(
             @Mixin ConnectionOptions connection,

@@ -27,7 +27,8 @@ record ClusterReport(ClusterApi.Placement placement, Map<String, ClusterApi.Loca
     }
 
     String formatText() {
-        Table table = new Table("NODE", "ADDRESS", "STATE", "REPLICAS", "OWNED", "RECOVERING", "MAP_VERSION", "VERSION");
+        Table table =
+                new Table("NODE", "ADDRESS", "STATE", "REPLICAS", "OWNED", "RECOVERING", "MAP_VERSION", "VERSION");
         placement.nodes().forEach(node -> addRow(table, node));
         StringBuilder text = new StringBuilder(table.formatRows());
         for (ClusterApi.Move move : placement.moves()) {
@@ -60,7 +61,8 @@ record ClusterReport(ClusterApi.Placement placement, Map<String, ClusterApi.Loca
                     node.shards().size(),
                     state.ownedShards().size(),
                     state.recoveringShards().size(),
-                    state.version(), state.buildVersion());
+                    state.version(),
+                    state.buildVersion());
         }
     }
 }

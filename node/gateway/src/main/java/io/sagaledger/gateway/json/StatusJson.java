@@ -1,11 +1,10 @@
 package io.sagaledger.gateway.json;
 
-import io.sagaledger.gateway.Release;
-
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.gateway.BuildVersion;
 import io.sagaledger.gateway.ClusterView;
+import io.sagaledger.gateway.Release;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.replica.ShardStatus;
@@ -23,7 +22,7 @@ public final class StatusJson {
         json.writeStringField("site", NodeIds.formatSite(NodeIds.getSite(node)));
         json.writeStringField("version", BuildVersion.getVersion());
         writeFeatureLevel(json, status);
-json.writeBooleanField("has_quorum", view.hasQuorum());
+        json.writeBooleanField("has_quorum", view.hasQuorum());
         json.writeArrayFieldStart("sites");
         for (int site = 0; site < NodeIds.SITE_COUNT; site++) {
             writeSite(json, site, view, status);
@@ -41,11 +40,16 @@ json.writeBooleanField("has_quorum", view.hasQuorum());
     }
 
     /** Writes the level that all reported shards have activated. */
-private static void writeFeatureLevel(JsonGenerator json, Response.SiteStatus status) throws IOException {
-json.writeObjectField("feature_level", status.shards().stream().map(ShardStatus::featureLevel).min(Comparator.naturalOrder()).orElse(null));
-}
+    private static void writeFeatureLevel(JsonGenerator json, Response.SiteStatus status) throws IOException {
+        json.writeObjectField(
+                "feature_level",
+                status.shards().stream()
+                        .map(ShardStatus::featureLevel)
+                        .min(Comparator.naturalOrder())
+                        .orElse(null));
+    }
 
-private static void writeSite(JsonGenerator json, int site, ClusterView view, Response.SiteStatus status)
+    private static void writeSite(JsonGenerator json, int site, ClusterView view, Response.SiteStatus status)
             throws IOException {
         json.writeStartObject();
         json.writeStringField("id", NodeIds.formatSite(site));
@@ -70,9 +74,9 @@ private static void writeSite(JsonGenerator json, int site, ClusterView view, Re
             json.writeStringField("id", NodeIds.format(node.id()));
             json.writeStringField("site", NodeIds.formatSite(NodeIds.getSite(node.id())));
             json.writeBooleanField("reachable", node.reachable());
-Release release = node.release();
-json.writeStringField("version", release == null ? null : release.version());
-json.writeObjectField("max_feature_level", release == null ? null : release.maxFeatureLevel());
+            Release release = node.release();
+            json.writeStringField("version", release == null ? null : release.version());
+            json.writeObjectField("max_feature_level", release == null ? null : release.maxFeatureLevel());
             json.writeEndObject();
         }
         json.writeEndArray();

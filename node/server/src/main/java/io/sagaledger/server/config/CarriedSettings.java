@@ -24,7 +24,7 @@ public record CarriedSettings(ObjectNode values) {
             "key_hash_seed",
             "shards",
             "initial_nodes_per_site",
-"initial_feature_level",
+            "initial_feature_level",
             "restored_from",
             "operator_token_hash",
             "nodes",

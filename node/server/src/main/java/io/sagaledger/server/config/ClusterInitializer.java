@@ -1,13 +1,12 @@
 package io.sagaledger.server.config;
 
-import io.sagaledger.replica.machine.FeatureLevel;
-
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.gateway.HistoryOrigin.RestorePoint;
 import io.sagaledger.model.Tokens;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.storage.NodeStorage;
 import io.sagaledger.storage.file.LocalFileSystem;
 import io.sagaledger.storage.file.MappedWitness;
@@ -67,7 +66,8 @@ public final class ClusterInitializer {
                 initialData == null ? random.nextLong() : initialData.getKeyHashSeed(),
                 options.shardCount(),
                 options.nodesPerSite(),
-                options.workerCount(), FeatureLevel.LATEST);
+                options.workerCount(),
+                FeatureLevel.LATEST);
     }
 
     /** Creates a cluster in {@code directory}. Throws before writing anything if the directory already holds one. */
@@ -171,7 +171,8 @@ public final class ClusterInitializer {
                         cluster.id(),
                         cluster.keyHashSeed(),
                         cluster.shardCount(),
-                        cluster.initialNodesPerSite(), cluster.initialFeatureLevel(),
+                        cluster.initialNodesPerSite(),
+                        cluster.initialFeatureLevel(),
                         cluster.workerCount(),
                         Tokens.hashToken(operatorToken),
                         formatTls()));

@@ -1,7 +1,5 @@
 package io.sagaledger.server.config;
 
-import io.sagaledger.replica.machine.FeatureLevel;
-
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
@@ -13,6 +11,7 @@ import io.sagaledger.gateway.GatewayLimits;
 import io.sagaledger.gateway.HistoryOrigin.RestorePoint;
 import io.sagaledger.model.Retention;
 import io.sagaledger.replica.HostConfig;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.storage.file.MappedWitness;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -135,7 +134,7 @@ public final class ConfigLoader {
                 root.getInt("shards", 1, ClusterIdentity.MAX_SHARDS),
                 root.getInt("initial_nodes_per_site", 1, ClusterIdentity.MAX_NODES_PER_SITE),
                 root.getInt("worker_threads", 1, ClusterIdentity.MAX_WORKERS, ClusterIdentity.DEFAULT_WORKERS),
-root.getInt("initial_feature_level", FeatureLevel.LEVEL_2, Integer.MAX_VALUE, FeatureLevel.LEVEL_2));
+                root.getInt("initial_feature_level", FeatureLevel.LEVEL_2, Integer.MAX_VALUE, FeatureLevel.LEVEL_2));
     }
 
     private static RestorePoint parseRestorePoint(ConfigSection source, ClusterIdentity cluster) {

@@ -1,9 +1,8 @@
 package io.sagaledger.server.config;
 
-import io.sagaledger.replica.machine.FeatureLevel;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.storage.file.ChecksummedFile;
 import io.sagaledger.storage.file.StorageFileSystem;
 import java.io.IOException;
@@ -15,7 +14,7 @@ import java.io.IOException;
 public record FixedSettingsFile(StorageFileSystem fileSystem) {
     private static final String FILE_NAME = "fixed-settings";
     private static final int FORMAT_VERSION = 2;
-private static final int LEVEL_1_FORMAT_VERSION = 1;
+    private static final int LEVEL_1_FORMAT_VERSION = 1;
     private static final int MAX_FILE_BYTES = 4096;
 
     /** Throws {@link ConfigException} if {@code cluster} differs from the stored values. Writes an absent or damaged file again. */
@@ -26,13 +25,19 @@ private static final int LEVEL_1_FORMAT_VERSION = 1;
             return;
         }
         int version = stored.readInt();
-if (version != LEVEL_1_FORMAT_VERSION) { checkEqual("format version", FORMAT_VERSION, version); }
+        if (version != LEVEL_1_FORMAT_VERSION) {
+            checkEqual("format version", FORMAT_VERSION, version);
+        }
         checkEqual("shards", cluster.shardCount(), stored.readInt());
         checkEqual("initial_nodes_per_site", cluster.initialNodesPerSite(), stored.readInt());
         if (stored.readLong() != cluster.keyHashSeed()) {
             throw new ConfigException("key_hash_seed differs from the value with which data directory %s was written"
-                    .formatted(fileSystem)); }
-checkEqual("initial_feature_level", cluster.initialFeatureLevel(), version == LEVEL_1_FORMAT_VERSION ? FeatureLevel.LEVEL_2 : stored.readInt());
+                    .formatted(fileSystem));
+        }
+        checkEqual(
+                "initial_feature_level",
+                cluster.initialFeatureLevel(),
+                version == LEVEL_1_FORMAT_VERSION ? FeatureLevel.LEVEL_2 : stored.readInt());
     }
 
     void writeSettings(ClusterIdentity cluster) throws IOException {
@@ -41,7 +46,7 @@ checkEqual("initial_feature_level", cluster.initialFeatureLevel(), version == LE
         writer.writeInt(cluster.shardCount());
         writer.writeInt(cluster.initialNodesPerSite());
         writer.writeLong(cluster.keyHashSeed());
-writer.writeInt(cluster.initialFeatureLevel());
+        writer.writeInt(cluster.initialFeatureLevel());
         new ChecksummedFile(fileSystem, FILE_NAME).replaceContent(writer);
     }
 

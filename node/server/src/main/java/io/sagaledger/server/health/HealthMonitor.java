@@ -1,7 +1,5 @@
 package io.sagaledger.server.health;
 
-import io.sagaledger.server.upgrade.NodeDescriptions;
-
 import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.gateway.ClusterView;
 import io.sagaledger.model.Response;
@@ -14,7 +12,7 @@ import io.sagaledger.server.admission.RequestDispatcher;
 import io.sagaledger.server.config.NodeConfig;
 import io.sagaledger.server.placement.Membership;
 import io.sagaledger.server.thread.NodeThreads;
-import io.sagaledger.transport.PeerTransport;
+import io.sagaledger.server.upgrade.NodeDescriptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,16 +1,15 @@
 package io.sagaledger.server.placement;
 
-import io.sagaledger.gateway.BuildVersion;
-import io.sagaledger.server.upgrade.UpgradeFinalizer;
-
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.consensus.GroupMetrics;
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.gateway.BuildVersion;
 import io.sagaledger.placement.ClusterMap;
 import io.sagaledger.server.config.NodeAddress;
+import io.sagaledger.server.upgrade.UpgradeFinalizer;
 import java.util.Collection;
 import java.util.List;
 
@@ -50,16 +49,17 @@ final class ClusterJson {
     }
 
     static ObjectNode formatFinalization(UpgradeFinalizer.Result result) {
-ObjectNode root = JsonNodeFactory.instance.objectNode().put("feature_level", result.featureLevel());
-result.pendingShards().forEach(root.putArray("pending_shards")::add);
-return root;
-}
+        ObjectNode root = JsonNodeFactory.instance.objectNode().put("feature_level", result.featureLevel());
+        result.pendingShards().forEach(root.putArray("pending_shards")::add);
+        return root;
+    }
 
-static ObjectNode formatLocalState(int node, ClusterMap map, ConsensusNode consensus) {
+    static ObjectNode formatLocalState(int node, ClusterMap map, ConsensusNode consensus) {
         ObjectNode root = JsonNodeFactory.instance
                 .objectNode()
                 .put("id", NodeIds.format(node))
-                .put("version", map.version()).put("build_version", BuildVersion.getVersion());
+                .put("version", map.version())
+                .put("build_version", BuildVersion.getVersion());
         ArrayNode ownedShards = root.putArray("owned_shards");
         ArrayNode recoveringShards = root.putArray("recovering_shards");
         for (GroupMetrics group : consensus.getMetrics()) {

@@ -1,7 +1,5 @@
 package io.sagaledger.server.placement;
 
-import io.sagaledger.server.upgrade.UpgradeFinalizer;
-
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.gateway.Access;
@@ -16,6 +14,7 @@ import io.sagaledger.placement.RebalancePlanner;
 import io.sagaledger.server.config.NodeAddress;
 import io.sagaledger.server.config.NodeConfig;
 import io.sagaledger.server.thread.Mailbox;
+import io.sagaledger.server.upgrade.UpgradeFinalizer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
@@ -35,18 +34,19 @@ public final class ClusterRoutes {
     private final Membership membership;
     private final Mailbox<PlacementAgent> placement;
     private final Mailbox<ConsensusNode> consensus;
-private final UpgradeFinalizer finalizer;
+    private final UpgradeFinalizer finalizer;
 
     public ClusterRoutes(
             NodeConfig config,
             Membership membership,
             Mailbox<PlacementAgent> placement,
-            Mailbox<ConsensusNode> consensus, UpgradeFinalizer finalizer) {
+            Mailbox<ConsensusNode> consensus,
+            UpgradeFinalizer finalizer) {
         this.config = config;
         this.membership = membership;
         this.placement = placement;
         this.consensus = consensus;
-this.finalizer = finalizer;
+        this.finalizer = finalizer;
     }
 
     public List<ExtraRoute> createRoutes() {
@@ -72,7 +72,11 @@ this.finalizer = finalizer;
                         request ->
                                 changeMap(builder -> builder.undrainNodes(request.getTargetNodes(builder.getBase())))),
                 createRoute("POST", "/moves", Set.of("shard", "destination"), this::startMove),
-createRoute("POST", "/finalize-upgrade", Set.of(), _ -> finalizer.finalizeUpgrade().thenApply(ClusterJson::formatFinalization)),
+                createRoute(
+                        "POST",
+                        "/finalize-upgrade",
+                        Set.of(),
+                        _ -> finalizer.finalizeUpgrade().thenApply(ClusterJson::formatFinalization)),
                 createRoute("GET", "/local", Set.of(), _ -> queryLocalState()),
                 createRoute("POST", "/local/force-recovery", Set.of("accept_data_loss"), this::forceRecovery));
     }

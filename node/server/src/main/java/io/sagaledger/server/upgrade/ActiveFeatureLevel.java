@@ -2,17 +2,17 @@ package io.sagaledger.server.upgrade;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
-import io.sagaledger.storage.file.ChecksummedFile;
+import io.sagaledger.gateway.Release;
 import io.sagaledger.replica.FeatureLevelConfig;
+import io.sagaledger.replica.UnsupportedFeatureLevelException;
+import io.sagaledger.storage.file.ChecksummedFile;
+import io.sagaledger.storage.file.StorageFileSystem;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.sagaledger.gateway.Release;
-import io.sagaledger.storage.file.StorageFileSystem;
-import java.io.UncheckedIOException;
-import io.sagaledger.replica.UnsupportedFeatureLevelException;
 
 /**
  * The highest feature level that this node knows its cluster to use. The data directory keeps it, so that a release which lacks that level
@@ -99,7 +99,12 @@ public final class ActiveFeatureLevel {
             throw new UnsupportedFeatureLevelException(
                     level,
                     "the cluster uses feature_level=%d according to %s, but version=%s supports levels %d to %d; install a release that supports it"
-                            .formatted(level, source, release.version(), release.minFeatureLevel(), release.maxFeatureLevel()));
+                            .formatted(
+                                    level,
+                                    source,
+                                    release.version(),
+                                    release.minFeatureLevel(),
+                                    release.maxFeatureLevel()));
         }
     }
 }

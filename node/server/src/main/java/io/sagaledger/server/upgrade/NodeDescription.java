@@ -12,7 +12,8 @@ import io.sagaledger.gateway.Release;
 record NodeDescription(Release release, int activeLevel) {
     static NodeDescription decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
-        return new NodeDescription(new Release(reader.readString(), reader.readVarInt(), reader.readVarInt()), reader.readVarInt());
+        return new NodeDescription(
+                new Release(reader.readString(), reader.readVarInt(), reader.readVarInt()), reader.readVarInt());
     }
 
     byte[] encode() {

@@ -1,12 +1,12 @@
 package io.sagaledger.server.upgrade;
 
 import io.sagaledger.gateway.ClusterView;
+import io.sagaledger.server.placement.Membership;
+import io.sagaledger.transport.PeerTransport;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
-import io.sagaledger.server.placement.Membership;
 import java.util.Optional;
-import io.sagaledger.transport.PeerTransport;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /** The releases and feature levels that this node and the connected nodes of the cluster map advertise. Thread-safe. */
@@ -21,7 +21,8 @@ public final class NodeDescriptions {
     private final Membership membership;
     private final PeerTransport transport;
 
-    public NodeDescriptions(int localNode, ActiveFeatureLevel activeLevel, Membership membership, PeerTransport transport) {
+    public NodeDescriptions(
+            int localNode, ActiveFeatureLevel activeLevel, Membership membership, PeerTransport transport) {
         this.localNode = localNode;
         this.activeLevel = activeLevel;
         this.membership = membership;
@@ -31,7 +32,9 @@ public final class NodeDescriptions {
     /** Returns every node of the cluster map. */
     public List<ClusterView.Node> listNodes() {
         return membership.getMap().nodes().stream()
-                .map(node -> new ClusterView.Node(node, findDescription(node).map(NodeDescription::release).orElse(null)))
+                .map(node -> new ClusterView.Node(
+                        node,
+                        findDescription(node).map(NodeDescription::release).orElse(null)))
                 .toList();
     }
 
@@ -49,7 +52,9 @@ public final class NodeDescriptions {
     }
 
     private Stream<NodeDescription> streamPeers() {
-        return membership.getMap().nodes().stream().filter(node -> node != localNode).flatMap(node -> findDescription(node).stream());
+        return membership.getMap().nodes().stream()
+                .filter(node -> node != localNode)
+                .flatMap(node -> findDescription(node).stream());
     }
 
     private Optional<NodeDescription> findDescription(int node) {

@@ -1,26 +1,29 @@
 package io.sagaledger.server.upgrade;
 
-import io.sagaledger.gateway.ClusterView;
-import java.util.concurrent.CompletableFuture;
-import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.operation.cluster.FinalizeFeatureLevel;
-import java.util.function.Function;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.sagaledger.server.thread.Mailbox;
 import io.sagaledger.consensus.NodeIds;
-import org.jspecify.annotations.Nullable;
-import io.sagaledger.placement.PlacementException;
+import io.sagaledger.gateway.ClusterView;
 import io.sagaledger.gateway.Release;
+import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
-import io.sagaledger.replica.host.ShardHost;
+import io.sagaledger.model.operation.cluster.FinalizeFeatureLevel;
+import io.sagaledger.placement.PlacementException;
 import io.sagaledger.replica.ShardStatus;
+import io.sagaledger.replica.host.ShardHost;
+import io.sagaledger.server.thread.Mailbox;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Raises the cluster's feature level to the highest one that any node supports, provided that all do. Thread-safe and idempotent. */
 public record UpgradeFinalizer(
-        NodeDescriptions nodes, Function<Request, CompletableFuture<Response>> executor, Mailbox<ShardHost> worker, int groupCount) {
+        NodeDescriptions nodes,
+        Function<Request, CompletableFuture<Response>> executor,
+        Mailbox<ShardHost> worker,
+        int groupCount) {
     /** {@code pendingShards} are not yet known to have activated {@code featureLevel}. */
     public record Result(int featureLevel, List<Integer> pendingShards) {}
 
@@ -48,7 +51,8 @@ public record UpgradeFinalizer(
         if (level > activeLevel && !obstacles.isEmpty()) {
             throw new PlacementException(
                     ErrorCode.CONFLICT,
-                    "feature_level=%d needs every node, so the level stays %d: %s".formatted(level, activeLevel, String.join("; ", obstacles)));
+                    "feature_level=%d needs every node, so the level stays %d: %s"
+                            .formatted(level, activeLevel, String.join("; ", obstacles)));
         }
         return level;
     }
@@ -60,15 +64,18 @@ public record UpgradeFinalizer(
         }
         return release.maxFeatureLevel() >= level
                 ? null
-                : "%s runs version=%s, whose highest level is %d".formatted(NodeIds.format(node.id()), release.version(), release.maxFeatureLevel());
+                : "%s runs version=%s, whose highest level is %d"
+                        .formatted(NodeIds.format(node.id()), release.version(), release.maxFeatureLevel());
     }
 
     /** A replica applies only committed entries, so one replica at {@code level} proves the activation. */
     private CompletableFuture<List<Integer>> listPendingShards(int level) {
-        List<CompletableFuture<List<ShardStatus>>> statuses = IntStream.range(0, groupCount).mapToObj(this::queryReplicas).toList();
+        List<CompletableFuture<List<ShardStatus>>> statuses =
+                IntStream.range(0, groupCount).mapToObj(this::queryReplicas).toList();
         return CompletableFuture.allOf(statuses.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> IntStream.range(0, groupCount)
-                        .filter(shard -> statuses.get(shard).join().stream().noneMatch(status -> status.featureLevel() >= level))
+                        .filter(shard ->
+                                statuses.get(shard).join().stream().noneMatch(status -> status.featureLevel() >= level))
                         .boxed()
                         .toList());
     }
