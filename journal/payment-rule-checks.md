@@ -55,8 +55,11 @@ The released version could store one transfer under `order-1` and another under 
 before either in the history. If one was an open hold, a retry of the other got 422, and its lookup returned the hold. The request's
 own spelling now comes first in both places. The simulator starts at level 2 and could not have found it.
 
-## A fault that the longer series found
+## Faults that the longer series found
 
-One of 5,000 seeds never healed after a forced recovery. The control shard had held two different cluster maps with version 13, and one node
+One of 6,500 seeds never healed after a forced recovery. The control shard had held two different cluster maps with version 13, and one node
 kept the first, because maps were compared by version alone. It looked for two replicas at the wrong nodes, so neither found three recovered
 peers. Maps with equal versions are now ordered by a checksum, which gossip carries. That seed passes with either direction of the order.
+
+In another, a node halted with a state hash mismatch although nothing had diverged. A forced recovery had committed a new entry at index 67,
+and a replica of the old generation compared its own hash at that index with three of the new ones. Hashes are now compared by term and index.

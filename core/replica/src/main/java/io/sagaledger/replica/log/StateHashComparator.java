@@ -7,6 +7,7 @@ import io.sagaledger.replica.StateDivergenceException;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.worker.HostContext;
 import io.sagaledger.replica.worker.MessageType;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
 import org.slf4j.Logger;
@@ -20,7 +21,11 @@ public final class StateHashComparator {
 
     private final HostContext context;
     private final int shard;
-    private final TreeMap<Long, Map<Integer, Long>> hashesByIndexAndSite = new TreeMap<>();
+    private final TreeMap<EntryId, Map<Integer, Long>> hashesByEntryAndSite =
+            new TreeMap<>(Comparator.comparingLong(EntryId::term).thenComparingLong(EntryId::index));
+
+    /** A forced recovery can commit another entry at an index, so the index alone does not identify a state. */
+    private record EntryId(long term, long index) {}
 
     public StateHashComparator(HostContext context, int shard) {
         this.context = context;
@@ -39,18 +44,19 @@ public final class StateHashComparator {
             if (site != context.getSite()) {
                 ByteWriter message =
                         context.beginMessage(context.getTopology().getNode(shard, site), MessageType.STATE_HASH, shard);
-                message.writeVarLong(position.index());
+                message.writeVarLong(position.term());
+ message.writeVarLong(position.index());
                 message.writeLong(hash);
             }
         }
-        recordHash(context.getSite(), position.index(), hash);
+        recordHash(context.getSite(), position.term(), position.index(), hash);
     }
 
-    public void recordHash(int site, long index, long hash) {
-        Map<Integer, Long> hashes = hashesByIndexAndSite.computeIfAbsent(index, _ -> new TreeMap<>());
+    public void recordHash(int site, long term, long index, long hash) {
+        Map<Integer, Long> hashes = hashesByEntryAndSite.computeIfAbsent(new EntryId(term, index), _ -> new TreeMap<>());
         hashes.put(site, hash);
-        if (hashesByIndexAndSite.size() > MAX_RETAINED_INDEXES) {
-            hashesByIndexAndSite.pollFirstEntry();
+        if (hashesByEntryAndSite.size() > MAX_RETAINED_INDEXES) {
+            hashesByEntryAndSite.pollFirstEntry();
         }
         Long localHash = hashes.get(context.getSite());
         if (localHash == null) {
