@@ -240,7 +240,11 @@ final class ShardReplica implements ReplicaView {
             case PROPOSE_CUT -> addCut(message.readVarLong());
             case PROPOSE_SUSPENSION -> addChannelControl(ChannelControl.readFrom(message));
             case STATE_HASH ->
-                hashes.recordHash(NodeIds.getSite(link.getNode()), message.readVarLong(), message.readVarLong(), message.readLong());
+                hashes.recordHash(
+                        NodeIds.getSite(link.getNode()),
+                        message.readVarLong(),
+                        message.readVarLong(),
+                        message.readLong());
             case CAPACITY -> capacity.onReport(NodeIds.getSite(link.getNode()), message);
             case CHANNEL_MESSAGE -> receiver.onMessage(link, message);
             case RELAYED_MESSAGE -> receiver.onRelayedMessage(link, ChannelMessage.readFrom(message));

@@ -45,7 +45,7 @@ public final class StateHashComparator {
                 ByteWriter message =
                         context.beginMessage(context.getTopology().getNode(shard, site), MessageType.STATE_HASH, shard);
                 message.writeVarLong(position.term());
- message.writeVarLong(position.index());
+                message.writeVarLong(position.index());
                 message.writeLong(hash);
             }
         }
@@ -53,7 +53,8 @@ public final class StateHashComparator {
     }
 
     public void recordHash(int site, long term, long index, long hash) {
-        Map<Integer, Long> hashes = hashesByEntryAndSite.computeIfAbsent(new EntryId(term, index), _ -> new TreeMap<>());
+        Map<Integer, Long> hashes =
+                hashesByEntryAndSite.computeIfAbsent(new EntryId(term, index), _ -> new TreeMap<>());
         hashes.put(site, hash);
         if (hashesByEntryAndSite.size() > MAX_RETAINED_INDEXES) {
             hashesByEntryAndSite.pollFirstEntry();

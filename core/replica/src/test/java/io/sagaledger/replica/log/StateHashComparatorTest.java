@@ -37,7 +37,8 @@ class StateHashComparatorTest {
     void throwsWhenLocalHashArrivesLast() {
         List.of(1, 2, 3).forEach(site -> comparator.recordHash(site, TERM, INDEX, 1));
 
-        assertThatThrownBy(() -> comparator.recordHash(0, TERM, INDEX, 0xBAD)).isInstanceOf(StateDivergenceException.class);
+        assertThatThrownBy(() -> comparator.recordHash(0, TERM, INDEX, 0xBAD))
+                .isInstanceOf(StateDivergenceException.class);
     }
 
     @Test
