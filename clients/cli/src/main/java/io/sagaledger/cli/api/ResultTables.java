@@ -79,27 +79,7 @@ public final class ResultTables {
                 .forEach((currency, totals) -> table.addRow(
                         currency, totals.issued(), totals.balances(), totals.openHolds(), totals.computeDifference()));
         return table.formatRows() + "\nSagas in flight: " + audit.inFlight()
-                + (audit.losses() == null ? "" : formatLosses(audit, audit.losses()));
-    }
-
-    private static String formatLosses(Audit audit, Audit.Losses losses) {
-        Table gaps = new Table("SHARD", "FROM", "UNTIL");
-        losses.gaps().forEach(gap -> gaps.addRow(gap.shard(), gap.start(), gap.end()));
-        Table transfers = new Table("TRANSFER", "MISSING", "PAYEE", "AMOUNT", "CURRENCY", "TIME");
-        losses.transfers()
-                .forEach(loss -> transfers.addRow(
-                        loss.id(), loss.missing(), loss.payee(), loss.amount(), loss.currency(), loss.time()));
-        boolean explained = audit.currencies().entrySet().stream()
-                .allMatch(currency -> currency.getValue().computeDifference()
-                        == -losses.missingAmounts().getOrDefault(currency.getKey(), 0L));
-        return "\n\nThese shards recovered without all sites, and lost any write that they acknowledged in these times:\n"
-                + gaps.formatRows()
-                + (losses.transfers().isEmpty() ? "" : "\n\n" + transfers.formatRows())
-                + "\n\nTransfers that lost one side: %d%s. They %s the differences."
-                        .formatted(
-                                losses.count(),
-                                losses.transfers().isEmpty() && losses.count() > 0 ? " (--deep lists them)" : "",
-                                explained ? "explain" : "do not explain");
+                + (audit.losses() == null ? "" : "\n\n" + LossReport.formatLosses(audit, audit.losses()));
     }
 
     public static String formatSites(ClusterStatus status) {
