@@ -41,7 +41,7 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} rejected decisions of a former owner"
       - alert: SagaledgerOwnershipFlapping
-        expr: max by (shard) (sagaledger_shard_epoch) - max by (shard) (sagaledger_shard_epoch offset 10m) > 5
+        expr: max by (shard) (changes(sagaledger_shard_epoch[10m])) > 5
         labels: {severity: warning}
         annotations:
           summary: "Shard {{ $labels.shard }} changed its epoch more than 5 times in 10 minutes"

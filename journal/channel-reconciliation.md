@@ -32,10 +32,24 @@ survivors held an old leader's uncommitted tail. The log is then not a prefix of
 messages. Two changes followed. A channel now marks each epoch of its sender, and a replica sends nothing while it applies the entries that
 only a new generation has committed.
 
+Seed 6388 then ended with two cluster maps of version 13. The control shard had accepted a map change just after the recovery, replaced it
+with the lost settings that another shard still had, and accepted a second one. Nodes compared only versions, so they never agreed again. The
+control shard now holds writes until it has reconciled, and maps of one version are ordered by a checksum.
+
+## Measured
+
+Five sites of three nodes and 60 shards ran on one shared 32-core host, whose load average was 58 to 108.
+
+| Fault | Result |
+|---|---|
+| At 3,000 transfers/s, one site stays down and four, two and four others reboot | The audit, which needs every shard and channel, answered 19.8, 22.5 and 26.1 s after the processes were started. No violation. |
+| The same with four sites at 10,000 transfers/s | Owners after 17 s, and the audit after 32 s. |
+| At 10,000 transfers/s, 21 shards lose 8 s of entries and are forced | A deep audit answered 13 s later. It found 37,027 transfers with one side, and they explained its difference exactly. |
+
 ## Limits
 
 - A credit that the payee's shard lost is listed, not repeated: its account may be lost too, and the bank may have reconciled already.
 - Writes within one shard leave no trace elsewhere. The audit reports only the time in which they may have happened.
 - A shard stores 100,000 unmatched credits. A retry of a further one credits the payee again.
 - Issuance allowance that was in transit is not reconciled, so the cap of 2^53 per currency becomes inexact.
-- A settings change that the control shard accepts in the second before it recovers newer settings from another shard is replaced by those.
+- If the control shard changes its owner or needs over 4 s to reconcile, a settings change of that time can be replaced by the recovered ones.

@@ -11,6 +11,7 @@ import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.fee.SweepFees;
+import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.model.operation.settings.PutFee;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
@@ -137,10 +138,13 @@ class ForcedRecoveryScenarioTest {
         Runnable reconnect = isolateSurvivors();
         scenario.executeRequest("s1n2", new PutFee("EUR", new Settings.FeeSchedule(2, 0)));
         forceRecovery(reconnect);
-        readLosses();
-        scenario.runFor(2 * SECOND);
 
-        scenario.executeRequest("s3n2", new PutFee("USD", new Settings.FeeSchedule(9, 0)));
+        scenario.executeRequest("s3n1", new PutFee("USD", new Settings.FeeSchedule(9, 0)));
+
+        assertThat(((Response.CurrentSettings) scenario.executeRequest("s3n2", new GetSettings(true)))
+                        .settings()
+                        .fees())
+                .containsOnlyKeys("EUR", "USD");
 
         assertThat(scenario.executeTransfer("s3n2", scenario.createTransfer(rolledBack, intact, 30))
                         .fee())

@@ -9,6 +9,7 @@ import io.sagaledger.replica.admission.ForwardRefusal;
 import io.sagaledger.replica.admission.ForwardedWrite;
 import io.sagaledger.replica.channel.ChannelControl;
 import io.sagaledger.replica.channel.ChannelMessage;
+import io.sagaledger.replica.channel.ChannelSuspensions;
 import io.sagaledger.replica.endpoint.CallOwner;
 import io.sagaledger.replica.log.EntryBuilder;
 import io.sagaledger.replica.machine.CommandSink;
@@ -32,7 +33,7 @@ final class Owner implements CallOwner {
     private static final long MAX_UNAPPLIED_BYTES = 8 << 20;
 
     private static final int MAX_TIMERS_PER_TICK = 1024;
-    private static final long MAX_TIMER_DELAY_NANOS = 4_000_000_000L;
+    private static final long RECONCILIATION_TIMEOUT_NANOS = 4_000_000_000L;
 
     private final HostContext context;
     private final OwnerPorts ports;
@@ -91,7 +92,10 @@ final class Owner implements CallOwner {
     }
 
     void admitWrite(ForwardedWrite forwarded) {
-        if (!hasCapacity(forwarded.write())) {
+        if (ports.replica().getShard() == context.getTopology().sharding().getControlShard()
+                && isAwaitingReconciliation()) {
+            ports.refuseWrite(forwarded, ForwardRefusal.UNAVAILABLE);
+        } else if (!hasCapacity(forwarded.write())) {
             ports.refuseWrite(forwarded, ForwardRefusal.OVERLOADED);
         } else if (forwarded.write().getIdempotency() == Idempotency.KEYED) {
             keys.appendWriteOrRetry(forwarded);
@@ -170,10 +174,16 @@ final class Owner implements CallOwner {
         }
     }
 
-    /** After an outage many timers are due, but a peer may be about to report that their work was done in the lost entries. */
+    /**
+     * Returns whether this epoch has just started a generation, and peers may be about to report what the lost entries did. Until then a
+     * timer could compensate work that was done, and a change of the settings could be replaced by the lost ones.
+     */
     private boolean isAwaitingReconciliation() {
-        return context.getNowNanos() - startNanos < MAX_TIMER_DELAY_NANOS
-                && ports.state().get().getChannels().getSuspensions().findSuspendedPeer(0) >= 0;
+        ChannelSuspensions suspensions = ports.state().get().getChannels().getSuspensions();
+        int peer = suspensions.findSuspendedPeer(0);
+        return peer >= 0
+                && suspensions.getPosition(peer).generation() == epoch
+                && context.getNowNanos() - startNanos < RECONCILIATION_TIMEOUT_NANOS;
     }
 
     /** Proposes the next entry if the entry interval has passed, and returns when to call again. */

@@ -11,13 +11,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Polls {@code /v1/status} at every site, for the in-flight timeline, the takeover figures and the outages of the majority. */
 public final class StatusMonitor implements AutoCloseable {
-    /** Sums over all shards. The sum of the epochs grows with every change of owner. */
-    public record Totals(long completed, long inFlight, long epochSum, long fencedDecisions) {}
+    /** Sums over all shards. */
+    public record Totals(long completed, long inFlight, long ownerChangeCount, long fencedDecisions) {}
 
     private final OperatorApi admin;
     private final RunClock clock;
     private final TakeoverTracker takeovers;
     private final MajorityOutages outages;
+    private final OwnerChangeCounter ownerChanges = new OwnerChangeCounter();
     private final Map<Integer, Totals> totalsBySecond = new ConcurrentHashMap<>();
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
 
@@ -72,10 +73,11 @@ public final class StatusMonitor implements AutoCloseable {
 
     private void recordTotals(ClusterStatus status, long nowNanos) {
         if (status.isAuthoritative()) {
+            status.shards().forEach(shard -> ownerChanges.recordEpoch(shard.id(), shard.epoch()));
             var totals = new Totals(
                     status.sumShards(ClusterStatus.Shard::completed),
                     status.sumShards(ClusterStatus.Shard::inFlight),
-                    status.sumShards(ClusterStatus.Shard::epoch),
+                    ownerChanges.getChangeCount(),
                     status.sumShards(ClusterStatus.Shard::fencedDecisions));
             totalsBySecond.merge(
                     clock.getSecondIndex(nowNanos),

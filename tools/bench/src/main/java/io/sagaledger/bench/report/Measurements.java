@@ -86,7 +86,7 @@ public record Measurements(RunClock clock, List<Metrics> seconds, StatusMonitor 
                 takeovers.isEmpty() ? null : takeovers.getFirst(),
                 takeovers,
                 refusedMillisBySite,
-                measureGrowth(StatusMonitor.Totals::epochSum),
+                measureGrowth(StatusMonitor.Totals::ownerChangeCount),
                 measureGrowth(StatusMonitor.Totals::fencedDecisions),
                 mergeSeconds(0, seconds.size()).getCount(Counter.STALE_VERDICT));
     }
