@@ -30,7 +30,8 @@ message needs a generation.
 The first version compared only sequences. In 27 of 400 seeds a forced recovery committed entries that a lost leader had overwritten: the
 survivors held an old leader's uncommitted tail. The log is then not a prefix of the lost one, and one sequence can stand for two different
 messages. Two changes followed. A channel now marks each epoch of its sender, and a replica sends nothing while it applies the entries that
-only a new generation has committed.
+only a new generation has committed. Those seeds showed the cause but no damage, and 400 seeds pass without the two changes, so
+`ForcedRecoveryScenarioTest` scripts the case.
 
 Seed 6388 then ended with two cluster maps of version 13. The control shard had accepted a map change just after the recovery, replaced it
 with the lost settings that another shard still had, and accepted a second one. Nodes compared only versions, so they never agreed again. The

@@ -21,6 +21,7 @@ import io.sagaledger.simulator.history.HistoryChecker;
 import io.sagaledger.simulator.history.Operation;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -85,6 +86,20 @@ class ForcedRecoveryScenarioTest {
         assertThat(readLosses().transfers()).extracting(Losses.Transfer::amount).containsExactly(5L);
         assertThat(findTransfer(request).state()).isEqualTo(TransferState.COMPLETED);
         assertBalanceChanges(-30, 35);
+    }
+
+    @Test
+    void creditsTransfersOfAnUncommittedTailWhoseSequencesALostEpochUsed() {
+        scenario.runFor(SECOND);
+        Runnable reconnect = scenario.isolateNodes("s1n1", "s2n1");
+        LongStream.of(1, 2, 4)
+                .forEach(amount -> scenario.submitRequest("s1n1", scenario.createTransfer(rolledBack, intact, amount)));
+        scenario.executeTransfer("s3n2", scenario.createTransfer(rolledBack, intact, 100));
+        forceRecoveryWithout(reconnect, "s3n1", "s4n1");
+
+        assertThat(readLosses().transfers()).extracting(Losses.Transfer::amount).containsExactly(100L);
+        new HistoryChecker(scenario.cluster, scenario.client).awaitAllOutcomes(scenario.getNode("s3n2"));
+        assertBalanceChanges(-7, 107);
     }
 
     @Test
@@ -177,7 +192,11 @@ class ForcedRecoveryScenarioTest {
     }
 
     private void forceRecovery(Runnable reconnect) {
-        scenario.getNodes("s1n1", "s2n1").forEach(SimulatedNode::crashProcess);
+        forceRecoveryWithout(reconnect, "s1n1", "s2n1");
+    }
+
+    private void forceRecoveryWithout(Runnable reconnect, String... absentNodes) {
+        scenario.getNodes(absentNodes).forEach(SimulatedNode::crashProcess);
         SimulatedNode wiped = scenario.getNode("s5n1");
         wiped.wipeDisk();
         scenario.cluster.allowLostEntries();
