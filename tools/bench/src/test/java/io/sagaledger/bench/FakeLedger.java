@@ -80,7 +80,7 @@ final class FakeLedger {
                                         ? getLogTime().minus(LATE_DURATION)
                                         : getLogTime()),
                         line.path("amount").asLong());
-            case "reject_transfer" -> releaseHold(transfers.get(line.path("id").asInt()), "rejected");
+            case "reject_transfer" -> rejectHold(transfers.get(line.path("id").asInt()));
             default -> createError(400, "invalid_request");
         };
         return body == null ? createError(404, "not_found") : body.deepCopy();
@@ -188,7 +188,11 @@ final class FakeLedger {
                 .put("fee", 0);
     }
 
-    private ObjectNode settleHold(ObjectNode transfer, long partialAmount) {
+    private ObjectNode rejectHold(ObjectNode transfer) {
+return transfer.path("state").asText().equals("completed") ? createError(409, "invalid_state") : releaseHold(transfer, "rejected");
+}
+
+private ObjectNode settleHold(ObjectNode transfer, long partialAmount) {
         if (!transfer.path("state").asText().equals("held")
                 || !accounts.containsKey(transfer.path("payee").asLong())) {
             return releaseHold(transfer, "payee_not_found");

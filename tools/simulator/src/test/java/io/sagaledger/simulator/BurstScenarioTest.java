@@ -1,5 +1,8 @@
 package io.sagaledger.simulator;
 
+import io.sagaledger.model.operation.transfer.RejectHold;
+import io.sagaledger.model.Response;
+
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -40,7 +43,20 @@ class BurstScenarioTest {
     }
 
     @Test
-    void forwardsOneWindowWithoutCommitsAndAnswersEveryRequest() {
+void forwardsOneWindowOfDecisions() {
+    long holdPayer = scenario.createAccount(0);
+    List<Operation> holds = Stream.generate(() -> scenario.submitRequest("s1n1", scenario.createHold(holdPayer, payee, 1, 60_000)))
+        .limit(2 * HostConfig.DEFAULT_MIN_WRITE_WINDOW).toList();
+    holds.forEach(scenario::awaitResponse);
+    Stream.of("s1n1", "s2n1", "s3n1", "s5n1").forEach(node -> scenario.cutOneWay(node, "s4n1"));
+
+    holds.forEach(hold -> scenario.submitRequest("s4n1", new RejectHold(((Response.Transfer) hold.getResponse()).id())));
+    scenario.runFor(300 * MILLISECOND);
+
+    assertThat(scenario.getBalance("s1n1", holdPayer)).isEqualTo(Scenario.OPENING_BALANCE - HostConfig.DEFAULT_MIN_WRITE_WINDOW);
+}
+
+@Test void forwardsOneWindowWithoutCommitsAndAnswersEveryRequest() {
         Stream.of("s1n1", "s2n1", "s4n1", "s5n1").forEach(node -> scenario.cutOneWay(node, "s3n1"));
         scenario.runFor(300 * MILLISECOND);
 

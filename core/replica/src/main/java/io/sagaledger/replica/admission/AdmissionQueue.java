@@ -1,5 +1,7 @@
 package io.sagaledger.replica.admission;
 
+import io.sagaledger.replica.machine.WorkClass;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -7,9 +9,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The new writes that wait for capacity in the {@link WriteWindow}. A burst, such as a large batch, waits here, where it holds no state
- * and delays no admitted work. Each participant has its own queue, and the queues take turns. When a participant's wait grows long, its
- * further writes are refused on arrival and its queued ones are still served.
+ * The writes that wait for capacity in the {@link WriteWindow}. A burst, such as a large batch, waits here, where it holds no state and
+ * delays no admitted work. Each participant has one queue for new writes and one for decisions, and all queues take turns. When the wait
+ * in a queue grows long, its further writes are refused on arrival and its queued ones are still served.
  */
 final class AdmissionQueue {
     /** Exceeds a takeover. */
@@ -21,7 +23,9 @@ final class AdmissionQueue {
     /** An overload has ended after this long without a refusal. */
     private static final long RECOVERY_NANOS = 5_000_000_000L;
 
-    private static final class ParticipantQueue {
+    private record QueueKey(int participantId, WorkClass workClass) {}
+
+private static final class ParticipantQueue {
         /** Bounded by the gateways' memory budgets. */
         final ArrayDeque<PendingWrite> writes = new ArrayDeque<>();
 
@@ -32,7 +36,7 @@ final class AdmissionQueue {
         }
     }
 
-    private final Map<Integer, ParticipantQueue> queuesByParticipantId = new HashMap<>();
+    private final Map<QueueKey, ParticipantQueue> queuesByKey = new HashMap<>();
 
     /** The queues that are not empty, in the order of their turns. */
     private final ArrayDeque<ParticipantQueue> turns = new ArrayDeque<>();
@@ -41,7 +45,7 @@ final class AdmissionQueue {
 
     void addOrRefuse(PendingWrite write, long nowNanos) {
         ParticipantQueue queue =
-                queuesByParticipantId.computeIfAbsent(write.principal.participantId(), _ -> new ParticipantQueue());
+                queuesByKey.computeIfAbsent(new QueueKey(write.principal.participantId(), write.write.getWorkClass()), _ -> new ParticipantQueue());
         if (queue.getWaitNanos(nowNanos)
                 > (nowNanos < queue.overloadedUntilNanos ? OVERLOADED_WAIT_NANOS : BURST_WAIT_NANOS)) {
             queue.overloadedUntilNanos = nowNanos + RECOVERY_NANOS;
@@ -55,7 +59,7 @@ final class AdmissionQueue {
         size++;
     }
 
-    /** Removes the oldest write of the participant whose turn it is. Its commit timeout then starts. */
+    /** Removes the oldest write of the queue whose turn it is. Its commit timeout then starts. */
     PendingWrite admitWrite(long nowNanos) {
         ParticipantQueue queue = turns.remove();
         PendingWrite write = queue.writes.remove();
@@ -72,7 +76,7 @@ final class AdmissionQueue {
     }
 
     void expireWrites(long nowNanos) {
-        if (queuesByParticipantId.isEmpty()) {
+        if (queuesByKey.isEmpty()) {
             return;
         }
         List<PendingWrite> expired = new ArrayList<>();
@@ -83,7 +87,7 @@ final class AdmissionQueue {
         }
         size -= expired.size();
         turns.removeIf(queue -> queue.writes.isEmpty());
-        queuesByParticipantId
+        queuesByKey
                 .values()
                 .removeIf(queue -> queue.writes.isEmpty() && nowNanos >= queue.overloadedUntilNanos);
         expired.forEach(write -> write.callback.accept(WriteForwarder.OVERLOADED));

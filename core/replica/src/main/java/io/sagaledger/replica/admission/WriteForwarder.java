@@ -66,10 +66,10 @@ public final class WriteForwarder {
         this.lastRequestId = context.createIdOrigin();
     }
 
-    /** Decisions finish admitted work and control writes come from the operator, so only new writes wait for the window. */
+    /** Control writes come from the operator or the cluster, and do not wait for the window. */
     public void submitWrite(Principal principal, MachineRequest write, Consumer<Reply> callback) {
         var pending = new PendingWrite(principal, write, callback, context.getNowNanos());
-        if (write.getWorkClass() == WorkClass.NEW_WRITE && (waitingWrites.size() > 0 || isWindowFull())) {
+        if (write.getWorkClass() != WorkClass.CONTROL_WRITE && (waitingWrites.size() > 0 || isWindowFull())) {
             waitingWrites.addOrRefuse(pending, context.getNowNanos());
         } else {
             forwardWrite(pending);

@@ -4,7 +4,7 @@ package io.sagaledger.replica.machine;
 public enum WorkClass {
     /** A write that starts work or adds state. It waits for the write window, and is refused in an overload. */
     NEW_WRITE,
-    /** A write that finishes admitted work. */
+    /** A write that finishes admitted work. It does not wait behind new writes, and is refused only in a flood of decisions. */
     DECISION,
     /** A write of the operator or of the cluster itself. */
     CONTROL_WRITE,

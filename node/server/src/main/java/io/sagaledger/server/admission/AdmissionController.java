@@ -39,16 +39,22 @@ public final class AdmissionController {
     /** The most that one participant may use, in the unit of {@link Demand}. */
     private record Limits(
             Topology topology,
-            Map<Integer, Double> ratesByParticipantId,
+            Map<Integer, Demand> demandsByParticipantId,
             double unlistedRate,
             double fairRate,
             double[] fairRatesByShard,
             int runawayId,
             double runawayRate) {
         double getAdmittedFraction(int participantId, double maxRate) {
-            double rate = ratesByParticipantId.getOrDefault(participantId, unlistedRate);
-            return rate <= maxRate ? 1 : maxRate / rate;
-        }
+            Demand demand = demandsByParticipantId.get(participantId);
+double rate = demand == null ? unlistedRate : demand.rate();
+return rate <= maxRate ? 1 : maxRate / rate;
+}
+
+double getAdmittedDecisionFraction(int participantId, double maxRate) {
+Demand demand = demandsByParticipantId.get(participantId);
+return demand == null ? 1 : demand.getAdmittedDecisionFraction(maxRate);
+}
 
         /** A transfer id can name a shard that does not exist. */
         double getFairRate(int shard) {
@@ -133,7 +139,7 @@ public final class AdmissionController {
         Limits current = limits;
         boolean admitted = current == null
                 || ThreadLocalRandom.current().nextDouble() < computeProbability(current, participantId, workClass);
-        demandMeter.recordRequest(participantId, cost, admitted);
+        demandMeter.recordRequest(participantId, workClass, cost, admitted);
         return admitted;
     }
 
@@ -146,9 +152,10 @@ public final class AdmissionController {
             case NEW_WRITE -> fraction;
             // Refused clients poll, and their polls would displace transfers.
             case READ, CUT -> fraction * fraction;
-            // An operator must reach an overloaded cluster, and decisions finish admitted sagas.
+            case DECISION -> current.getAdmittedDecisionFraction(participantId, maxRate);
+// An operator must reach an overloaded cluster.
             case CONTROL_READ -> participantId == Principal.OPERATOR.participantId() ? 1 : fraction;
-            case DECISION, CONTROL_WRITE, CONTROL_CUT -> 1;
+            case CONTROL_WRITE, CONTROL_CUT -> 1;
         };
     }
 
@@ -210,7 +217,7 @@ public final class AdmissionController {
             }
             return new Limits(
                     topology,
-                    demands.heaviest().stream().collect(Collectors.toMap(Demand::participantId, Demand::rate)),
+                    demands.heaviest().stream().collect(Collectors.toMap(Demand::participantId, demand -> demand)),
                     demands.getUnlistedRate(),
                     fairRate,
                     fairRatesByShard,

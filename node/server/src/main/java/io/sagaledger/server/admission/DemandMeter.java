@@ -1,5 +1,7 @@
 package io.sagaledger.server.admission;
 
+import io.sagaledger.replica.machine.WorkClass;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +21,10 @@ final class DemandMeter {
     private static final class Counter {
         final LongAdder admittedCost = new LongAdder();
         final LongAdder refusedCost = new LongAdder();
-        double rate;
-        double usualRate;
+        final LongAdder decisionCost = new LongAdder();
+double rate;
+double decisionRate;
+double usualRate;
     }
 
     private final Map<Integer, Counter> countersByParticipantId = new ConcurrentHashMap<>();
@@ -31,12 +35,15 @@ final class DemandMeter {
         updateNanos = nowNanos;
     }
 
-    void recordRequest(int participantId, int cost, boolean admitted) {
+    void recordRequest(int participantId, WorkClass workClass, int cost, boolean admitted) {
         Counter counter = countersByParticipantId.get(participantId);
         if (counter == null) {
             counter = countersByParticipantId.computeIfAbsent(participantId, _ -> new Counter());
         }
         (admitted ? counter.admittedCost : counter.refusedCost).add(cost);
+if (workClass == WorkClass.DECISION) {
+counter.decisionCost.add(cost);
+}
     }
 
     Demands measureDemands(long nowNanos) {
@@ -52,9 +59,10 @@ final class DemandMeter {
             double admittedRate = counter.admittedCost.sumThenReset() / elapsedSeconds;
             double offeredRate = admittedRate + counter.refusedCost.sumThenReset() / elapsedSeconds;
             counter.rate += rateWeight * (offeredRate - counter.rate);
-            counter.usualRate += usualRateWeight * (admittedRate - counter.usualRate);
+            counter.decisionRate += rateWeight * (counter.decisionCost.sumThenReset() / elapsedSeconds - counter.decisionRate);
+counter.usualRate += usualRateWeight * (admittedRate - counter.usualRate);
             if (counter.rate >= MIN_RATE) {
-                measured.add(new Demand(participantId, counter.rate, counter.usualRate));
+                measured.add(new Demand(participantId, counter.rate, counter.decisionRate, counter.usualRate));
             }
         });
         demands = Demands.summarize(measured);

@@ -29,10 +29,11 @@ class FairAdmissionTest {
     private double maxDelaySeconds;
 
     private final class Bank {
-        final int id = banks.size() + 1;
+        int id = banks.size() + 1;
         final int site;
         int rate;
-        long admittedCount;
+WorkClass workClass = WorkClass.NEW_WRITE;
+long admittedCount;
         long refusedCount;
 
         Bank(int site, int rate) {
@@ -43,7 +44,7 @@ class FairAdmissionTest {
 
         void sendRequests() {
             for (int index = 0; index < rate / STEPS_PER_SECOND; index++) {
-                if (nodes.get(site).admitOperation(id, WorkClass.NEW_WRITE, 1)) {
+                if (nodes.get(site).admitOperation(id, workClass, 1)) {
                     admittedCount++;
                     backlog++;
                 } else {
@@ -72,7 +73,35 @@ class FairAdmissionTest {
     }
 
     @Test
-    void sharesAGeneralOverloadEquallyAmongTheBanksThatCauseIt() {
+void limitsAFloodOfDecisions() {
+    Bank other = new Bank(1, 8_000);
+    runSeconds(10);
+    new Bank(0, 3 * CAPACITY).workClass = WorkClass.DECISION;
+    runSeconds(5);
+    resetMeasurements();
+
+    runSeconds(120);
+
+    assertThat(other.refusedCount).isZero();
+    assertThat(maxDelaySeconds).isLessThan(0.06);
+}
+
+@Test
+void admitsTheUsualDecisionsOfABankThatFloodsWithTransfers() {
+    new Bank(1, 8_000);
+    Bank decisions = new Bank(0, 4_000);
+    decisions.workClass = WorkClass.DECISION;
+    runSeconds(120);
+    Bank transfers = new Bank(0, 3 * CAPACITY);
+    transfers.id = decisions.id;
+
+    runSeconds(20);
+
+    assertThat(transfers.refusedCount).isPositive();
+    assertThat(decisions.refusedCount).isZero();
+}
+
+@Test void sharesAGeneralOverloadEquallyAmongTheBanksThatCauseIt() {
         Bank small = new Bank(4, 2_000);
         Bank large = new Bank(0, CAPACITY);
         Bank larger = new Bank(1, 3 * CAPACITY / 2);

@@ -1,5 +1,7 @@
 package io.sagaledger.bench.client;
 
+import io.sagaledger.bench.load.Recorder;
+
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;

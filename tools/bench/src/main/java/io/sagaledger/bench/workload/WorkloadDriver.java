@@ -1,5 +1,7 @@
 package io.sagaledger.bench.workload;
 
+import java.util.ArrayList;
+
 import io.sagaledger.approval.ApprovalEndpoint;
 import io.sagaledger.approval.Decision;
 import io.sagaledger.bench.Scenario;
@@ -52,6 +54,9 @@ final class WorkloadDriver implements Scenario.Driver {
     private final List<Participant> participants;
     private final List<Phase> phases;
     private final List<Fault> faults;
+
+/** Used only by the flooding worker. */
+private final List<String> floodedTransferIds = new ArrayList<>();
     /** The endpoints listen before the load starts, and their trackers exist only from then on. */
     private final Map<Integer, ApprovalTracker> trackersByWorker = new ConcurrentHashMap<>();
 
@@ -82,7 +87,7 @@ final class WorkloadDriver implements Scenario.Driver {
     @Override
     public void prepareLoad() throws IOException, InterruptedException {
         openInitialHolds();
-        fillFloodedPage();
+        createFloodedTransfers();
         for (int index = 0; index < participants.size(); index++) {
             if (config.needsApproval(index)) {
                 startEndpoint(index);
@@ -171,24 +176,27 @@ final class WorkloadDriver implements Scenario.Driver {
         var schedule = new ArrivalSchedule(flood.createPhases(phases), 1, clock);
         return switch (flood.kind()) {
             case WRITES, HOLDS -> new SagaTraffic(config, session, schedule, null);
-            case ACCOUNTS, ENTRIES -> new RequestFlood(config, flood, session, schedule);
+            case ACCOUNTS, DECISIONS, ENTRIES -> new RequestFlood(config, flood, session, schedule, floodedTransferIds);
         };
     }
 
-    /** Gives the account whose entries are flooded a full page. Each transfer adds two entries. */
-    private void fillFloodedPage() throws IOException {
+    /** Completes the transfers whose entries or decisions are flooded. Each adds two entries, so they fill one page. */
+private void createFloodedTransfers() throws IOException {
         environment.workers().runBulkJobs(workerIndex -> (transferIndex, job) -> {
-            if (!config.floodsWith(workerIndex, Flood.Kind.ENTRIES) || transferIndex >= RequestFlood.PAGE_SIZE / 2) {
+            boolean needed = config.floodsWith(workerIndex, Flood.Kind.ENTRIES) || config.floodsWith(workerIndex, Flood.Kind.DECISIONS);
+if (!needed || transferIndex >= RequestFlood.PAGE_SIZE / 2) {
                 return false;
             }
             SagaRegistry sagas = participants.get(workerIndex).sagas();
             SagaPlan plan = sagas.planNextSaga();
-            job.submitRequest(plan.request(), result -> sagas.recordCreation(plan, result));
-            return true;
-        });
-    }
+            job.submitRequest(plan.request(), result -> {
+sagas.recordCreation(plan, result);
+if (result.state == SagaState.COMPLETED) {
+floodedTransferIds.add(result.transferId);
+}
+}); return true; }); }
 
-    private Session createSession(int workerIndex, Scenario.Run run) {
+private Session createSession(int workerIndex, Scenario.Run run) {
         int payerParticipantIndex = config.workload() == Workload.HOT_PAYER ? 0 : workerIndex;
         String token = participants.get(payerParticipantIndex).credentials().token();
         var clientConfig = new ClientConfig(
