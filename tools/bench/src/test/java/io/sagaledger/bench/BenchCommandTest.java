@@ -120,7 +120,7 @@ class BenchCommandTest {
         "holds, NONE, 0",
         "holds, REFUSES_FLOOD, 700",
         "decisions, NONE, 0",
-"accounts, REFUSES_FLOOD, 700",
+        "accounts, REFUSES_FLOOD, 700",
         "entries, REFUSES_FLOOD, 700"
     })
     void reportsFloodApartFromOtherParticipants(String kind, Defect defect, int floodMissCount) throws IOException {

@@ -189,10 +189,12 @@ final class FakeLedger {
     }
 
     private ObjectNode rejectHold(ObjectNode transfer) {
-return transfer.path("state").asText().equals("completed") ? createError(409, "invalid_state") : releaseHold(transfer, "rejected");
-}
+        return transfer.path("state").asText().equals("completed")
+                ? createError(409, "invalid_state")
+                : releaseHold(transfer, "rejected");
+    }
 
-private ObjectNode settleHold(ObjectNode transfer, long partialAmount) {
+    private ObjectNode settleHold(ObjectNode transfer, long partialAmount) {
         if (!transfer.path("state").asText().equals("held")
                 || !accounts.containsKey(transfer.path("payee").asLong())) {
             return releaseHold(transfer, "payee_not_found");

@@ -1,12 +1,11 @@
 package io.sagaledger.simulator;
 
-import io.sagaledger.model.operation.transfer.RejectHold;
-import io.sagaledger.model.Response;
-
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.replica.HostConfig;
 import io.sagaledger.simulator.history.Operation;
 import java.util.List;
@@ -43,20 +42,25 @@ class BurstScenarioTest {
     }
 
     @Test
-void forwardsOneWindowOfDecisions() {
-    long holdPayer = scenario.createAccount(0);
-    List<Operation> holds = Stream.generate(() -> scenario.submitRequest("s1n1", scenario.createHold(holdPayer, payee, 1, 60_000)))
-        .limit(2 * HostConfig.DEFAULT_MIN_WRITE_WINDOW).toList();
-    holds.forEach(scenario::awaitResponse);
-    Stream.of("s1n1", "s2n1", "s3n1", "s5n1").forEach(node -> scenario.cutOneWay(node, "s4n1"));
+    void forwardsOneWindowOfDecisions() {
+        long holdPayer = scenario.createAccount(0);
+        List<Operation> holds = Stream.generate(
+                        () -> scenario.submitRequest("s1n1", scenario.createHold(holdPayer, payee, 1, 60_000)))
+                .limit(2 * HostConfig.DEFAULT_MIN_WRITE_WINDOW)
+                .toList();
+        holds.forEach(scenario::awaitResponse);
+        Stream.of("s1n1", "s2n1", "s3n1", "s5n1").forEach(node -> scenario.cutOneWay(node, "s4n1"));
 
-    holds.forEach(hold -> scenario.submitRequest("s4n1", new RejectHold(((Response.Transfer) hold.getResponse()).id())));
-    scenario.runFor(300 * MILLISECOND);
+        holds.forEach(
+                hold -> scenario.submitRequest("s4n1", new RejectHold(((Response.Transfer) hold.getResponse()).id())));
+        scenario.runFor(300 * MILLISECOND);
 
-    assertThat(scenario.getBalance("s1n1", holdPayer)).isEqualTo(Scenario.OPENING_BALANCE - HostConfig.DEFAULT_MIN_WRITE_WINDOW);
-}
+        assertThat(scenario.getBalance("s1n1", holdPayer))
+                .isEqualTo(Scenario.OPENING_BALANCE - HostConfig.DEFAULT_MIN_WRITE_WINDOW);
+    }
 
-@Test void forwardsOneWindowWithoutCommitsAndAnswersEveryRequest() {
+    @Test
+    void forwardsOneWindowWithoutCommitsAndAnswersEveryRequest() {
         Stream.of("s1n1", "s2n1", "s4n1", "s5n1").forEach(node -> scenario.cutOneWay(node, "s3n1"));
         scenario.runFor(300 * MILLISECOND);
 

@@ -1,7 +1,6 @@
 package io.sagaledger.replica.admission;
 
 import io.sagaledger.replica.machine.WorkClass;
-
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -25,7 +24,7 @@ final class AdmissionQueue {
 
     private record QueueKey(int participantId, WorkClass workClass) {}
 
-private static final class ParticipantQueue {
+    private static final class ParticipantQueue {
         /** Bounded by the gateways' memory budgets. */
         final ArrayDeque<PendingWrite> writes = new ArrayDeque<>();
 
@@ -44,8 +43,8 @@ private static final class ParticipantQueue {
     private int size;
 
     void addOrRefuse(PendingWrite write, long nowNanos) {
-        ParticipantQueue queue =
-                queuesByKey.computeIfAbsent(new QueueKey(write.principal.participantId(), write.write.getWorkClass()), _ -> new ParticipantQueue());
+        ParticipantQueue queue = queuesByKey.computeIfAbsent(
+                new QueueKey(write.principal.participantId(), write.write.getWorkClass()), _ -> new ParticipantQueue());
         if (queue.getWaitNanos(nowNanos)
                 > (nowNanos < queue.overloadedUntilNanos ? OVERLOADED_WAIT_NANOS : BURST_WAIT_NANOS)) {
             queue.overloadedUntilNanos = nowNanos + RECOVERY_NANOS;
@@ -87,9 +86,7 @@ private static final class ParticipantQueue {
         }
         size -= expired.size();
         turns.removeIf(queue -> queue.writes.isEmpty());
-        queuesByKey
-                .values()
-                .removeIf(queue -> queue.writes.isEmpty() && nowNanos >= queue.overloadedUntilNanos);
+        queuesByKey.values().removeIf(queue -> queue.writes.isEmpty() && nowNanos >= queue.overloadedUntilNanos);
         expired.forEach(write -> write.callback.accept(WriteForwarder.OVERLOADED));
     }
 }

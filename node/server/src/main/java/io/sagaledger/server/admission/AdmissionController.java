@@ -47,14 +47,14 @@ public final class AdmissionController {
             double runawayRate) {
         double getAdmittedFraction(int participantId, double maxRate) {
             Demand demand = demandsByParticipantId.get(participantId);
-double rate = demand == null ? unlistedRate : demand.rate();
-return rate <= maxRate ? 1 : maxRate / rate;
-}
+            double rate = demand == null ? unlistedRate : demand.rate();
+            return rate <= maxRate ? 1 : maxRate / rate;
+        }
 
-double getAdmittedDecisionFraction(int participantId, double maxRate) {
-Demand demand = demandsByParticipantId.get(participantId);
-return demand == null ? 1 : demand.getAdmittedDecisionFraction(maxRate);
-}
+        double getAdmittedDecisionFraction(int participantId, double maxRate) {
+            Demand demand = demandsByParticipantId.get(participantId);
+            return demand == null ? 1 : demand.getAdmittedDecisionFraction(maxRate);
+        }
 
         /** A transfer id can name a shard that does not exist. */
         double getFairRate(int shard) {
@@ -153,7 +153,7 @@ return demand == null ? 1 : demand.getAdmittedDecisionFraction(maxRate);
             // Refused clients poll, and their polls would displace transfers.
             case READ, CUT -> fraction * fraction;
             case DECISION -> current.getAdmittedDecisionFraction(participantId, maxRate);
-// An operator must reach an overloaded cluster.
+            // An operator must reach an overloaded cluster.
             case CONTROL_READ -> participantId == Principal.OPERATOR.participantId() ? 1 : fraction;
             case CONTROL_WRITE, CONTROL_CUT -> 1;
         };

@@ -1,7 +1,6 @@
 package io.sagaledger.server.admission;
 
 import io.sagaledger.replica.machine.WorkClass;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,9 +21,9 @@ final class DemandMeter {
         final LongAdder admittedCost = new LongAdder();
         final LongAdder refusedCost = new LongAdder();
         final LongAdder decisionCost = new LongAdder();
-double rate;
-double decisionRate;
-double usualRate;
+        double rate;
+        double decisionRate;
+        double usualRate;
     }
 
     private final Map<Integer, Counter> countersByParticipantId = new ConcurrentHashMap<>();
@@ -41,9 +40,9 @@ double usualRate;
             counter = countersByParticipantId.computeIfAbsent(participantId, _ -> new Counter());
         }
         (admitted ? counter.admittedCost : counter.refusedCost).add(cost);
-if (workClass == WorkClass.DECISION) {
-counter.decisionCost.add(cost);
-}
+        if (workClass == WorkClass.DECISION) {
+            counter.decisionCost.add(cost);
+        }
     }
 
     Demands measureDemands(long nowNanos) {
@@ -59,8 +58,9 @@ counter.decisionCost.add(cost);
             double admittedRate = counter.admittedCost.sumThenReset() / elapsedSeconds;
             double offeredRate = admittedRate + counter.refusedCost.sumThenReset() / elapsedSeconds;
             counter.rate += rateWeight * (offeredRate - counter.rate);
-            counter.decisionRate += rateWeight * (counter.decisionCost.sumThenReset() / elapsedSeconds - counter.decisionRate);
-counter.usualRate += usualRateWeight * (admittedRate - counter.usualRate);
+            counter.decisionRate +=
+                    rateWeight * (counter.decisionCost.sumThenReset() / elapsedSeconds - counter.decisionRate);
+            counter.usualRate += usualRateWeight * (admittedRate - counter.usualRate);
             if (counter.rate >= MIN_RATE) {
                 measured.add(new Demand(participantId, counter.rate, counter.decisionRate, counter.usualRate));
             }

@@ -32,8 +32,8 @@ class FairAdmissionTest {
         int id = banks.size() + 1;
         final int site;
         int rate;
-WorkClass workClass = WorkClass.NEW_WRITE;
-long admittedCount;
+        WorkClass workClass = WorkClass.NEW_WRITE;
+        long admittedCount;
         long refusedCount;
 
         Bank(int site, int rate) {
@@ -73,35 +73,36 @@ long admittedCount;
     }
 
     @Test
-void limitsAFloodOfDecisions() {
-    Bank other = new Bank(1, 8_000);
-    runSeconds(10);
-    new Bank(0, 3 * CAPACITY).workClass = WorkClass.DECISION;
-    runSeconds(5);
-    resetMeasurements();
+    void limitsAFloodOfDecisions() {
+        Bank other = new Bank(1, 8_000);
+        runSeconds(10);
+        new Bank(0, 3 * CAPACITY).workClass = WorkClass.DECISION;
+        runSeconds(5);
+        resetMeasurements();
 
-    runSeconds(120);
+        runSeconds(120);
 
-    assertThat(other.refusedCount).isZero();
-    assertThat(maxDelaySeconds).isLessThan(0.06);
-}
+        assertThat(other.refusedCount).isZero();
+        assertThat(maxDelaySeconds).isLessThan(0.06);
+    }
 
-@Test
-void admitsTheUsualDecisionsOfABankThatFloodsWithTransfers() {
-    new Bank(1, 8_000);
-    Bank decisions = new Bank(0, 4_000);
-    decisions.workClass = WorkClass.DECISION;
-    runSeconds(120);
-    Bank transfers = new Bank(0, 3 * CAPACITY);
-    transfers.id = decisions.id;
+    @Test
+    void admitsTheUsualDecisionsOfABankThatFloodsWithTransfers() {
+        new Bank(1, 8_000);
+        Bank decisions = new Bank(0, 4_000);
+        decisions.workClass = WorkClass.DECISION;
+        runSeconds(120);
+        Bank transfers = new Bank(0, 3 * CAPACITY);
+        transfers.id = decisions.id;
 
-    runSeconds(20);
+        runSeconds(20);
 
-    assertThat(transfers.refusedCount).isPositive();
-    assertThat(decisions.refusedCount).isZero();
-}
+        assertThat(transfers.refusedCount).isPositive();
+        assertThat(decisions.refusedCount).isZero();
+    }
 
-@Test void sharesAGeneralOverloadEquallyAmongTheBanksThatCauseIt() {
+    @Test
+    void sharesAGeneralOverloadEquallyAmongTheBanksThatCauseIt() {
         Bank small = new Bank(4, 2_000);
         Bank large = new Bank(0, CAPACITY);
         Bank larger = new Bank(1, 3 * CAPACITY / 2);

@@ -1,7 +1,5 @@
 package io.sagaledger.bench.check;
 
-import io.sagaledger.client.Audit;
-
 import io.sagaledger.bench.client.ApiRequest.GetAccount;
 import io.sagaledger.bench.client.ApiRequest.GetTransfer;
 import io.sagaledger.bench.client.Result;

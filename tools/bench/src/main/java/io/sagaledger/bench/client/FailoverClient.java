@@ -1,11 +1,10 @@
 package io.sagaledger.bench.client;
 
-import io.sagaledger.bench.load.Recorder;
-
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.ApplicationProtocolNames;
 import io.netty.handler.ssl.SslContext;
 import io.sagaledger.bench.cluster.Node;
+import io.sagaledger.bench.load.Recorder;
 import io.sagaledger.client.admin.AdminClient;
 import io.sagaledger.client.admin.AdminClient.Readiness;
 import java.util.ArrayDeque;

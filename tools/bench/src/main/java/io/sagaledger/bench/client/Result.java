@@ -10,7 +10,7 @@ public final class Result {
     public static final int OK = 200;
     public static final int NOT_FOUND = 404;
     public static final int CONFLICT = 409;
-public static final int OVERLOADED = 429;
+    public static final int OVERLOADED = 429;
     public static final int NO_QUORUM = 503;
     public static final int OUTCOME_UNKNOWN = 504;
 

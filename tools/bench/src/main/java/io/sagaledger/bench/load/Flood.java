@@ -14,7 +14,7 @@ public record Flood(Kind kind, double rate, int workerIndex) {
         WRITES(300_000, LatencyKind.TRANSFER),
         HOLDS(125_000, LatencyKind.ACKNOWLEDGEMENT),
         DECISIONS(300_000, LatencyKind.ACKNOWLEDGEMENT),
-ACCOUNTS(200_000, LatencyKind.ACKNOWLEDGEMENT),
+        ACCOUNTS(200_000, LatencyKind.ACKNOWLEDGEMENT),
         ENTRIES(20_000, LatencyKind.ENTRIES_PAGE);
 
         private final double defaultRate;

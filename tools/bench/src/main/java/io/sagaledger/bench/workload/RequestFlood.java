@@ -1,7 +1,5 @@
 package io.sagaledger.bench.workload;
 
-import java.util.List;
-
 import io.sagaledger.bench.check.AccountRange;
 import io.sagaledger.bench.client.ApiRequest;
 import io.sagaledger.bench.client.ApiRequest.CreateAccount;
@@ -12,6 +10,7 @@ import io.sagaledger.bench.load.Activity;
 import io.sagaledger.bench.load.ArrivalSchedule;
 import io.sagaledger.bench.load.Flood;
 import io.sagaledger.bench.load.MeasuredOperation;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** An open-loop flood of requests that start no saga: new empty accounts, full pages of entries, or repeated decisions. */
@@ -25,14 +24,19 @@ final class RequestFlood implements Activity {
     private final Flood flood;
     private final Session session;
     private final ArrivalSchedule schedule;
-private final List<String> finishedTransferIds;
+    private final List<String> finishedTransferIds;
 
     /** Random, so that a repeated run creates new accounts. The range is above all generators' and below the unknown payees'. */
     private long nextAccountId =
             ThreadLocalRandom.current().nextLong(AccountRange.MAX_ID / 8 * 5, AccountRange.MAX_ID / 8 * 7);
 
-    RequestFlood(WorkloadConfig config, Flood flood, Session session, ArrivalSchedule schedule, List<String> finishedTransferIds) {
-this.finishedTransferIds = finishedTransferIds;
+    RequestFlood(
+            WorkloadConfig config,
+            Flood flood,
+            Session session,
+            ArrivalSchedule schedule,
+            List<String> finishedTransferIds) {
+        this.finishedTransferIds = finishedTransferIds;
         this.config = config;
         this.flood = flood;
         this.session = session;
@@ -48,15 +52,19 @@ this.finishedTransferIds = finishedTransferIds;
     }
 
     private ApiRequest createRequest() {
-return switch (flood.kind()) {
-case ACCOUNTS -> new CreateAccount(nextAccountId++, config.currency(), null, 0, 0, 0);
-case ENTRIES -> new ListEntries(config.getFirstAccountId(flood.workerIndex()), PAGE_SIZE, null);
-case DECISIONS -> new DecideHold(finishedTransferIds.get(ThreadLocalRandom.current().nextInt(finishedTransferIds.size())), false, 0);
-case WRITES, HOLDS -> throw new IllegalStateException("kind=" + flood.kind() + " starts sagas");
-};
-}
+        return switch (flood.kind()) {
+            case ACCOUNTS -> new CreateAccount(nextAccountId++, config.currency(), null, 0, 0, 0);
+            case ENTRIES -> new ListEntries(config.getFirstAccountId(flood.workerIndex()), PAGE_SIZE, null);
+            case DECISIONS ->
+                new DecideHold(
+                        finishedTransferIds.get(ThreadLocalRandom.current().nextInt(finishedTransferIds.size())),
+                        false,
+                        0);
+            case WRITES, HOLDS -> throw new IllegalStateException("kind=" + flood.kind() + " starts sagas");
+        };
+    }
 
-private final class FloodOperation extends MeasuredOperation {
+    private final class FloodOperation extends MeasuredOperation {
         FloodOperation(ApiRequest request, long scheduledNanos) {
             super(request, scheduledNanos, flood.kind().getLatencyKind(), session.recorder());
         }
@@ -64,7 +72,8 @@ private final class FloodOperation extends MeasuredOperation {
         @Override
         protected void onAnswer(Result result, long nowNanos) {
             int expectedStatus = flood.kind() == Flood.Kind.DECISIONS ? Result.CONFLICT : Result.OK;
-if (result.status != expectedStatus || result.hasEntryGap) { reportViolation("status=" + expectedStatus + " and no gap in the entries", result);
+            if (result.status != expectedStatus || result.hasEntryGap) {
+                reportViolation("status=" + expectedStatus + " and no gap in the entries", result);
             }
             recordLatency(nowNanos);
         }

@@ -1,7 +1,5 @@
 package io.sagaledger.bench.workload;
 
-import java.util.ArrayList;
-
 import io.sagaledger.approval.ApprovalEndpoint;
 import io.sagaledger.approval.Decision;
 import io.sagaledger.bench.Scenario;
@@ -28,6 +26,7 @@ import io.sagaledger.bench.metrics.RunClock;
 import io.sagaledger.bench.report.PreloadReport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -55,8 +54,8 @@ final class WorkloadDriver implements Scenario.Driver {
     private final List<Phase> phases;
     private final List<Fault> faults;
 
-/** Used only by the flooding worker. */
-private final List<String> floodedTransferIds = new ArrayList<>();
+    /** Used only by the flooding worker. */
+    private final List<String> floodedTransferIds = new ArrayList<>();
     /** The endpoints listen before the load starts, and their trackers exist only from then on. */
     private final Map<Integer, ApprovalTracker> trackersByWorker = new ConcurrentHashMap<>();
 
@@ -181,22 +180,26 @@ private final List<String> floodedTransferIds = new ArrayList<>();
     }
 
     /** Completes the transfers whose entries or decisions are flooded. Each adds two entries, so they fill one page. */
-private void createFloodedTransfers() throws IOException {
+    private void createFloodedTransfers() throws IOException {
         environment.workers().runBulkJobs(workerIndex -> (transferIndex, job) -> {
-            boolean needed = config.floodsWith(workerIndex, Flood.Kind.ENTRIES) || config.floodsWith(workerIndex, Flood.Kind.DECISIONS);
-if (!needed || transferIndex >= RequestFlood.PAGE_SIZE / 2) {
+            boolean needed = config.floodsWith(workerIndex, Flood.Kind.ENTRIES)
+                    || config.floodsWith(workerIndex, Flood.Kind.DECISIONS);
+            if (!needed || transferIndex >= RequestFlood.PAGE_SIZE / 2) {
                 return false;
             }
             SagaRegistry sagas = participants.get(workerIndex).sagas();
             SagaPlan plan = sagas.planNextSaga();
             job.submitRequest(plan.request(), result -> {
-sagas.recordCreation(plan, result);
-if (result.state == SagaState.COMPLETED) {
-floodedTransferIds.add(result.transferId);
-}
-}); return true; }); }
+                sagas.recordCreation(plan, result);
+                if (result.state == SagaState.COMPLETED) {
+                    floodedTransferIds.add(result.transferId);
+                }
+            });
+            return true;
+        });
+    }
 
-private Session createSession(int workerIndex, Scenario.Run run) {
+    private Session createSession(int workerIndex, Scenario.Run run) {
         int payerParticipantIndex = config.workload() == Workload.HOT_PAYER ? 0 : workerIndex;
         String token = participants.get(payerParticipantIndex).credentials().token();
         var clientConfig = new ClientConfig(
