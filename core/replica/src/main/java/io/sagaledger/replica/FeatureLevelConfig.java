@@ -8,8 +8,9 @@ import io.sagaledger.replica.machine.FeatureLevel;
  * @param initialLevel the level at which the cluster was created. Every owner activates it, so it must not change when a node is upgraded.
  */
 public record FeatureLevelConfig(int minSupportedLevel, int maxSupportedLevel, int initialLevel) {
-    public static final FeatureLevelConfig DEFAULT =
-            new FeatureLevelConfig(FeatureLevel.LEVEL_1, FeatureLevel.LATEST, FeatureLevel.LEVEL_2);
+    /** This release in a cluster that it created. A node takes {@code initialLevel} from its configuration instead. */
+public static final FeatureLevelConfig DEFAULT =
+            new FeatureLevelConfig(FeatureLevel.LEVEL_1, FeatureLevel.LATEST, FeatureLevel.LATEST);
 
     /** Throws {@link UnsupportedFeatureLevelException} unless the node supports {@code level}, which {@code source} of {@code shard} has. */
     public void checkSupported(int level, int shard, String source) {
