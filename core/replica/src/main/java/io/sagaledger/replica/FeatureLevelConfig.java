@@ -9,7 +9,7 @@ import io.sagaledger.replica.machine.FeatureLevel;
  */
 public record FeatureLevelConfig(int minSupportedLevel, int maxSupportedLevel, int initialLevel) {
     /** This release in a cluster that it created. A node takes {@code initialLevel} from its configuration instead. */
-public static final FeatureLevelConfig DEFAULT =
+    public static final FeatureLevelConfig DEFAULT =
             new FeatureLevelConfig(FeatureLevel.LEVEL_1, FeatureLevel.LATEST, FeatureLevel.LATEST);
 
     /** Throws {@link UnsupportedFeatureLevelException} unless the node supports {@code level}, which {@code source} of {@code shard} has. */
