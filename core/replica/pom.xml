@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.sagaledger</groupId>
+      <artifactId>sagaledger-memory</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.sagaledger</groupId>
       <artifactId>sagaledger-consensus</artifactId>
       <version>${project.version}</version>
     </dependency>

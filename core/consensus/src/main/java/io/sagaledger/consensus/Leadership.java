@@ -22,8 +22,7 @@ final class Leadership {
     /** The entries that commit after an outage span its duration, and count as lag until they are applied. */
     private static final long APPLY_LAG_DELAY_NANOS = 500 * Timeouts.MILLISECOND_NANOS;
 
-    /** Bounds the checkpointed entries that are kept for a follower, in replication windows. */
-    private static final int MAX_NEEDED_WINDOWS = 8;
+    
 
     private final RaftState state;
     private final NodeContext node;
@@ -70,7 +69,7 @@ final class Leadership {
         for (FollowerProgress follower : followers) {
             neededBytes = Math.max(neededBytes, follower.countNeededBytes(checkpointIndex));
         }
-        return Math.min(neededBytes, MAX_NEEDED_WINDOWS * node.config.windowBytes());
+        return Math.min(neededBytes, node.config.catchUpBytes());
     }
 
     void resetFollower(int site) {

@@ -97,7 +97,9 @@ public final class MemoryBudget {
             forceReserve(-byteCount);
         }
 
-        private boolean isFair(long newOwnBytes, long newParticipantBytes, long newReservedBytes) {
+        public void releaseAllBytes() { releaseBytes(ownBytes); }
+
+private boolean isFair(long newOwnBytes, long newParticipantBytes, long newReservedBytes) {
             return newOwnBytes + newParticipantBytes <= capacityBytes - newReservedBytes;
         }
     }

@@ -1,5 +1,6 @@
 package io.sagaledger.replica;
 
+import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.replica.machine.ShardCapacity;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,13 +14,17 @@ public final class NodeCapacity {
 
     private static final double RESERVED_FRACTION = 0.2;
 
-    private record Usage(long tableBytes, long inFlightCount) {}
+    /** About 1,000 sagas. It keeps the shares of nearly idle shards steady. */
+private static final long MIN_WEIGHT_BYTES = 256 << 10;
+
+private record Usage(long tableBytes, long inFlightBytes) {}
 
     private final long heapBytes;
     private final LongSupplier freeDiskBytes;
+private final MemoryBudget memoryBudget;
     private final Map<Integer, Usage> usageByShard = new HashMap<>();
     private long totalTableBytes;
-    private long totalInFlightCount;
+    private long totalInFlightBytes;
 
     /**
      * Creates the capacity of a node without replicas.
@@ -27,14 +32,15 @@ public final class NodeCapacity {
      * @param heapBytes the heap that remains for the replicas' tables and logs
      * @param freeDiskBytes how much more history the node may write; must not block
      */
-    public NodeCapacity(long heapBytes, LongSupplier freeDiskBytes) {
+    public NodeCapacity(long heapBytes, LongSupplier freeDiskBytes, MemoryBudget memoryBudget) {
+this.memoryBudget = memoryBudget;
         this.heapBytes = heapBytes;
         this.freeDiskBytes = freeDiskBytes;
     }
 
-    public static NodeCapacity createUnlimited() {
-        return new NodeCapacity(ShardCapacity.UNLIMITED_BYTES, () -> ShardCapacity.UNLIMITED_BYTES);
-    }
+
+/** Returns the budget for work in progress, which the replicas share with the gateway. */
+public MemoryBudget getMemoryBudget() { return memoryBudget; }
 
     public long getMaxTableBytes() {
         return (long) (TABLE_FRACTION * heapBytes);
@@ -44,31 +50,31 @@ public final class NodeCapacity {
         return totalTableBytes;
     }
 
-    public synchronized void recordUsage(int shard, long tableBytes, long inFlightCount) {
+    public synchronized void recordUsage(int shard, long tableBytes, long inFlightBytes) {
         removeShard(shard);
-        usageByShard.put(shard, new Usage(tableBytes, inFlightCount));
+        usageByShard.put(shard, new Usage(tableBytes, inFlightBytes));
         totalTableBytes += tableBytes;
-        totalInFlightCount += inFlightCount;
+        totalInFlightBytes += inFlightBytes;
     }
 
     public synchronized void removeShard(int shard) {
         Usage usage = usageByShard.remove(shard);
         if (usage != null) {
             totalTableBytes -= usage.tableBytes();
-            totalInFlightCount -= usage.inFlightCount();
+            totalInFlightBytes -= usage.inFlightBytes();
         }
     }
 
     /**
-     * Returns what {@code shard}, whose usage is recorded, uses plus its share of what is free. Half of that is shared equally and half by
-     * the work in flight, so a hot shard gets more, and all shards together never get more than the node has.
+     * Returns what {@code shard}, whose usage is recorded, uses plus its share of what is free. Half of that is shared equally and
+     * half by the memory allocated for work in flight, so a hot shard gets more, and all shards together never get more than the node has.
+     * One open saga can keep that memory allocated. With a weight by the count, each shard in turn could then take a third of what is free.
      */
     public synchronized ShardCapacity computeCapacity(int shard, long maxInFlightCount) {
         Usage usage = Objects.requireNonNull(usageByShard.get(shard));
         int shardCount = usageByShard.size();
-        // The constant keeps the shares of nearly idle shards steady.
-        double baseWeight = 1_000 + (double) totalInFlightCount / shardCount;
-        double share = (baseWeight + usage.inFlightCount()) / (baseWeight * shardCount + totalInFlightCount);
+        double baseWeight = MIN_WEIGHT_BYTES + (double) totalInFlightBytes / shardCount;
+        double share = (baseWeight + usage.inFlightBytes()) / (baseWeight * shardCount + totalInFlightBytes);
         return new ShardCapacity(
                 Math.max(0, usage.tableBytes() + (long) (share * (getMaxTableBytes() - totalTableBytes))),
                 (long) (RESERVED_FRACTION * getMaxTableBytes() / shardCount),

@@ -1,5 +1,6 @@
 package io.sagaledger.replica;
 
+import io.sagaledger.memory.MemoryBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Random;
@@ -9,14 +10,14 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class NodeCapacityTest {
-    private final NodeCapacity capacity = new NodeCapacity(1_000_000_000, () -> 4_000);
+    private final NodeCapacity capacity = new NodeCapacity(1_000_000_000, () -> 4_000, new MemoryBudget(1));
 
     @Property
     void neverGivesTheShardsTogetherMoreThanTheNodeHas(@ForAll Random random) {
         int shardCount = 1 + random.nextInt(60);
-        NodeCapacity node = new NodeCapacity(1_000_000_000, () -> 0);
+        NodeCapacity node = new NodeCapacity(1_000_000_000, () -> 0, new MemoryBudget(1));
         for (int shard = 0; shard < shardCount; shard++) {
-            node.recordUsage(shard, random.nextInt(10_000_000), random.nextInt(1 << random.nextInt(20)));
+            node.recordUsage(shard, random.nextInt(10_000_000), random.nextInt(1 << random.nextInt(28)));
         }
 
         assertThat(IntStream.range(0, shardCount)
@@ -27,7 +28,7 @@ class NodeCapacityTest {
 
     @Test
     void givesAHotShardAboutHalfOfWhatIsFree() {
-        IntStream.range(0, 20).forEach(shard -> capacity.recordUsage(shard, 0, shard == 0 ? 500_000 : 0));
+        IntStream.range(0, 20).forEach(shard -> capacity.recordUsage(shard, 0, shard == 0 ? 135_000_000 : 0));
 
         assertThat(capacity.computeCapacity(0, 1).heapBytes()).isGreaterThan(capacity.getMaxTableBytes() / 2);
         assertThat(capacity.computeCapacity(1, 1).heapBytes()).isGreaterThan(capacity.getMaxTableBytes() / 41);
@@ -35,7 +36,17 @@ class NodeCapacityTest {
     }
 
     @Test
-    void shortensTheLogAsTheTablesGrow() {
+void leavesRoomAfterOneParticipantFillsAndEmptiesEachShardInTurn() {
+IntStream.range(0, 60).forEach(shard -> capacity.recordUsage(shard, 0, 0));
+for (int shard = 0; shard < 60; shard++) {
+// A participant may have as much of a shard as remains free there.
+for (long ownBytes = 0; 2 * ownBytes < capacity.computeCapacity(shard, 1).heapBytes(); ownBytes += 100_000) { capacity.recordUsage(shard, ownBytes, ownBytes); }
+}
+
+assertThat(capacity.getTableBytes()).isLessThan(capacity.getMaxTableBytes() * 4 / 5);
+}
+
+@Test void shortensTheLogAsTheTablesGrow() {
         capacity.recordUsage(0, 0, 0);
         assertThat(capacity.getMaxLogBytes()).isEqualTo(500_000_000);
 

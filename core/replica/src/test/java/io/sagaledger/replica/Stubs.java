@@ -1,5 +1,7 @@
 package io.sagaledger.replica;
 
+import io.sagaledger.replica.machine.ShardCapacity;
+import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.Snapshot;
 import io.sagaledger.consensus.ConsensusCommands;
@@ -32,7 +34,9 @@ public final class Stubs {
 
     public static final MachineProtocol PROTOCOL = createProtocol(() -> 0);
 
-    private Stubs() {}
+    private static final long MEMORY_BUDGET_BYTES = 1 << 20;
+
+private Stubs() {}
 
     /** Returns a protocol whose machines have no state but their feature level. */
     static MachineProtocol createProtocol(IntSupplier finalizedLevel) {
@@ -56,7 +60,7 @@ public final class Stubs {
             case "getSettings" -> (MachineSettings) () -> 0;
             case "getStatistics" -> createStub(MachineStatistics.class, (_, _) -> null);
             case "estimateTableBytes",
-                    "getInFlightCount",
+                    "estimateInFlightBytes",
                     "getStateHash",
                     "getKeyCutoffMillis",
                     "getHistoryCutoffMillis" -> 0L;
@@ -80,7 +84,7 @@ public final class Stubs {
             }
             return null;
         });
-        NodeCapacity capacity = NodeCapacity.createUnlimited();
+        NodeCapacity capacity = new NodeCapacity(ShardCapacity.UNLIMITED_BYTES, () -> ShardCapacity.UNLIMITED_BYTES, new MemoryBudget(MEMORY_BUDGET_BYTES));
         return createStub(HostEnvironment.class, (method, arguments) -> switch (method) {
             case "sendFrame" -> {
                 onFrame.accept((byte[]) arguments[2]);

@@ -126,7 +126,7 @@ public final class Node implements AutoCloseable {
         heapPlan = new HeapPlan(
                 maxHeapBytes, Math.ceilDiv(topology.sharding().getGroupCount(), topology.initialNodesPerSite()));
         diskSpace = new DiskSpace(config.dataDirectory(), maxHeapBytes);
-        capacity = new NodeCapacity(heapPlan.getReplicaBytes(), diskSpace::getFreeBytes);
+        capacity = new NodeCapacity(heapPlan.getReplicaBytes(), diskSpace::getFreeBytes, memoryBudget);
         threads = new NodeThreads(topology.workerCount(), config.tuning().batchIntervalNanos(), onFatalError);
         transport = new PeerTransport(createTransportConfig(), threads::getPeerPollIntervalNanos);
         membership = new Membership(config, transport);
@@ -247,7 +247,7 @@ public final class Node implements AutoCloseable {
                 new QueuedStorageListener(threads.consensus, onFatalError));
         openedStorage = NodeStorage.open(
                 new StorageConfig(
-                        clusterId, node, bootNonce, StorageSizes.createDefault(heapPlan.getIndexCacheBytes())),
+                        clusterId, node, bootNonce, StorageSizes.createDefault(heapPlan.getRecentKeyCount(), heapPlan.getIndexCacheBytes())),
                 ports);
         new FixedSettingsFile(ports.fileSystem()).checkSettings(config.cluster());
         featureLevel.loadLevel(ports.fileSystem());
@@ -257,7 +257,7 @@ public final class Node implements AutoCloseable {
 
     private void startReplicas(NodeStorage storage) throws IOException {
         ConsensusNode consensus = new ConsensusNode(
-                ConsensusConfig.createDefault(node, bootNonce).limitRetainedLog(heapPlan.getRetainedLogBytes()),
+                ConsensusConfig.createDefault(node, bootNonce).limitLogMemory(heapPlan.getShareBytes()),
                 new ConsensusPorts(
                         new SystemClock(),
                         createSender(Lane.CONSENSUS),

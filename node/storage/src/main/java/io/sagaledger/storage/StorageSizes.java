@@ -38,14 +38,14 @@ public record StorageSizes(
     private static final int KIB = 1 << 10;
     private static final int MIB = 1 << 20;
 
-    public static final StorageSizes DEFAULT = createDefault(256 * MIB);
+    public static final StorageSizes DEFAULT = createDefault(1 << 16, 256 * MIB);
 
     /** Sizes at which a few hundred records exercise segment reuse, index merges and chunked copies. */
     public static final StorageSizes SMALL = new StorageSizes(
             64, 4 * KIB, 16 * KIB, 4 * KIB, 2 * KIB, 2 * KIB, 8, 128, 512, 8 * KIB, KIB, 64 * KIB, 4L * MIB, 8 * KIB,
             5);
 
-    public static StorageSizes createDefault(long indexCacheBytes) {
+    public static StorageSizes createDefault(int recentKeyCount, long indexCacheBytes) {
         return new StorageSizes(
                 4 * KIB,
                 MIB,
@@ -53,8 +53,7 @@ public record StorageSizes(
                 256 * MIB,
                 256 * KIB,
                 2 * MIB,
-                1 << 16,
-                1 << 22,
+                recentKeyCount, 1 << 22,
                 1 << 25,
                 indexCacheBytes,
                 256 * KIB,

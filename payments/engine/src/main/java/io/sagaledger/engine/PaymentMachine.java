@@ -38,7 +38,9 @@ import org.jspecify.annotations.Nullable;
 /** The state machine of a payment shard. It passes each input to the component that applies it. */
 public final class PaymentMachine implements ReplicatedStateMachine {
 
-    private final MachineState state;
+    private static final long SHRINK_INTERVAL_MILLIS = 10_000;
+
+private final MachineState state;
     private final MachineContext context;
     private final HistoryAppender history;
     private final SagaEngine engine;
@@ -63,13 +65,16 @@ public final class PaymentMachine implements ReplicatedStateMachine {
         if (Generations.startsGeneration(context.getStamp().epoch(), epoch)) {
             state.losses.addGap(context.getTimeMillis(), timeMillis);
         }
-        if (context.beginEntry(timeMillis, ownerSite, epoch)) {
+        if (!context.isLevel1() && getShrinkPeriod(timeMillis) != getShrinkPeriod(context.getTimeMillis())) { state.sagas.shrinkTables(); }
+if (context.beginEntry(timeMillis, ownerSite, epoch)) {
             state.sagas.onNewEpoch();
         }
     }
 
-    @Override
-    public int getFeatureLevel() {
+    /** Staggered by shard, because shrinking scans a table. */
+private long getShrinkPeriod(long timeMillis) { return (timeMillis + context.getShard() * SHRINK_INTERVAL_MILLIS / context.getSharding().getGroupCount()) / SHRINK_INTERVAL_MILLIS; }
+
+@Override public int getFeatureLevel() {
         return context.getFeatureLevel();
     }
 
@@ -189,9 +194,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     }
 
     @Override
-    public long getInFlightCount() {
-        return state.sagas.getInFlightCount();
-    }
+    public long estimateInFlightBytes() { return state.capacity.getAllocatedSagaBytes(); }
 
     @Override
     public long estimateTableBytes() {

@@ -1,5 +1,6 @@
 package io.sagaledger.engine;
 
+import java.util.List;
 import static io.sagaledger.engine.TestCluster.PAYEE;
 import static io.sagaledger.engine.TestCluster.PAYER;
 import static io.sagaledger.engine.TestCluster.SAME_SHARD_PAYEE;
@@ -65,7 +66,38 @@ class CapacityTest {
     }
 
     @Test
-    void answersRetriesAndDecisionsOfAFullShardAndAdmitsAgainAfterARelease() {
+void doesNotGiveTheRowsOfReleasedHoldsToLongTexts() {
+setCapacity(SMALL_HEAP);
+// The operator may fill the whole shard, as many participants together nearly can.
+for (String reference : List.of("", "r".repeat(255))) {
+int index = 0;
+while (cluster.awaitResponse(Principal.OPERATOR, new CreateTransfer(PAYER, reference.length() + "-" + index, PAYEE, 1, TIMEOUT_MILLIS, reference, true, true)) instanceof Response.Transfer) { index++; }
+assertThat(cluster.submitRequest(new ReleaseHolds(0, "runaway", 1))).isEqualTo(new Response.ReleasedHolds(index, 0));
+}
+
+assertThat(cluster.getOwner(0).machine.estimateTableBytes()).isBetween(HEAP_BYTES * 9 / 10, HEAP_BYTES * 101 / 100);
+}
+
+@Test
+void returnsTheMemoryOfReleasedHoldsAndKeepsTheOpenOnes() {
+Response.Transfer kept = (Response.Transfer) cluster.awaitResponse(other, new CreateTransfer(SAME_SHARD_PAYEE, "kept", PAYEE, 7, 3_600_000, "text", true, true));
+setCapacity(new ShardCapacity(10 * HEAP_BYTES, 0, UNLIMITED, UNLIMITED));
+IntFunction<Request> holds = index -> new CreateTransfer(PAYER, cluster.getTimeMillis() + "-" + index, PAYEE, 1, 3_600_000, "r".repeat(255), true, true);
+for (int round = 0; round < 2; round++) {
+assertThat(floodUntilRefused(holds)).isGreaterThan(500);
+cluster.submitRequest(new ReleaseHolds(0, "runaway", 1));
+cluster.advanceTime(10_000);
+cluster.createAccount(unusedAccountIds.nextLong(), "other", 0);
+
+assertThat(cluster.getOwner(0).machine.estimateTableBytes()).isLessThan(HEAP_BYTES / 10);
+assertThat(cluster.getTransfer(kept.id())).isEqualTo(kept);
+}
+cluster.advanceTime(3_600_000);
+cluster.expireSagas();
+assertThat(cluster.getAccount(SAME_SHARD_PAYEE).held()).isZero();
+}
+
+@Test void answersRetriesAndDecisionsOfAFullShardAndAdmitsAgainAfterARelease() {
         setCapacity(new ShardCapacity(UNLIMITED, 0, UNLIMITED, 20));
         Response.Transfer completed = cluster.runSaga(createRequest("completed", PAYEE, 1, false));
         Response.Transfer hold = cluster.runSaga(createRequest("hold", PAYEE, 1, true));

@@ -154,10 +154,10 @@ class TransferTest {
 
         cluster.advanceTime(1);
         cluster.applyEntry(0, replica -> replica.machine.applyTimers(1, 100));
-        assertThat(machine.getInFlightCount()).isEqualTo(300);
+        assertThat(machine.getStatistics().inFlight()).isEqualTo(300);
         assertThat(machine.getStatistics().fencedDecisions()).isEqualTo(1);
         cluster.applyEntry(0, replica -> replica.machine.applyTimers(2, 100));
-        assertThat(machine.getInFlightCount()).isEqualTo(200);
+        assertThat(machine.getStatistics().inFlight()).isEqualTo(200);
         cluster.expireSagas();
         cluster.assertBalances(PAYER, 1_000, 0);
     }

@@ -43,7 +43,7 @@ public final class Ledger {
         return profiles.getAccountCount(participantId);
     }
 
-    /** Returns the number of distinct combinations of currency, participant and limits. */
+    /** Returns the highest number so far of distinct combinations of currency, participant and limits. */
     public int getProfileCount() {
         return profiles.getProfileCount();
     }

@@ -25,9 +25,8 @@ final class ProfilePool {
 
     private final IntIntHashMap profileCounts = new IntIntHashMap();
 
-    int getProfileCount() {
-        return indexes.size();
-    }
+    /** Includes the unreferenced elements, which keep their memory. */
+int getProfileCount() { return profiles.size(); }
 
     long getProfileCount(int participantId) {
         return profileCounts.get(participantId);

@@ -1,5 +1,6 @@
 package io.sagaledger.checker;
 
+import java.nio.file.StandardOpenOption;
 import io.sagaledger.checker.check.CheckResult;
 import io.sagaledger.checker.check.HistoryChecker;
 import io.sagaledger.checker.fault.Fault;
@@ -33,7 +34,10 @@ import picocli.CommandLine.Option;
         sortOptions = false)
 public final class VerifyCommand implements Callable<Integer> {
     private static final String HISTORY_FILE_NAME = "history.ndjson";
-    /** The load is low, so small JVMs without the optimizing compiler let several runs share a host. */
+    /** Far above what the clients open, and low enough for runaway_bank to reach its share. */
+private static final String SAGA_LIMIT_SETTING = "max_in_flight_sagas_per_shard: 3000\n";
+
+/** The load is low, so small JVMs without the optimizing compiler let several runs share a host. */
     private static final List<String> NODE_JAVA_OPTIONS =
             List.of("-Xms64m", "-Xmx768m", "-XX:ActiveProcessorCount=2", "-XX:TieredStopAtLevel=1");
 
@@ -133,7 +137,8 @@ public final class VerifyCommand implements Callable<Integer> {
         try (LocalCluster cluster =
                 LocalCluster.createTemporary(new ClusterOptions(nodesPerSite, shardCount, network))) {
             cluster.addNodeJavaOptions(NODE_JAVA_OPTIONS);
-            cluster.enableClockOffsets();
+            Files.writeString(cluster.getConfigFile(), SAGA_LIMIT_SETTING, StandardOpenOption.APPEND);
+cluster.enableClockOffsets();
             cluster.startNodes();
             try (HttpApi api = new HttpApi(cluster.readClusterFile())) {
                 FaultSchedule schedule = new FaultSchedule(cluster, api, history, seed);

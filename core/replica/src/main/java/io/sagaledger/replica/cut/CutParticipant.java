@@ -73,7 +73,9 @@ public final class CutParticipant {
             return Reply.Failed.NOT_SERVING;
         }
         long queryId = context.createUniqueId();
-        queries.put(queryId, new CutQuery(queryId, call, context.getNowNanos() + QUERY_TIMEOUT_NANOS));
+        var query = new CutQuery(queryId, call, context.getNowNanos() + QUERY_TIMEOUT_NANOS, context.getEnvironment().getCapacity().getMemoryBudget());
+if (!query.tryReserveMemory()) { return Reply.createRefusal(Refusal.Kind.OVERLOADED, "The caller's share of a node's memory is full."); }
+queries.put(queryId, query);
         return new Reply.CutOpened(
                 context.getConfig().node(), queryId, state.get().getChannels().getCutNumber());
     }
@@ -122,14 +124,14 @@ public final class CutParticipant {
                 failQuery(query);
                 continue;
             }
-            query.addCapture(new CutQuery.Capture(
+            var capture = new CutQuery.Capture(
                     firstCutNumber,
                     lastCutNumber,
                     context.getNowNanos(),
                     state.get().getMachine().captureCut(query.call.principal(), query.call.query()),
                     appliedSequences,
-                    listAffectingMessages(query.call.query())));
-            replyIfCaptured(query);
+                    listAffectingMessages(query.call.query()));
+if (query.tryAddCapture(capture)) { replyIfCaptured(query); } else { failQuery(query); }
         }
     }
 
@@ -161,7 +163,7 @@ public final class CutParticipant {
     private void replyIfCaptured(CutQuery query) {
         CutQuery.Capture capture = query.findTargetCapture();
         if (capture != null) {
-            queries.remove(query.id);
+            removeQuery(query);
             results.resolveReadResult(
                     capture.result(),
                     reply -> query.sendReply(
@@ -173,11 +175,13 @@ public final class CutParticipant {
 
     /** Makes the coordinator start again. */
     private void failQuery(CutQuery query) {
-        queries.remove(query.id);
+        removeQuery(query);
         query.sendReply(Reply.Failed.NOT_SERVING);
     }
 
-    private void proposeCut() {
+    private void removeQuery(CutQuery query) { queries.remove(query.id); query.releaseMemory(); }
+
+private void proposeCut() {
         if (requiredCutNumber <= state.get().getChannels().getCutNumber()) {
             return;
         }

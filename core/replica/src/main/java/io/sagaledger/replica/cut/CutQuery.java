@@ -1,5 +1,7 @@
 package io.sagaledger.replica.cut;
 
+import io.sagaledger.replica.machine.MachineResponse;
+import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.CutRequest;
 import io.sagaledger.replica.routing.Call;
@@ -23,7 +25,12 @@ final class CutQuery {
     /** Exceeds a coordinator's first round, also when another site serves a shard. */
     private static final long UNCLAIMED_SNAPSHOT_TIMEOUT_NANOS = 500_000_000;
 
-    /** The query's result at every cut number from {@code firstCutNumber} to {@code lastCutNumber}. */
+    /** The objects of a query, or of a capture, without their contents. */
+private static final long OVERHEAD_BYTES = 192;
+
+private static final long MESSAGE_OVERHEAD_BYTES = 48;
+
+/** The query's result at every cut number from {@code firstCutNumber} to {@code lastCutNumber}. */
     record Capture(
             long firstCutNumber,
             long lastCutNumber,
@@ -32,18 +39,25 @@ final class CutQuery {
             long[] appliedSequences,
             List<Reply.OutboxMessage> messages) {
         boolean includesCut(long cutNumber) {
-            return firstCutNumber <= cutNumber && cutNumber <= lastCutNumber;
-        }
+            return firstCutNumber <= cutNumber && cutNumber <= lastCutNumber; }
+
+/** Excludes a snapshot, which {@link SnapshotQueryQueue} bounds. */
+long estimateHeapBytes() {
+long resultBytes = result instanceof ApplyResult.Ready(MachineResponse response) ? response.estimateHeapBytes() : 0;
+return OVERHEAD_BYTES + resultBytes + (long) Long.BYTES * appliedSequences.length + messages.stream().mapToLong(message -> MESSAGE_OVERHEAD_BYTES + message.payload().length).sum();
+}
     }
 
     final long id;
     final Call.OpenCut call;
     final long deadlineNanos;
     private final List<Capture> captures = new ArrayList<>();
-    private long targetCutNumber;
+    private final MemoryBudget.Reservation memory;
+private long targetCutNumber;
     private @Nullable Consumer<Reply> callback;
 
-    CutQuery(long id, Call.OpenCut call, long deadlineNanos) {
+    CutQuery(long id, Call.OpenCut call, long deadlineNanos, MemoryBudget budget) {
+memory = budget.createReservation(call.principal().participantId());
         this.id = id;
         this.call = call;
         this.deadlineNanos = deadlineNanos;
@@ -67,9 +81,13 @@ final class CutQuery {
         return (callback == null ? selectCutNumber(call.query(), firstCutNumber) : targetCutNumber) <= lastCutNumber;
     }
 
-    void addCapture(Capture capture) {
-        captures.add(capture);
-    }
+    /** Reserves the query's own memory from its participant's share. */
+boolean tryReserveMemory() { return memory.tryReserve(OVERHEAD_BYTES + call.query().estimateHeapBytes()); }
+
+/** Returns false if {@code capture} does not fit in the participant's share of the memory. */
+boolean tryAddCapture(Capture capture) { return memory.tryReserve(capture.estimateHeapBytes()) && captures.add(capture); }
+
+void releaseMemory() { memory.releaseAllBytes(); }
 
     @Nullable
     Capture findTargetCapture() {

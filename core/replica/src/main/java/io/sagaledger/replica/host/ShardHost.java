@@ -1,5 +1,6 @@
 package io.sagaledger.replica.host;
 
+import io.sagaledger.replica.cut.SnapshotQueryQueue;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.consensus.ConsensusListener;
@@ -59,6 +60,7 @@ public final class ShardHost implements ConsensusListener {
     private final Router router;
     private final EndpointScheduler endpoints;
     private final InstallationPacer installations = new InstallationPacer();
+private final SnapshotQueryQueue snapshotQueries = new SnapshotQueryQueue(this::startCut);
 
     private long nextTickNanos = Long.MIN_VALUE;
     private long tickCount;
@@ -95,12 +97,14 @@ public final class ShardHost implements ConsensusListener {
 
     /** Executes {@code request} wherever its shard is served, and calls {@code callback} exactly once. */
     public void submitRequest(Principal principal, MachineRequest request, Consumer<MachineResponse> callback) {
-        if (request instanceof CutRequest query) {
-            new CutCoordinator(context, router, principal, query, callback).startCut();
-        } else {
-            routeRequest(principal, request, callback);
-        }
-    }
+        switch (request) {
+case CutRequest query when query.capturesSnapshot() -> snapshotQueries.addQuery(principal, query, callback);
+case CutRequest query -> startCut(principal, query, callback);
+default -> routeRequest(principal, request, callback);
+} }
+
+private void startCut(Principal principal, CutRequest query, Consumer<MachineResponse> callback) {
+new CutCoordinator(context, router, principal, query, callback).startCut(); }
 
     private void routeRequest(Principal principal, MachineRequest request, Consumer<MachineResponse> callback) {
         MachineProtocol protocol = context.getProtocol();

@@ -10,4 +10,7 @@ public interface CutRequest extends MachineRequest {
     default boolean capturesSnapshot() {
         return false;
     }
+
+/** Returns the heap of the fields whose size the caller chooses. */
+default long estimateHeapBytes() { return 0; }
 }

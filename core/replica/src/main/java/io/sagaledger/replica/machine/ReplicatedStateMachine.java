@@ -70,8 +70,8 @@ public interface ReplicatedStateMachine {
     /** Returns whether {@code call} still needs an answer. */
     boolean isPending(EndpointCall call);
 
-    /** Returns how many operations are in flight. */
-    long getInFlightCount();
+    /** Returns the part of {@link #estimateTableBytes} that is allocated for operations in flight. */
+long estimateInFlightBytes();
 
     /** Returns the approximate heap size of the tables, which is the most that a snapshot can copy. */
     long estimateTableBytes();

@@ -71,7 +71,7 @@ public final class CapacityExchange {
         }
         NodeCapacity node = context.getEnvironment().getCapacity();
         long tableBytes = machine.get().estimateTableBytes();
-        node.recordUsage(replica.getShard(), tableBytes, machine.get().getInFlightCount());
+        node.recordUsage(replica.getShard(), tableBytes, machine.get().estimateInFlightBytes());
         // The tables of a replica that is catching up are smaller than the shard's, and so would be its capacity.
         if (replica.isServing()) {
             publishCapacity(

@@ -1,5 +1,6 @@
 package io.sagaledger.replica.cut;
 
+import io.sagaledger.memory.MemoryBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.consensus.LogPosition;
@@ -39,7 +40,7 @@ class CutParticipantTest {
 
     @Test
     void capturesSnapshotOnlyAtCutsThatItsCoordinatorMaySelect() {
-        var query = new CutQuery(1, createQuery(true), 0);
+        var query = new CutQuery(1, createQuery(true), 0, new MemoryBudget(1));
 
         assertThat(LongStream.rangeClosed(1, 130).filter(cutNumber -> query.needsCapture(cutNumber, cutNumber)))
                 .containsExactly(64L, 128L);
@@ -78,7 +79,22 @@ class CutParticipantTest {
         assertThat(replies).singleElement().isInstanceOf(Reply.CutCaptured.class);
     }
 
-    private static Call.OpenCut createQuery(boolean capturesSnapshot) {
+    @Test
+void boundsTheCapturesOfAbandonedQueriesByTheMemoryBudget() {
+MemoryBudget budget = context.getEnvironment().getCapacity().getMemoryBudget();
+for (int index = 0; index < 100; index++) { assertThat(cuts.openCut(createQuery(false))).isInstanceOf(Reply.CutOpened.class); }
+var opened = (Reply.CutOpened) cuts.openCut(new Call.OpenCut(new Principal(7, 1), new TestRequest(0)));
+
+LongStream.rangeClosed(1, 200).forEach(this::advanceCut);
+
+assertThat(budget.getReservedBytes()).isBetween(1L, budget.getCapacityBytes() * 2 / 3);
+cuts.captureCut(new Call.CaptureCut(opened.queryId(), 1), replies::add);
+assertThat(replies).singleElement().isInstanceOf(Reply.CutCaptured.class);
+cuts.expireCuts(Long.MAX_VALUE);
+assertThat(budget.getReservedBytes()).isZero();
+}
+
+private static Call.OpenCut createQuery(boolean capturesSnapshot) {
         return new Call.OpenCut(Principal.OPERATOR, new TestRequest(0, capturesSnapshot));
     }
 

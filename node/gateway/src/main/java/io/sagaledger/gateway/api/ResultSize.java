@@ -1,5 +1,6 @@
 package io.sagaledger.gateway.api;
 
+import io.sagaledger.model.operation.transfer.ListHolds;
 import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.gateway.operation.Operation;
 import io.sagaledger.model.api.Field;
@@ -16,13 +17,16 @@ final class ResultSize {
     /** An entry or an account in a list, as an object and as JSON. */
     private static final long ELEMENT_BYTES = 512;
 
-    private static final int MAX_ELEMENT_COUNT = 1_000;
+    /** A hold with the longest key and reference. A page is selected from up to two pages and one hold per shard. */
+private static final long HOLD_BYTES = 2_560;
+
+private static final int MAX_ELEMENT_COUNT = 1_000;
     private static final int REPORT_ELEMENT_COUNT = 100;
     /** A character of 4 bytes in the input is written as two escapes of 6. */
     private static final int ESCAPE_FACTOR = 3;
 
-    /** The largest estimate, apart from the term for the input. */
-    static final long MAX_BYTES = MIN_BYTES + MAX_ELEMENT_COUNT * ELEMENT_BYTES;
+    /** The largest estimate, apart from the terms for the input and the shard count. */
+    static final long MAX_BYTES = MIN_BYTES + 2 * ListHolds.MAX_PAGE_SIZE * HOLD_BYTES;
 
     private ResultSize() {}
 
@@ -31,7 +35,7 @@ final class ResultSize {
             case NEW_TRANSFER -> includeSteps ? STEPS_BYTES : 0;
             case ACCOUNT -> 0;
             case ENTRY_PAGE -> ELEMENT_BYTES * FieldParsers.parsePageSize(fields, MAX_ELEMENT_COUNT);
-            case HOLD_PAGE -> ELEMENT_BYTES * MAX_ELEMENT_COUNT;
+            case HOLD_PAGE -> HOLD_BYTES * (2L * FieldParsers.parsePageSize(fields, ListHolds.MAX_PAGE_SIZE) + fields.getShardCount());
             case ACCOUNT_LIST ->
                 ELEMENT_BYTES
                         * Math.min(

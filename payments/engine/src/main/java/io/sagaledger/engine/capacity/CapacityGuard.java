@@ -1,5 +1,6 @@
 package io.sagaledger.engine.capacity;
 
+import io.sagaledger.engine.saga.SagaTable;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.state.MachineState;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CapacityGuard {
     // Measured heap sizes. They are part of the feature level, because they decide which writes are refused.
-    public static final int SAGA_ROW_BYTES = 238;
+    private static final int SAGA_ROW_BYTES = 238;
     private static final int ACCOUNT_BYTES = 72;
     private static final int PROFILE_BYTES = 200;
     private static final int CREATION_TERMS_BYTES = 24;
@@ -42,7 +43,7 @@ public final class CapacityGuard {
         state.context.getStateHash().add(capacity.heapBytes(), capacity.diskBytes());
     }
 
-    /** Returns the heap that the tables have allocated. Those of the sagas do not shrink after a peak. */
+    /** Returns the heap that the tables have allocated, including what ended sagas have left behind. */
     public long estimateTableBytes() {
         return getPermanentBytes() + getAllocatedSagaBytes();
     }
@@ -53,14 +54,22 @@ public final class CapacityGuard {
         if (!hasShare(principal, counts.get(participantId), capacity.maxInFlightCount() - counts.getTotal())) {
             return createProblem("max_in_flight_sagas_per_shard=" + capacity.maxInFlightCount(), "open sagas");
         }
-        UsageCounter bytes = state.sagas.getSagaBytes();
-        UsageCounter notices = state.cancelNotices.getCounts();
-        long freeBytes = Math.max(capacity.heapBytes() - getPermanentBytes(), capacity.reservedHeapBytes())
-                - bytes.getTotal()
-                - notices.getTotal() * CANCEL_NOTICE_BYTES;
-        long ownBytes = bytes.get(participantId) + notices.get(participantId) * CANCEL_NOTICE_BYTES;
-        return hasShare(principal, ownBytes, freeBytes) ? null : createMemoryProblem("open sagas");
-    }
+return hasSagaMemory(principal, participantId) ? null : createMemoryProblem("open sagas");
+}
+
+/** Rows and texts have separate tables, so the freed space of one is of no use to the other. */
+private boolean hasSagaMemory(Principal principal, int participantId) {
+SagaTable sagas = state.sagas;
+long unallocatedBytes = Math.max(capacity.heapBytes() - getPermanentBytes(), capacity.reservedHeapBytes()) - getAllocatedSagaBytes();
+long unusedRowBytes = (sagas.getAllocatedCount() - sagas.getSagaCounts().getTotal()) * SAGA_ROW_BYTES;
+long unusedDetailBytes = sagas.getAllocatedDetailBytes() - sagas.getDetailBytes().getTotal();
+long ownRowBytes = sagas.getSagaCounts().get(participantId) * SAGA_ROW_BYTES;
+long ownDetailBytes = sagas.getDetailBytes().get(participantId);
+long ownNoticeBytes = state.cancelNotices.getCounts().get(participantId) * CANCEL_NOTICE_BYTES;
+return hasShare(principal, ownRowBytes + ownDetailBytes + ownNoticeBytes, unallocatedBytes + unusedRowBytes + unusedDetailBytes)
+ && hasShare(principal, ownRowBytes, Math.max(0, unallocatedBytes) + unusedRowBytes)
+ && hasShare(principal, ownDetailBytes, Math.max(0, unallocatedBytes) + unusedDetailBytes);
+}
 
     /** Checks a new account of {@code participantId}, or new limits of one. */
     public Response.@Nullable Problem checkAccount(Principal principal, int participantId) {
@@ -115,8 +124,8 @@ public final class CapacityGuard {
                 + state.refunds.getCounts().getTotal() * REFUND_COUNTER_BYTES;
     }
 
-    private long getAllocatedSagaBytes() {
-        return state.sagas.getAllocatedBytes() + state.cancelNotices.getCounts().getTotal() * CANCEL_NOTICE_BYTES;
+    public long getAllocatedSagaBytes() {
+        return (long) state.sagas.getAllocatedCount() * SAGA_ROW_BYTES + state.sagas.getAllocatedDetailBytes() + state.cancelNotices.getCounts().getTotal() * CANCEL_NOTICE_BYTES;
     }
 
     private Response.Problem createMemoryProblem(String resource) {

@@ -5,7 +5,6 @@ import com.carrotsearch.hppc.LongArrayList;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.SnapshotPart;
-import io.sagaledger.engine.capacity.CapacityGuard;
 import io.sagaledger.engine.capacity.UsageCounter;
 import io.sagaledger.engine.history.SagaDetails;
 import io.sagaledger.engine.history.TransferRecord;
@@ -28,11 +27,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The in-flight sagas of one shard in primitive tables, indexed by key hash, deadline and activation order. */
 public final class SagaTable {
-    private final MachineContext context;
+    /** A table shrinks once less than one part in this many is in use, which a steady load never causes. */
+private static final int SHRINK_DIVISOR = 4;
+
+private static final int MIN_SHRINK_SLOT_COUNT = 64;
+private static final long MIN_SHRINK_DETAIL_BYTES = 16 << 10;
+
+private final MachineContext context;
     private final Ledger ledger;
     private final RefundCounters refunds;
     private final SlotTable rows = new SlotTable(SagaRow.COLUMN_COUNT);
-    private final BlobTable details = new BlobTable();
+    private BlobTable details = new BlobTable();
     private final SagaKeyIndex keyIndex = new SagaKeyIndex(rows);
     private final DeadlineQueue deadlines = new DeadlineQueue();
     private final ActiveSagaList activeSagas = new ActiveSagaList(rows);
@@ -45,7 +50,7 @@ public final class SagaTable {
     /** By the payer's participant. */
     private final UsageCounter sagaCounts = new UsageCounter();
 
-    private final UsageCounter sagaBytes = new UsageCounter();
+    private final UsageCounter detailBytes = new UsageCounter();
 
     /** Selects sagas without loading them. */
     @FunctionalInterface
@@ -73,12 +78,13 @@ public final class SagaTable {
         return sagaCounts;
     }
 
-    public UsageCounter getSagaBytes() {
-        return sagaBytes;
+    public UsageCounter getDetailBytes() {
+        return detailBytes;
     }
 
-    public long getAllocatedBytes() {
-        return (long) getSlotLimit() * CapacityGuard.SAGA_ROW_BYTES + details.getAllocatedBytes();
+    public int getAllocatedCount() { return rows.getAllocatedCount(); }
+
+public long getAllocatedDetailBytes() { return details.getAllocatedBytes();
     }
 
     public long getLastSequence() {
@@ -224,7 +230,20 @@ public final class SagaTable {
                 + prefetchKeys(keyHashes);
     }
 
-    public void onNewEpoch() {
+    /** Frees the memory that a past peak left behind. A saga keeps its slot, so the rows below an open one stay allocated. */
+public void shrinkTables() {
+if (getSlotLimit() > MIN_SHRINK_SLOT_COUNT + SHRINK_DIVISOR * sagaCounts.getTotal()) { rows.trimSlots(SagaRow::isFree); deadlines.trimSlots(getSlotLimit()); }
+if (details.getAllocatedBytes() > MIN_SHRINK_DETAIL_BYTES + SHRINK_DIVISOR * detailBytes.getTotal()) {
+BlobTable compacted = new BlobTable();
+for (int slot = 1; slot < getSlotLimit(); slot++) {
+Row row = rows.get(slot);
+if (!SagaRow.isFree(row)) { row.set(SagaRow.DETAILS_HANDLE, compacted.add(details.get(row.getInt(SagaRow.DETAILS_HANDLE)))); }
+}
+details = compacted;
+}
+}
+
+public void onNewEpoch() {
         activeSagas.markAllInherited();
     }
 
@@ -293,9 +312,7 @@ public final class SagaTable {
 
     private void countUsage(Saga saga, int sign) {
         sagaCounts.add(saga.payerParticipantId, sign);
-        sagaBytes.add(
-                saga.payerParticipantId,
-                sign * (CapacityGuard.SAGA_ROW_BYTES + BlobTable.getStoredBytes(saga.details.length)));
+        detailBytes.add(saga.payerParticipantId, sign * BlobTable.getStoredBytes(saga.details.length));
         TransferId original = saga.kind == TransferKind.REFUND
                 ? SagaDetails.decode(saga.details).refundOf()
                 : null;

@@ -23,7 +23,7 @@ public final class BlobTable {
     }
 
     public long getAllocatedBytes() {
-        return (long) rows.getSlotLimit() * (Long.BYTES + BYTES_PER_ROW);
+        return (long) rows.getAllocatedCount() * (Long.BYTES + BYTES_PER_ROW);
     }
 
     private int getLength(int handle) {

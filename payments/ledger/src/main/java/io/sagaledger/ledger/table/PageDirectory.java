@@ -53,7 +53,9 @@ final class PageDirectory {
         versions[index] = null;
     }
 
-    TableSnapshot takeSnapshot(int columnCount, int rowCount, boolean sparse) {
+    void removePagesFrom(int firstIndex) { Arrays.fill(pages, firstIndex, pages.length, null); Arrays.fill(versions, firstIndex, versions.length, null); }
+
+TableSnapshot takeSnapshot(int columnCount, int rowCount, boolean sparse) {
         ArrayDeque<PageVersion> captured = new ArrayDeque<>();
         for (int index = 0; index < pages.length; index++) {
             if (pages[index] != null) {

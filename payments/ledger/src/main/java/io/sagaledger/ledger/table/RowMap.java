@@ -22,6 +22,10 @@ public final class RowMap {
     private static final int MAX_LOAD_PERCENT = 85;
     private static final int GROWTH_PERCENT = 20;
     private static final int MIN_GROWTH_ROWS = 4;
+
+/** A page shrinks below this fraction of its capacity, so that the heap follows the row count. */
+private static final int SHRINK_DIVISOR = 4;
+
     private static final int PREFETCHED_BUCKET_COUNT = 4;
 
     /** These limit the buckets that an invalid snapshot can allocate. A page with more rows grows as they are restored. */
@@ -49,7 +53,9 @@ public final class RowMap {
         return size;
     }
 
-    public @Nullable Row findRow(long key) {
+    int getCapacity() { return Arrays.stream(capacities).sum(); }
+
+public @Nullable Row findRow(long key) {
         long hash = hashKey(key);
         int pageIndex = getPageIndex(hash);
         int capacity = capacities[pageIndex];
@@ -92,8 +98,8 @@ public final class RowMap {
         int offset = findOffset(page, capacities[pageIndex], hash, key);
         if (page[offset] != 0) {
             deleteBucket(page, capacities[pageIndex], offset);
-            sizes[pageIndex]--;
-            size--;
+            sizes[pageIndex]--; size--;
+if (capacities[pageIndex] > SHRINK_DIVISOR * (sizes[pageIndex] + MIN_GROWTH_ROWS)) { resizePage(pageIndex, 2 * (sizes[pageIndex] + MIN_GROWTH_ROWS)); }
         }
     }
 

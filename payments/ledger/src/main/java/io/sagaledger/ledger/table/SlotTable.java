@@ -1,5 +1,6 @@
 package io.sagaledger.ledger.table;
 
+import java.util.function.Predicate;
 import com.carrotsearch.hppc.IntArrayList;
 import io.sagaledger.codec.ChunkReader;
 import java.util.function.BiConsumer;
@@ -23,12 +24,15 @@ public final class SlotTable {
         rows = new RowList(columnCount);
     }
 
-    /** Returns a number above every slot that was ever allocated. */
+    /** Returns a number above every slot in use. Only {@link #trimSlots} lowers it. */
     public int getSlotLimit() {
         return rows.size();
     }
 
-    public Row get(int slot) {
+    /** Returns the number of slots that are in use or free. */
+public int getAllocatedCount() { return Math.max(0, rows.size() - 1); }
+
+public Row get(int slot) {
         return rows.get(slot);
     }
 
@@ -67,7 +71,19 @@ public final class SlotTable {
         head.set(NEXT_FREE, slot);
     }
 
-    /** Captures all rows, the free ones included. */
+    /** Drops the free slots above the last used one, and makes the lowest free slots the next to be reused, so that high ones drain. */
+public void trimSlots(Predicate<Row> isFree) {
+int slotLimit = rows.size();
+while (slotLimit > 1 && isFree.test(rows.get(slotLimit - 1))) { slotLimit--; }
+rows.truncateRows(slotLimit);
+int nextFreeSlot = NO_SLOT;
+for (int slot = slotLimit - 1; slot >= NO_SLOT; slot--) {
+Row row = rows.get(slot);
+if (slot == NO_SLOT || isFree.test(row)) { row.set(NEXT_FREE, nextFreeSlot); nextFreeSlot = slot; }
+}
+}
+
+/** Captures all rows, the free ones included. */
     public TableSnapshot takeSnapshot() {
         return rows.takeSnapshot();
     }

@@ -17,7 +17,8 @@ import java.util.function.Consumer;
 /** Injects faults in a seeded order. Each starts on a recovered cluster, so that disk losses never add up. */
 public final class FaultSchedule {
     private final LocalCluster cluster;
-    private final HistoryFile history;
+    private final HttpApi api;
+private final HistoryFile history;
     private final NodeSupervisor supervisor;
     private final List<String> sites;
     private final long seed;
@@ -25,7 +26,8 @@ public final class FaultSchedule {
 
     public FaultSchedule(LocalCluster cluster, HttpApi api, HistoryFile history, long seed) {
         this.cluster = cluster;
-        this.history = history;
+        this.api = api;
+this.history = history;
         this.supervisor = new NodeSupervisor(cluster, api, history);
         this.sites = api.listSites();
         this.seed = seed;
@@ -72,7 +74,7 @@ public final class FaultSchedule {
         return new FaultContext(fault, targets, random, cluster, supervisor, history);
     }
 
-    private static void injectFault(FaultContext context) throws IOException, InterruptedException {
+    private void injectFault(FaultContext context) throws IOException, InterruptedException {
         HostFaults hosts = new HostFaults(context);
         NetworkFaults network = new NetworkFaults(context);
         switch (context.fault()) {
@@ -97,6 +99,7 @@ public final class FaultSchedule {
             case TWO_REBOOTS_WITH_SITE_DOWN -> new RecoveryFaults(context).rebootWithSiteDown(2);
             case FORCED_RECOVERY -> new RecoveryFaults(context).forceRecovery();
             case SHARD_MOVE -> new PlacementFaults(context).moveShards();
+case RUNAWAY_BANK -> new ParticipantFaults(context, api).floodCluster();
         }
     }
 }

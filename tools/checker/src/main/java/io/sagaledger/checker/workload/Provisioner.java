@@ -96,7 +96,7 @@ final class Provisioner {
         return "verify-%d-%s".formatted(firstAccount, caller);
     }
 
-    private JsonNode sendRequest(String method, String path, Map<String, Object> fields)
+    JsonNode sendRequest(String method, String path, Map<String, Object> fields)
             throws IOException, InterruptedException {
         String body = fields.isEmpty() ? "" : Json.MAPPER.writeValueAsString(fields);
         String lastError = "";

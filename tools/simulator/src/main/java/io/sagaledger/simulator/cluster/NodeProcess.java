@@ -1,5 +1,6 @@
 package io.sagaledger.simulator.cluster;
 
+import io.sagaledger.memory.MemoryBudget;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 
 import io.sagaledger.codec.MalformedDataException;
@@ -69,7 +70,7 @@ public final class NodeProcess {
 
     NodeProcess(ClusterContext context, SimulatedNode node, TaskGroup tasks, long bootNonce) throws IOException {
         this.context = context;
-        capacity = new NodeCapacity(ShardCapacity.UNLIMITED_BYTES, node::getFreeHistoryBytes);
+        capacity = new NodeCapacity(ShardCapacity.UNLIMITED_BYTES, node::getFreeHistoryBytes, new MemoryBudget(ShardCapacity.UNLIMITED_BYTES));
         this.node = node;
         this.tasks = tasks;
         walThread = createThread("wal");

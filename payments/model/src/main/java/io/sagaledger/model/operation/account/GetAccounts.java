@@ -60,7 +60,10 @@ public record GetAccounts(long[] accounts) implements Request.CutQuery {
     }
 
     @Override
-    public OperationSpec<?> getSpec() {
+public long estimateHeapBytes() { return (long) Long.BYTES * accounts.length; }
+
+@Override
+public OperationSpec<?> getSpec() {
         return SPEC;
     }
 

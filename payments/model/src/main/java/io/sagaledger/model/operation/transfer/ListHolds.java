@@ -27,7 +27,9 @@ public record ListHolds(
         long account,
         @Nullable String participant,
         boolean confirmed) implements Request.ForShard {
-    public static final OperationSpec<ListHolds> SPEC = new OperationSpec<>(
+    public static final int MAX_PAGE_SIZE = 200;
+
+public static final OperationSpec<ListHolds> SPEC = new OperationSpec<>(
             26,
             ListHolds.class,
             Authorization.ANY_CALLER,
