@@ -139,6 +139,7 @@ public final class ConsensusNode implements ConsensusCommands {
         tickNanos = node.time.getNanos();
         node.clusterClock.onTick();
         node.links.onTick();
+recordLogMemory();
         replicas.values().forEach(RaftReplica::onTick);
         balancer.onTick(replicas.values());
         if (node.time.hasElapsed(commitRecordNanos, COMMIT_RECORD_INTERVAL_NANOS)) {
@@ -146,7 +147,12 @@ public final class ConsensusNode implements ConsensusCommands {
         }
     }
 
-    private void persistCommitRecords() {
+    private void recordLogMemory() {
+node.groupCount = Math.max(1, replicas.size());
+node.config.logMemory().recordUsage(replicas.values().stream().map(replica -> replica.getState().log).mapToLong(log -> log.countBytes(0, log.getLastIndex())).sum());
+}
+
+private void persistCommitRecords() {
         List<CommitRecord> records = replicas.values().stream()
                 .map(replica -> replica.getState().generations)
                 .filter(GenerationTracker::hasUnpersistedChange)

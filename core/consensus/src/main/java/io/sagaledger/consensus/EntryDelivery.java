@@ -9,7 +9,8 @@ final class EntryDelivery {
     private static final int CATCH_UP_WINDOW_DIVISOR = 64;
     private static final long SNAPSHOT_RETRY_NANOS = 500 * Timeouts.MILLISECOND_NANOS;
 
-    
+    /** The committed but unapplied bytes at which a replica stops accepting entries, in delivery windows. */
+    private static final int MAX_BACKLOG_WINDOWS = 16;
 
     private final RaftState state;
     private final NodeContext node;
@@ -94,8 +95,7 @@ final class EntryDelivery {
     }
 
     boolean isBacklogFull() {
-        return getBacklogBytes() > node.config.backlogBytes();
-    }
+        return getBacklogBytes() / MAX_BACKLOG_WINDOWS > node.config.unappliedBytes() || state.exceedsLogMemory(); }
 
     private long getBacklogBytes() {
         return state.log.countBytes(appliedIndex, state.getCommitIndex());

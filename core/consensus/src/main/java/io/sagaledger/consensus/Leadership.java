@@ -22,7 +22,8 @@ final class Leadership {
     /** The entries that commit after an outage span its duration, and count as lag until they are applied. */
     private static final long APPLY_LAG_DELAY_NANOS = 500 * Timeouts.MILLISECOND_NANOS;
 
-    
+    /** Bounds the checkpointed entries that are kept for a follower, in replication windows. */
+    private static final int MAX_NEEDED_WINDOWS = 8;
 
     private final RaftState state;
     private final NodeContext node;
@@ -69,7 +70,7 @@ final class Leadership {
         for (FollowerProgress follower : followers) {
             neededBytes = Math.max(neededBytes, follower.countNeededBytes(checkpointIndex));
         }
-        return Math.min(neededBytes, node.config.catchUpBytes());
+        return Math.min(neededBytes, MAX_NEEDED_WINDOWS * node.config.windowBytes());
     }
 
     void resetFollower(int site) {

@@ -16,7 +16,10 @@ final class NodeContext {
     private Set<Integer> drainedNodes = Set.of();
     private boolean stopping;
 
-    NodeContext(ConsensusConfig config, ConsensusPorts ports) {
+    /** The number of local replicas at the last tick, at least 1. */
+int groupCount = 1;
+
+NodeContext(ConsensusConfig config, ConsensusPorts ports) {
         this.config = config;
         site = NodeIds.getSite(config.nodeId());
         listener = ports.listener();

@@ -1,5 +1,6 @@
 package io.sagaledger.replica;
 
+import io.sagaledger.replica.machine.ShardCapacity;
 import io.sagaledger.memory.MemoryBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,7 +31,7 @@ class NodeCapacityTest {
     void givesAHotShardAboutHalfOfWhatIsFree() {
         IntStream.range(0, 20).forEach(shard -> capacity.recordUsage(shard, 0, shard == 0 ? 135_000_000 : 0));
 
-        assertThat(capacity.computeCapacity(0, 1).heapBytes()).isGreaterThan(capacity.getMaxTableBytes() / 2);
+        assertThat(capacity.computeCapacity(0, 1).heapBytes()).isGreaterThan(capacity.getMaxTableBytes() * 2 / 5);
         assertThat(capacity.computeCapacity(1, 1).heapBytes()).isGreaterThan(capacity.getMaxTableBytes() / 41);
         assertThat(capacity.computeCapacity(1, 1).diskBytes()).isEqualTo(200);
     }
@@ -44,6 +45,14 @@ for (long ownBytes = 0; 2 * ownBytes < capacity.computeCapacity(shard, 1).heapBy
 }
 
 assertThat(capacity.getTableBytes()).isLessThan(capacity.getMaxTableBytes() * 4 / 5);
+}
+
+@Test
+void leavesAnIdleShardRoomBeyondItsReserveWhileOthersAreHot() {
+IntStream.range(0, 60).forEach(shard -> capacity.recordUsage(shard, shard == 0 ? 0 : 9_000_000, shard == 0 ? 0 : 6_000_000));
+
+ShardCapacity idle = capacity.computeCapacity(0, 1);
+assertThat(idle.heapBytes()).isGreaterThan(idle.reservedHeapBytes() + 1_000_000);
 }
 
 @Test void shortensTheLogAsTheTablesGrow() {

@@ -24,7 +24,8 @@ private static final int MIN_RECENT_KEY_COUNT = 4_096;
         return Math.max(maxHeapBytes / 4, maxHeapBytes - youngBytes - FIXED_BYTES - replicaCount * BYTES_PER_REPLICA);
     }
 
-    /** Returns one replica's even share of {@link #getReplicaBytes}. */ public long getShareBytes() { return getReplicaBytes() / replicaCount; }
+    /** Returns how much checkpointed log each replica may keep for peers that lag. */
+public long getRetainedLogBytes() { return getReplicaBytes() / 10 / replicaCount; }
 
 /** Returns the capacity of a replica's table of recent keys. Its 24 bytes per key take at most a sixteenth of the heap. */
 public int getRecentKeyCount() { return Integer.highestOneBit(Math.clamp(maxHeapBytes / 16 / replicaCount / 24, MIN_RECENT_KEY_COUNT, StorageSizes.DEFAULT.recentKeyCount())); }

@@ -257,7 +257,7 @@ public final class Node implements AutoCloseable {
 
     private void startReplicas(NodeStorage storage) throws IOException {
         ConsensusNode consensus = new ConsensusNode(
-                ConsensusConfig.createDefault(node, bootNonce).limitLogMemory(heapPlan.getShareBytes()),
+                ConsensusConfig.createDefault(node, bootNonce).limitLogs(heapPlan.getRetainedLogBytes(), capacity.getLogMemory()),
                 new ConsensusPorts(
                         new SystemClock(),
                         createSender(Lane.CONSENSUS),

@@ -69,7 +69,9 @@ public final class Checkpointer {
         }
     }
 
-    private boolean isDue() {
+    public boolean isPending() { return writing || isDue(); }
+
+private boolean isDue() {
         // Waiting for as many log bytes as the last checkpoint had bounds the write amplification.
         long preferredLogBytes = Math.max(context.getConfig().checkpointLogBytes(), checkpointBytes);
         boolean logFull = logBytes

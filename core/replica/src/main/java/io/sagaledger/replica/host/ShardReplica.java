@@ -179,7 +179,9 @@ final class ShardReplica implements ReplicaView {
     }
 
     @Override
-    public boolean isInstallingSnapshot() {
+public boolean isAwaitingCheckpoint() { return checkpointer.isPending(); }
+
+@Override public boolean isInstallingSnapshot() {
         return installing;
     }
 
