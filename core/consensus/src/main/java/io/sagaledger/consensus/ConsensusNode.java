@@ -23,7 +23,7 @@ public final class ConsensusNode implements ConsensusCommands {
     private static final long COMMIT_RECORD_INTERVAL_NANOS = 200 * Timeouts.MILLISECOND_NANOS;
 
     private final NodeContext node;
-    private final WalReplay replay = new WalReplay();
+    private final WalReplay replay;
     private final Map<Integer, RaftReplica> replicas = new TreeMap<>();
     private final LeadershipBalancer balancer;
 
@@ -40,7 +40,8 @@ public final class ConsensusNode implements ConsensusCommands {
 
     public ConsensusNode(ConsensusConfig config, ConsensusPorts ports) {
         node = new NodeContext(config, ports);
-        balancer = new LeadershipBalancer(node);
+        replay = new WalReplay(config.retainedLogBytes());
+balancer = new LeadershipBalancer(node);
         // A random start keeps replies to an earlier process outside the range of ids that this process uses.
         readRoundId = node.random.nextLong(Long.MAX_VALUE / 2);
     }

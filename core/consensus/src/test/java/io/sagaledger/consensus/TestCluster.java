@@ -30,6 +30,7 @@ final class TestCluster {
     long sentBytes;
     int maxFrameBytes;
     int payloadBytes = Long.BYTES;
+long maxLogBytes = Long.MAX_VALUE;
     /** Otherwise the byte bounds are a few dozen entries, so that every test reaches them. */
     boolean usesDefaultConfig;
     /** The probability of each of loss, delay and delayed duplication of a frame. */
@@ -69,7 +70,7 @@ final class TestCluster {
         long bootNonce = random.nextLong();
         return usesDefaultConfig
                 ? ConsensusConfig.createDefault(id, bootNonce)
-                : new ConsensusConfig(id, bootNonce, 8_000, 4_000, 8_000);
+                : new ConsensusConfig(id, bootNonce, 8_000, 4_000, 8_000, new LogMemory(() -> maxLogBytes));
     }
 
     TestNode getNode(int id) {
