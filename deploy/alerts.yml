@@ -108,6 +108,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Less than 15% of the data volume of {{ $labels.instance }} is free"
+      - alert: SagaledgerStateFilling
+        # One participant that has taken all the accounts it may, 40% of the limit, must trigger this.
+        expr: sagaledger_state_bytes / sagaledger_state_limit_bytes > 0.35
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The state of {{ $labels.instance }} is so large that a participant may get capacity_exceeded"
       - alert: SagaledgerApprovalPostsFailing
         expr: sum(rate(sagaledger_approval_post_failures_total[5m])) / sum(rate(sagaledger_approval_posts_total[5m])) > 0.05
         for: 5m

@@ -40,6 +40,9 @@ public final class PaymentMachine implements ReplicatedStateMachine {
 
     private static final long SHRINK_INTERVAL_MILLIS = 10_000;
 
+/** Frees the counters of a burst of refunds that no further refund follows. */
+private static final int MAX_EVICTIONS_PER_SHRINK = 4_096;
+
 private final MachineState state;
     private final MachineContext context;
     private final HistoryAppender history;
@@ -65,10 +68,10 @@ private final MachineState state;
         if (Generations.startsGeneration(context.getStamp().epoch(), epoch)) {
             state.losses.addGap(context.getTimeMillis(), timeMillis);
         }
-        if (!context.isLevel1() && getShrinkPeriod(timeMillis) != getShrinkPeriod(context.getTimeMillis())) { state.sagas.shrinkTables(); }
+        long previousShrinkPeriod = getShrinkPeriod(context.getTimeMillis());
 if (context.beginEntry(timeMillis, ownerSite, epoch)) {
-            state.sagas.onNewEpoch();
-        }
+            state.sagas.onNewEpoch(); }
+if (!context.isLevel1() && getShrinkPeriod(context.getTimeMillis()) != previousShrinkPeriod) { state.sagas.shrinkTables(); state.refunds.evictIdleCounters(history, MAX_EVICTIONS_PER_SHRINK); }
     }
 
     /** Staggered by shard, because shrinking scans a table. */

@@ -97,6 +97,18 @@ cluster.expireSagas();
 assertThat(cluster.getAccount(SAME_SHARD_PAYEE).held()).isZero();
 }
 
+@Test
+void returnsTheMemoryOfRefundCountersWithoutAFurtherRefund() {
+setCapacity(SMALL_HEAP);
+floodUntilRefused(index -> new CreateRefund(PAYER, "refund" + index, PAYEE, 1, new TransferId(1, index + 1, 0), 0, cluster.getTimeMillis()));
+assertThat(cluster.getOwner(0).machine.estimateTableBytes()).isGreaterThan(HEAP_BYTES / 4);
+
+cluster.advanceTime(Duration.ofMinutes(3).toMillis());
+assertOthersAreServed();
+
+assertThat(cluster.getOwner(0).machine.estimateTableBytes()).isLessThan(HEAP_BYTES / 10);
+}
+
 @Test void answersRetriesAndDecisionsOfAFullShardAndAdmitsAgainAfterARelease() {
         setCapacity(new ShardCapacity(UNLIMITED, 0, UNLIMITED, 20));
         Response.Transfer completed = cluster.runSaga(createRequest("completed", PAYEE, 1, false));

@@ -24,8 +24,8 @@ public final class CapacityGuard {
     private static final int PROFILE_BYTES = 200;
     private static final int CREATION_TERMS_BYTES = 24;
     private static final int CURRENCY_BYTES = 320;
-    private static final int REFUND_COUNTER_BYTES = 96;
-    private static final int CANCEL_NOTICE_BYTES = 80;
+    private static final int REFUND_COUNTER_BYTES = 120;
+    private static final int CANCEL_NOTICE_BYTES = 96;
 
     /** The records, entries and index entry of a transfer without its texts. */
     private static final int HISTORY_BYTES = 160;

@@ -60,7 +60,7 @@ final class SagaStarter {
     }
 
     ApplyResult startRefund(Caller caller, CreateRefund request) {
-        state.refunds.evictIdleCounters(history);
+        state.refunds.evictIdleCounters(history, RefundCounters.MAX_EVICTIONS_PER_REFUND);
         Account payer = state.ledger.getAccount(request.account());
         ApplyResult refusal = checkAdmission(caller.principal(), payer.getParticipantId());
         if (refusal != null) {

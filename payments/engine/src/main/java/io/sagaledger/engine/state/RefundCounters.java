@@ -36,7 +36,7 @@ public final class RefundCounters {
     private static final long LEVEL_1_RETRY_PERIOD_MILLIS = 2 * 86_400_000L;
 
     /** More than one, so that the table shrinks while refunds continue. */
-    private static final int MAX_EVICTIONS_PER_REFUND = 4;
+    public static final int MAX_EVICTIONS_PER_REFUND = 4;
 
     private static final int RESERVED_AMOUNT = 1;
     private static final int PAYER = 2;
@@ -138,9 +138,8 @@ public final class RefundCounters {
         }
     }
 
-    /** Moves a few idle counters to {@code history}. */
-    public void evictIdleCounters(HistoryAppender history) {
-        for (int count = 0; count < MAX_EVICTIONS_PER_REFUND && !context.isLevel1() && hasExpiry(); count++) {
+    /** Moves up to {@code maxCount} idle counters to {@code history}. */
+public void evictIdleCounters(HistoryAppender history, int maxCount) { for (int count = 0; count < maxCount && !context.isLevel1() && hasExpiry(); count++) {
             int slot = expiries.getFirstSlot();
             long key = expiringKeys.get(slot).get(COUNTER_KEY);
             Row counter = Objects.requireNonNull(counters.findRow(key));
