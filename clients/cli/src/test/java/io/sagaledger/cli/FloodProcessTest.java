@@ -46,7 +46,8 @@ class FloodProcessTest {
         ClientConfig config = cluster.readClusterFile().createClientConfig();
         operator = new SagaledgerClient(config);
         operator.putParticipant("other").join();
-        otherBank = new SagaledgerClient(new ClientConfig(config.nodes(), operator.createToken("other").join().token()));
+        otherBank = new SagaledgerClient(new ClientConfig(
+                config.nodes(), operator.createToken("other").join().token()));
         otherBank.createAccount(new NewAccount(OTHER_PAYER, "EUR", 0)).join();
         operator.deposit(OTHER_PAYER, "funds", 1_000_000).join();
     }
@@ -95,7 +96,8 @@ class FloodProcessTest {
         bank = new RunawayBank(api, PAYER_COUNT);
         bank.putQuotas(Map.of("accounts", PAYER_COUNT + 100, "open_sagas", 300));
         bank.startFloods(Flood.CREATE_HOLD, Flood.CREATE_HOLD, Flood.CREATE_ACCOUNT, Flood.CREATE_ACCOUNT);
-        payUntil(() -> bank.getErrorCount(Flood.CREATE_HOLD, "quota_exceeded") > 1_000 && bank.getErrorCount(Flood.CREATE_ACCOUNT, "quota_exceeded") > 1_000);
+        payUntil(() -> bank.getErrorCount(Flood.CREATE_HOLD, "quota_exceeded") > 1_000
+                && bank.getErrorCount(Flood.CREATE_ACCOUNT, "quota_exceeded") > 1_000);
         bank.stopFloods();
 
         assertThat(bank.getSuccessCount(Flood.CREATE_ACCOUNT)).isBetween(1L, 100L);
@@ -111,9 +113,20 @@ class FloodProcessTest {
     private static void payUntil(BooleanSupplier condition) throws Exception {
         do {
             assertNodesRun();
-            long payee = otherBank.createAccount(new NewAccount(++lastAccount, "EUR", 0)).join().id();
-            assertThat(otherBank.createTransfer(new NewTransfer("to-" + payee, OTHER_PAYER, payee, 1)).join().state()).isEqualTo(Transfer.State.COMPLETED);
-            assertThat(otherBank.createTransfer(new NewTransfer("back", payee, OTHER_PAYER, 1)).join().state()).isEqualTo(Transfer.State.COMPLETED);
+            long payee = otherBank
+                    .createAccount(new NewAccount(++lastAccount, "EUR", 0))
+                    .join()
+                    .id();
+            assertThat(otherBank
+                            .createTransfer(new NewTransfer("to-" + payee, OTHER_PAYER, payee, 1))
+                            .join()
+                            .state())
+                    .isEqualTo(Transfer.State.COMPLETED);
+            assertThat(otherBank
+                            .createTransfer(new NewTransfer("back", payee, OTHER_PAYER, 1))
+                            .join()
+                            .state())
+                    .isEqualTo(Transfer.State.COMPLETED);
         } while (!condition.getAsBoolean());
     }
 

@@ -9,7 +9,8 @@ package io.sagaledger.consensus;
  * @param windowBytes per group and follower, how many bytes may be sent but not yet acknowledged
  * @param logMemory bounds the entries of all groups together
  */
-public record ConsensusConfig(int nodeId, long bootNonce, long retainedLogBytes, long unappliedBytes, long windowBytes, LogMemory logMemory) {
+public record ConsensusConfig(
+        int nodeId, long bootNonce, long retainedLogBytes, long unappliedBytes, long windowBytes, LogMemory logMemory) {
     private static final long MEBIBYTE = 1 << 20;
 
     /** Has no limit on the sum of the logs. */
@@ -22,6 +23,12 @@ public record ConsensusConfig(int nodeId, long bootNonce, long retainedLogBytes,
     }
 
     public ConsensusConfig limitLogs(long maxRetainedBytes, LogMemory newLogMemory) {
-        return new ConsensusConfig(nodeId, bootNonce, Math.min(retainedLogBytes, maxRetainedBytes), unappliedBytes, windowBytes, newLogMemory);
+        return new ConsensusConfig(
+                nodeId,
+                bootNonce,
+                Math.min(retainedLogBytes, maxRetainedBytes),
+                unappliedBytes,
+                windowBytes,
+                newLogMemory);
     }
 }

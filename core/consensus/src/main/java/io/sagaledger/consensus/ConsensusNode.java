@@ -41,7 +41,7 @@ public final class ConsensusNode implements ConsensusCommands {
     public ConsensusNode(ConsensusConfig config, ConsensusPorts ports) {
         node = new NodeContext(config, ports);
         replay = new WalReplay(config.retainedLogBytes());
-balancer = new LeadershipBalancer(node);
+        balancer = new LeadershipBalancer(node);
         // A random start keeps replies to an earlier process outside the range of ids that this process uses.
         readRoundId = node.random.nextLong(Long.MAX_VALUE / 2);
     }
@@ -140,7 +140,7 @@ balancer = new LeadershipBalancer(node);
         tickNanos = node.time.getNanos();
         node.clusterClock.onTick();
         node.links.onTick();
-recordLogMemory();
+        recordLogMemory();
         replicas.values().forEach(RaftReplica::onTick);
         balancer.onTick(replicas.values());
         if (node.time.hasElapsed(commitRecordNanos, COMMIT_RECORD_INTERVAL_NANOS)) {
@@ -149,11 +149,16 @@ recordLogMemory();
     }
 
     private void recordLogMemory() {
-node.groupCount = Math.max(1, replicas.size());
-node.config.logMemory().recordUsage(replicas.values().stream().map(replica -> replica.getState().log).mapToLong(log -> log.countBytes(0, log.getLastIndex())).sum());
-}
+        node.groupCount = Math.max(1, replicas.size());
+        node.config
+                .logMemory()
+                .recordUsage(replicas.values().stream()
+                        .map(replica -> replica.getState().log)
+                        .mapToLong(log -> log.countBytes(0, log.getLastIndex()))
+                        .sum());
+    }
 
-private void persistCommitRecords() {
+    private void persistCommitRecords() {
         List<CommitRecord> records = replicas.values().stream()
                 .map(replica -> replica.getState().generations)
                 .filter(GenerationTracker::hasUnpersistedChange)

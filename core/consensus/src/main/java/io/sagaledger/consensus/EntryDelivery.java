@@ -95,7 +95,8 @@ final class EntryDelivery {
     }
 
     boolean isBacklogFull() {
-        return getBacklogBytes() / MAX_BACKLOG_WINDOWS > node.config.unappliedBytes() || state.exceedsLogMemory(); }
+        return getBacklogBytes() / MAX_BACKLOG_WINDOWS > node.config.unappliedBytes() || state.exceedsLogMemory();
+    }
 
     private long getBacklogBytes() {
         return state.log.countBytes(appliedIndex, state.getCommitIndex());

@@ -17,9 +17,9 @@ final class NodeContext {
     private boolean stopping;
 
     /** The number of local replicas at the last tick, at least 1. */
-int groupCount = 1;
+    int groupCount = 1;
 
-NodeContext(ConsensusConfig config, ConsensusPorts ports) {
+    NodeContext(ConsensusConfig config, ConsensusPorts ports) {
         this.config = config;
         site = NodeIds.getSite(config.nodeId());
         listener = ports.listener();

@@ -137,16 +137,17 @@ final class RaftState {
     }
 
     /** Returns whether the node's logs are full, and a checkpoint of this group would free more than an even share of them. */
-boolean exceedsLogMemory() {
-LogMemory memory = node.config.logMemory();
-return memory.isFull() && log.countBytes(checkpointIndex, commitIndex) > memory.getLimitBytes() / node.groupCount;
-}
+    boolean exceedsLogMemory() {
+        LogMemory memory = node.config.logMemory();
+        return memory.isFull()
+                && log.countBytes(checkpointIndex, commitIndex) > memory.getLimitBytes() / node.groupCount;
+    }
 
-/** Keeps {@code neededBytes} of the entries up to {@code index} in memory, but at most a third of the room that the node has for them. */
+    /** Keeps {@code neededBytes} of the entries up to {@code index} in memory, but at most a third of the room that the node has for them. */
     void compactLog(long index, long neededBytes) {
         checkpointIndex = index;
         long roomBytes = node.config.logMemory().getFreeBytes() / 3 + log.countBytes(0, index) / 3;
-log.evictEntries(index, Math.max(Math.min(neededBytes, roomBytes), node.config.retainedLogBytes()));
+        log.evictEntries(index, Math.max(Math.min(neededBytes, roomBytes), node.config.retainedLogBytes()));
     }
 
     /** Continues the log from {@code checkpoint}. Matching later entries stay, because they may be acknowledged. */

@@ -11,17 +11,18 @@ final class WalReplay {
     private final Map<Integer, HardState> hardStates = new TreeMap<>();
     private final Map<Integer, CommitRecord> commitRecords = new HashMap<>();
     private final long retainedLogBytes;
-private boolean empty = true;
+    private boolean empty = true;
 
-WalReplay(long retainedLogBytes) { this.retainedLogBytes = retainedLogBytes; }
+    WalReplay(long retainedLogBytes) {
+        this.retainedLogBytes = retainedLogBytes;
+    }
 
     void replayRecord(long position, byte[] record) {
         empty = false;
         var reader = new ByteReader(record);
         switch (reader.readCode(WalRecordType.CODES)) {
             case ENTRY -> replayEntry(getLog(reader.readVarInt()), position, reader);
-            case HARD_STATES ->
-                reader.readList(HardState::readFrom).forEach(this::replayHardState);
+            case HARD_STATES -> reader.readList(HardState::readFrom).forEach(this::replayHardState);
             case LOG_RESET -> getLog(reader.readVarInt()).resetTo(EntryId.readFrom(reader), 0);
             case COMMIT_RECORDS ->
                 reader.readList(CommitRecord::readFrom).forEach(commit -> commitRecords.put(commit.group(), commit));
@@ -30,13 +31,15 @@ WalReplay(long retainedLogBytes) { this.retainedLogBytes = retainedLogBytes; }
     }
 
     /** One idle group keeps the shared WAL, which can then hold more checkpointed entries of the others than fit in the heap. */
-private void replayHardState(HardState state) {
-hardStates.put(state.group(), state);
-RaftLog log = getLog(state.group());
-if (state.checkpointIndex() <= log.getLastIndex()) { log.evictEntries(state.checkpointIndex(), retainedLogBytes); }
-}
+    private void replayHardState(HardState state) {
+        hardStates.put(state.group(), state);
+        RaftLog log = getLog(state.group());
+        if (state.checkpointIndex() <= log.getLastIndex()) {
+            log.evictEntries(state.checkpointIndex(), retainedLogBytes);
+        }
+    }
 
-private static void replayEntry(RaftLog log, long position, ByteReader reader) {
+    private static void replayEntry(RaftLog log, long position, ByteReader reader) {
         EntryId previous = EntryId.readFrom(reader);
         if (log.contains(previous)) {
             log.truncateAfter(previous.index());

@@ -9,19 +9,25 @@ class LogMemoryTest {
     private static final long MAX_LOG_BYTES = 50_000;
 
     private final TestCluster cluster = TestCluster.startBalanced(1, 2);
-    private final TestNode owner = cluster.nodes.stream().filter(node -> node.ownsGroup(0)).findFirst().orElseThrow();
-    private final List<TestNode> followers = cluster.getMemberNodes(0).stream().filter(node -> !node.ownsGroup(0) && !node.ownsGroup(1)).toList();
+    private final TestNode owner =
+            cluster.nodes.stream().filter(node -> node.ownsGroup(0)).findFirst().orElseThrow();
+    private final List<TestNode> followers = cluster.getMemberNodes(0).stream()
+            .filter(node -> !node.ownsGroup(0) && !node.ownsGroup(1))
+            .toList();
 
     @Test
     void followerThatWritesNoCheckpointStopsAtTheLimitAndResumesAfterOne() {
         cluster.maxLogBytes = MAX_LOG_BYTES;
         TestNode slow = followers.getFirst();
 
-        commitEntries(cluster.getMemberNodes(0).stream().filter(node -> node.id != slow.id).toList());
+        commitEntries(cluster.getMemberNodes(0).stream()
+                .filter(node -> node.id != slow.id)
+                .toList());
 
         assertThat(countLogBytes(slow)).isBetween(MAX_LOG_BYTES, MAX_LOG_BYTES * 3 / 2);
         slow.writeCheckpoint(0);
-        cluster.runUntil(() -> slow.delivered.get(0).index() == owner.delivered.get(0).index());
+        cluster.runUntil(
+                () -> slow.delivered.get(0).index() == owner.delivered.get(0).index());
     }
 
     @Test
@@ -34,7 +40,8 @@ class LogMemoryTest {
         restarted.startProcess();
 
         assertThat(countLogBytes(restarted)).isLessThan(MAX_LOG_BYTES);
-        cluster.runUntil(() -> restarted.delivered.get(0).index() == owner.delivered.get(0).index());
+        cluster.runUntil(() ->
+                restarted.delivered.get(0).index() == owner.delivered.get(0).index());
         assertThat(restarted.snapshotCount).isZero();
     }
 
@@ -52,6 +59,8 @@ class LogMemoryTest {
     }
 
     private static long countLogBytes(TestNode node) {
-        return node.consensus.getMetrics().stream().mapToLong(GroupMetrics::logBytes).sum();
+        return node.consensus.getMetrics().stream()
+                .mapToLong(GroupMetrics::logBytes)
+                .sum();
     }
 }

@@ -30,7 +30,7 @@ final class TestCluster {
     long sentBytes;
     int maxFrameBytes;
     int payloadBytes = Long.BYTES;
-long maxLogBytes = Long.MAX_VALUE;
+    long maxLogBytes = Long.MAX_VALUE;
     /** Otherwise the byte bounds are a few dozen entries, so that every test reaches them. */
     boolean usesDefaultConfig;
     /** The probability of each of loss, delay and delayed duplication of a frame. */

@@ -97,9 +97,11 @@ public final class MemoryBudget {
             forceReserve(-byteCount);
         }
 
-        public void releaseAllBytes() { releaseBytes(ownBytes); }
+        public void releaseAllBytes() {
+            releaseBytes(ownBytes);
+        }
 
-private boolean isFair(long newOwnBytes, long newParticipantBytes, long newReservedBytes) {
+        private boolean isFair(long newOwnBytes, long newParticipantBytes, long newReservedBytes) {
             return newOwnBytes + newParticipantBytes <= capacityBytes - newReservedBytes;
         }
     }

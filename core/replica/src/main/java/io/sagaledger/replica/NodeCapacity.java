@@ -15,20 +15,23 @@ public final class NodeCapacity {
 
     private static final double RESERVED_FRACTION = 0.2;
 
-/** For the entries in flight. It comes from the part of the heap that is not the replicas'. */
-private static final long EXTRA_LOG_BYTES = 48 << 20;
+    /** For the entries in flight. It comes from the part of the heap that is not the replicas'. */
+    private static final long EXTRA_LOG_BYTES = 48 << 20;
 
     /** About 1,000 sagas. It keeps the shares of nearly idle shards steady. */
-private static final long MIN_WEIGHT_BYTES = 256 << 10;
+    private static final long MIN_WEIGHT_BYTES = 256 << 10;
 
-private record Usage(long tableBytes, long inFlightBytes) {
-/** Counts the unused reserve too. If it came out of the shard's share, a small share would leave no room for permanent state. */
-long getChargedBytes(long reservedBytes) { return tableBytes + Math.max(0, reservedBytes - inFlightBytes); } }
+    private record Usage(long tableBytes, long inFlightBytes) {
+        /** Counts the unused reserve too. If it came out of the shard's share, a small share would leave no room for permanent state. */
+        long getChargedBytes(long reservedBytes) {
+            return tableBytes + Math.max(0, reservedBytes - inFlightBytes);
+        }
+    }
 
     private final long heapBytes;
     private final LongSupplier freeDiskBytes;
-private final MemoryBudget memoryBudget;
-private final LogMemory logMemory = new LogMemory(this::getMaxTotalLogBytes);
+    private final MemoryBudget memoryBudget;
+    private final LogMemory logMemory = new LogMemory(this::getMaxTotalLogBytes);
     private final Map<Integer, Usage> usageByShard = new HashMap<>();
     private long totalTableBytes;
     private long totalInFlightBytes;
@@ -40,18 +43,21 @@ private final LogMemory logMemory = new LogMemory(this::getMaxTotalLogBytes);
      * @param freeDiskBytes how much more history the node may write; must not block
      */
     public NodeCapacity(long heapBytes, LongSupplier freeDiskBytes, MemoryBudget memoryBudget) {
-this.memoryBudget = memoryBudget;
+        this.memoryBudget = memoryBudget;
         this.heapBytes = heapBytes;
         this.freeDiskBytes = freeDiskBytes;
     }
 
+    /** Returns the budget for work in progress, which the replicas share with the gateway. */
+    public MemoryBudget getMemoryBudget() {
+        return memoryBudget;
+    }
 
-/** Returns the budget for work in progress, which the replicas share with the gateway. */
-public MemoryBudget getMemoryBudget() { return memoryBudget; }
+    public LogMemory getLogMemory() {
+        return logMemory;
+    }
 
-    public LogMemory getLogMemory() { return logMemory; }
-
-public long getMaxTableBytes() {
+    public long getMaxTableBytes() {
         return (long) (TABLE_FRACTION * heapBytes);
     }
 
@@ -85,17 +91,27 @@ public long getMaxTableBytes() {
         double baseWeight = MIN_WEIGHT_BYTES + (double) totalInFlightBytes / shardCount;
         double share = (baseWeight + usage.inFlightBytes()) / (baseWeight * shardCount + totalInFlightBytes);
         long reservedBytes = (long) (RESERVED_FRACTION * getMaxTableBytes() / shardCount);
-long freeBytes = getMaxTableBytes() - usageByShard.values().stream().mapToLong(other -> other.getChargedBytes(reservedBytes)).sum();
-return new ShardCapacity(Math.max(0, usage.getChargedBytes(reservedBytes) + (long) (share * freeBytes)), reservedBytes,
+        long freeBytes = getMaxTableBytes()
+                - usageByShard.values().stream()
+                        .mapToLong(other -> other.getChargedBytes(reservedBytes))
+                        .sum();
+        return new ShardCapacity(
+                Math.max(0, usage.getChargedBytes(reservedBytes) + (long) (share * freeBytes)),
+                reservedBytes,
                 Math.max(0, freeDiskBytes.getAsLong() / shardCount),
                 maxInFlightCount);
     }
 
     /** Returns how much log a replica may keep in memory before it writes a checkpoint: its share of half of what the tables leave. */
     public synchronized long getMaxLogBytes() {
-        return getUnusedBytes() / 2 / Math.max(1, usageByShard.size()); }
+        return getUnusedBytes() / 2 / Math.max(1, usageByShard.size());
+    }
 
-private synchronized long getMaxTotalLogBytes() { return getUnusedBytes() + Math.min(EXTRA_LOG_BYTES, heapBytes / 3); }
+    private synchronized long getMaxTotalLogBytes() {
+        return getUnusedBytes() + Math.min(EXTRA_LOG_BYTES, heapBytes / 3);
+    }
 
-private long getUnusedBytes() { return heapBytes - Math.min(totalTableBytes, getMaxTableBytes()); }
+    private long getUnusedBytes() {
+        return heapBytes - Math.min(totalTableBytes, getMaxTableBytes());
+    }
 }

@@ -1,9 +1,9 @@
 package io.sagaledger.replica;
 
-import io.sagaledger.replica.machine.ShardCapacity;
-import io.sagaledger.memory.MemoryBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.memory.MemoryBudget;
+import io.sagaledger.replica.machine.ShardCapacity;
 import java.util.Random;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -37,25 +37,31 @@ class NodeCapacityTest {
     }
 
     @Test
-void leavesRoomAfterOneParticipantFillsAndEmptiesEachShardInTurn() {
-IntStream.range(0, 60).forEach(shard -> capacity.recordUsage(shard, 0, 0));
-for (int shard = 0; shard < 60; shard++) {
-// A participant may have as much of a shard as remains free there.
-for (long ownBytes = 0; 2 * ownBytes < capacity.computeCapacity(shard, 1).heapBytes(); ownBytes += 100_000) { capacity.recordUsage(shard, ownBytes, ownBytes); }
-}
+    void leavesRoomAfterOneParticipantFillsAndEmptiesEachShardInTurn() {
+        IntStream.range(0, 60).forEach(shard -> capacity.recordUsage(shard, 0, 0));
+        for (int shard = 0; shard < 60; shard++) {
+            // A participant may have as much of a shard as remains free there.
+            for (long ownBytes = 0;
+                    2 * ownBytes < capacity.computeCapacity(shard, 1).heapBytes();
+                    ownBytes += 100_000) {
+                capacity.recordUsage(shard, ownBytes, ownBytes);
+            }
+        }
 
-assertThat(capacity.getTableBytes()).isLessThan(capacity.getMaxTableBytes() * 4 / 5);
-}
+        assertThat(capacity.getTableBytes()).isLessThan(capacity.getMaxTableBytes() * 4 / 5);
+    }
 
-@Test
-void leavesAnIdleShardRoomBeyondItsReserveWhileOthersAreHot() {
-IntStream.range(0, 60).forEach(shard -> capacity.recordUsage(shard, shard == 0 ? 0 : 9_000_000, shard == 0 ? 0 : 6_000_000));
+    @Test
+    void leavesAnIdleShardRoomBeyondItsReserveWhileOthersAreHot() {
+        IntStream.range(0, 60)
+                .forEach(shard -> capacity.recordUsage(shard, shard == 0 ? 0 : 9_000_000, shard == 0 ? 0 : 6_000_000));
 
-ShardCapacity idle = capacity.computeCapacity(0, 1);
-assertThat(idle.heapBytes()).isGreaterThan(idle.reservedHeapBytes() + 1_000_000);
-}
+        ShardCapacity idle = capacity.computeCapacity(0, 1);
+        assertThat(idle.heapBytes()).isGreaterThan(idle.reservedHeapBytes() + 1_000_000);
+    }
 
-@Test void shortensTheLogAsTheTablesGrow() {
+    @Test
+    void shortensTheLogAsTheTablesGrow() {
         capacity.recordUsage(0, 0, 0);
         assertThat(capacity.getMaxLogBytes()).isEqualTo(500_000_000);
 

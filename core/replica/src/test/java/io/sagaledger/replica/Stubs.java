@@ -1,16 +1,16 @@
 package io.sagaledger.replica;
 
-import io.sagaledger.replica.machine.ShardCapacity;
-import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.Snapshot;
 import io.sagaledger.consensus.ConsensusCommands;
+import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.MachineProtocol;
 import io.sagaledger.replica.machine.MachineSettings;
 import io.sagaledger.replica.machine.MachineStatistics;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
+import io.sagaledger.replica.machine.ShardCapacity;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -36,7 +36,7 @@ public final class Stubs {
 
     private static final long MEMORY_BUDGET_BYTES = 1 << 20;
 
-private Stubs() {}
+    private Stubs() {}
 
     /** Returns a protocol whose machines have no state but their feature level. */
     static MachineProtocol createProtocol(IntSupplier finalizedLevel) {
@@ -84,7 +84,10 @@ private Stubs() {}
             }
             return null;
         });
-        NodeCapacity capacity = new NodeCapacity(ShardCapacity.UNLIMITED_BYTES, () -> ShardCapacity.UNLIMITED_BYTES, new MemoryBudget(MEMORY_BUDGET_BYTES));
+        NodeCapacity capacity = new NodeCapacity(
+                ShardCapacity.UNLIMITED_BYTES,
+                () -> ShardCapacity.UNLIMITED_BYTES,
+                new MemoryBudget(MEMORY_BUDGET_BYTES));
         return createStub(HostEnvironment.class, (method, arguments) -> switch (method) {
             case "sendFrame" -> {
                 onFrame.accept((byte[]) arguments[2]);

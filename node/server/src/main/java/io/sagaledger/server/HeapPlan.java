@@ -1,6 +1,7 @@
 package io.sagaledger.server;
 
 import io.sagaledger.storage.StorageSizes;
+
 /**
  * Divides a node's heap, so that no mix of requests exhausts it.
  *
@@ -16,7 +17,7 @@ public record HeapPlan(long maxHeapBytes, int replicaCount) {
     private static final long BYTES_PER_REPLICA = 2 * MEBIBYTE;
 
     private static final long MAX_YOUNG_BYTES = 384 * MEBIBYTE;
-private static final int MIN_RECENT_KEY_COUNT = 4_096;
+    private static final int MIN_RECENT_KEY_COUNT = 4_096;
 
     /** Returns the heap for the replicas' tables and logs. */
     public long getReplicaBytes() {
@@ -25,10 +26,15 @@ private static final int MIN_RECENT_KEY_COUNT = 4_096;
     }
 
     /** Returns how much checkpointed log each replica may keep for peers that lag. */
-public long getRetainedLogBytes() { return getReplicaBytes() / 10 / replicaCount; }
+    public long getRetainedLogBytes() {
+        return getReplicaBytes() / 10 / replicaCount;
+    }
 
-/** Returns the capacity of a replica's table of recent keys. Its 24 bytes per key take at most a sixteenth of the heap. */
-public int getRecentKeyCount() { return Integer.highestOneBit(Math.clamp(maxHeapBytes / 16 / replicaCount / 24, MIN_RECENT_KEY_COUNT, StorageSizes.DEFAULT.recentKeyCount())); }
+    /** Returns the capacity of a replica's table of recent keys. Its 24 bytes per key take at most a sixteenth of the heap. */
+    public int getRecentKeyCount() {
+        return Integer.highestOneBit(Math.clamp(
+                maxHeapBytes / 16 / replicaCount / 24, MIN_RECENT_KEY_COUNT, StorageSizes.DEFAULT.recentKeyCount()));
+    }
 
     public long getIndexCacheBytes() {
         return getReplicaBytes() / 8;

@@ -247,7 +247,10 @@ public final class Node implements AutoCloseable {
                 new QueuedStorageListener(threads.consensus, onFatalError));
         openedStorage = NodeStorage.open(
                 new StorageConfig(
-                        clusterId, node, bootNonce, StorageSizes.createDefault(heapPlan.getRecentKeyCount(), heapPlan.getIndexCacheBytes())),
+                        clusterId,
+                        node,
+                        bootNonce,
+                        StorageSizes.createDefault(heapPlan.getRecentKeyCount(), heapPlan.getIndexCacheBytes())),
                 ports);
         new FixedSettingsFile(ports.fileSystem()).checkSettings(config.cluster());
         featureLevel.loadLevel(ports.fileSystem());
@@ -257,7 +260,8 @@ public final class Node implements AutoCloseable {
 
     private void startReplicas(NodeStorage storage) throws IOException {
         ConsensusNode consensus = new ConsensusNode(
-                ConsensusConfig.createDefault(node, bootNonce).limitLogs(heapPlan.getRetainedLogBytes(), capacity.getLogMemory()),
+                ConsensusConfig.createDefault(node, bootNonce)
+                        .limitLogs(heapPlan.getRetainedLogBytes(), capacity.getLogMemory()),
                 new ConsensusPorts(
                         new SystemClock(),
                         createSender(Lane.CONSENSUS),

@@ -40,10 +40,10 @@ public final class PaymentMachine implements ReplicatedStateMachine {
 
     private static final long SHRINK_INTERVAL_MILLIS = 10_000;
 
-/** Frees the counters of a burst of refunds that no further refund follows. */
-private static final int MAX_EVICTIONS_PER_SHRINK = 4_096;
+    /** Frees the counters of a burst of refunds that no further refund follows. */
+    private static final int MAX_EVICTIONS_PER_SHRINK = 4_096;
 
-private final MachineState state;
+    private final MachineState state;
     private final MachineContext context;
     private final HistoryAppender history;
     private final SagaEngine engine;
@@ -69,15 +69,26 @@ private final MachineState state;
             state.losses.addGap(context.getTimeMillis(), timeMillis);
         }
         long previousShrinkPeriod = getShrinkPeriod(context.getTimeMillis());
-if (context.beginEntry(timeMillis, ownerSite, epoch)) {
-            state.sagas.onNewEpoch(); }
-if (!context.isLevel1() && getShrinkPeriod(context.getTimeMillis()) != previousShrinkPeriod) { state.sagas.shrinkTables(); state.refunds.evictIdleCounters(history, MAX_EVICTIONS_PER_SHRINK); }
+        if (context.beginEntry(timeMillis, ownerSite, epoch)) {
+            state.sagas.onNewEpoch();
+        }
+        if (!context.isLevel1() && getShrinkPeriod(context.getTimeMillis()) != previousShrinkPeriod) {
+            state.sagas.shrinkTables();
+            state.refunds.evictIdleCounters(history, MAX_EVICTIONS_PER_SHRINK);
+        }
     }
 
     /** Staggered by shard, because shrinking scans a table. */
-private long getShrinkPeriod(long timeMillis) { return (timeMillis + context.getShard() * SHRINK_INTERVAL_MILLIS / context.getSharding().getGroupCount()) / SHRINK_INTERVAL_MILLIS; }
+    private long getShrinkPeriod(long timeMillis) {
+        return (timeMillis
+                        + context.getShard()
+                                * SHRINK_INTERVAL_MILLIS
+                                / context.getSharding().getGroupCount())
+                / SHRINK_INTERVAL_MILLIS;
+    }
 
-@Override public int getFeatureLevel() {
+    @Override
+    public int getFeatureLevel() {
         return context.getFeatureLevel();
     }
 
@@ -197,7 +208,9 @@ private long getShrinkPeriod(long timeMillis) { return (timeMillis + context.get
     }
 
     @Override
-    public long estimateInFlightBytes() { return state.capacity.getAllocatedSagaBytes(); }
+    public long estimateInFlightBytes() {
+        return state.capacity.getAllocatedSagaBytes();
+    }
 
     @Override
     public long estimateTableBytes() {

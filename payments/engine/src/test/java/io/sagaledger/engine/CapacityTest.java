@@ -1,6 +1,5 @@
 package io.sagaledger.engine;
 
-import java.util.List;
 import static io.sagaledger.engine.TestCluster.PAYEE;
 import static io.sagaledger.engine.TestCluster.PAYER;
 import static io.sagaledger.engine.TestCluster.SAME_SHARD_PAYEE;
@@ -25,6 +24,7 @@ import io.sagaledger.model.operation.transfer.ReleaseHolds;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ShardCapacity;
 import java.time.Duration;
+import java.util.List;
 import java.util.PrimitiveIterator;
 import java.util.function.IntFunction;
 import java.util.stream.LongStream;
@@ -66,50 +66,69 @@ class CapacityTest {
     }
 
     @Test
-void doesNotGiveTheRowsOfReleasedHoldsToLongTexts() {
-setCapacity(SMALL_HEAP);
-// The operator may fill the whole shard, as many participants together nearly can.
-for (String reference : List.of("", "r".repeat(255))) {
-int index = 0;
-while (cluster.awaitResponse(Principal.OPERATOR, new CreateTransfer(PAYER, reference.length() + "-" + index, PAYEE, 1, TIMEOUT_MILLIS, reference, true, true)) instanceof Response.Transfer) { index++; }
-assertThat(cluster.submitRequest(new ReleaseHolds(0, "runaway", 1))).isEqualTo(new Response.ReleasedHolds(index, 0));
-}
+    void doesNotGiveTheRowsOfReleasedHoldsToLongTexts() {
+        setCapacity(SMALL_HEAP);
+        // The operator may fill the whole shard, as many participants together nearly can.
+        for (String reference : List.of("", "r".repeat(255))) {
+            int index = 0;
+            while (cluster.awaitResponse(
+                            Principal.OPERATOR,
+                            new CreateTransfer(
+                                    PAYER,
+                                    reference.length() + "-" + index,
+                                    PAYEE,
+                                    1,
+                                    TIMEOUT_MILLIS,
+                                    reference,
+                                    true,
+                                    true))
+                    instanceof Response.Transfer) {
+                index++;
+            }
+            assertThat(cluster.submitRequest(new ReleaseHolds(0, "runaway", 1)))
+                    .isEqualTo(new Response.ReleasedHolds(index, 0));
+        }
 
-assertThat(cluster.getOwner(0).machine.estimateTableBytes()).isBetween(HEAP_BYTES * 9 / 10, HEAP_BYTES * 101 / 100);
-}
+        assertThat(cluster.getOwner(0).machine.estimateTableBytes())
+                .isBetween(HEAP_BYTES * 9 / 10, HEAP_BYTES * 101 / 100);
+    }
 
-@Test
-void returnsTheMemoryOfReleasedHoldsAndKeepsTheOpenOnes() {
-Response.Transfer kept = (Response.Transfer) cluster.awaitResponse(other, new CreateTransfer(SAME_SHARD_PAYEE, "kept", PAYEE, 7, 3_600_000, "text", true, true));
-setCapacity(new ShardCapacity(10 * HEAP_BYTES, 0, UNLIMITED, UNLIMITED));
-IntFunction<Request> holds = index -> new CreateTransfer(PAYER, cluster.getTimeMillis() + "-" + index, PAYEE, 1, 3_600_000, "r".repeat(255), true, true);
-for (int round = 0; round < 2; round++) {
-assertThat(floodUntilRefused(holds)).isGreaterThan(500);
-cluster.submitRequest(new ReleaseHolds(0, "runaway", 1));
-cluster.advanceTime(10_000);
-cluster.createAccount(unusedAccountIds.nextLong(), "other", 0);
+    @Test
+    void returnsTheMemoryOfReleasedHoldsAndKeepsTheOpenOnes() {
+        Response.Transfer kept = (Response.Transfer) cluster.awaitResponse(
+                other, new CreateTransfer(SAME_SHARD_PAYEE, "kept", PAYEE, 7, 3_600_000, "text", true, true));
+        setCapacity(new ShardCapacity(10 * HEAP_BYTES, 0, UNLIMITED, UNLIMITED));
+        IntFunction<Request> holds = index -> new CreateTransfer(
+                PAYER, cluster.getTimeMillis() + "-" + index, PAYEE, 1, 3_600_000, "r".repeat(255), true, true);
+        for (int round = 0; round < 2; round++) {
+            assertThat(floodUntilRefused(holds)).isGreaterThan(500);
+            cluster.submitRequest(new ReleaseHolds(0, "runaway", 1));
+            cluster.advanceTime(10_000);
+            cluster.createAccount(unusedAccountIds.nextLong(), "other", 0);
 
-assertThat(cluster.getOwner(0).machine.estimateTableBytes()).isLessThan(HEAP_BYTES / 10);
-assertThat(cluster.getTransfer(kept.id())).isEqualTo(kept);
-}
-cluster.advanceTime(3_600_000);
-cluster.expireSagas();
-assertThat(cluster.getAccount(SAME_SHARD_PAYEE).held()).isZero();
-}
+            assertThat(cluster.getOwner(0).machine.estimateTableBytes()).isLessThan(HEAP_BYTES / 10);
+            assertThat(cluster.getTransfer(kept.id())).isEqualTo(kept);
+        }
+        cluster.advanceTime(3_600_000);
+        cluster.expireSagas();
+        assertThat(cluster.getAccount(SAME_SHARD_PAYEE).held()).isZero();
+    }
 
-@Test
-void returnsTheMemoryOfRefundCountersWithoutAFurtherRefund() {
-setCapacity(SMALL_HEAP);
-floodUntilRefused(index -> new CreateRefund(PAYER, "refund" + index, PAYEE, 1, new TransferId(1, index + 1, 0), 0, cluster.getTimeMillis()));
-assertThat(cluster.getOwner(0).machine.estimateTableBytes()).isGreaterThan(HEAP_BYTES / 4);
+    @Test
+    void returnsTheMemoryOfRefundCountersWithoutAFurtherRefund() {
+        setCapacity(SMALL_HEAP);
+        floodUntilRefused(index -> new CreateRefund(
+                PAYER, "refund" + index, PAYEE, 1, new TransferId(1, index + 1, 0), 0, cluster.getTimeMillis()));
+        assertThat(cluster.getOwner(0).machine.estimateTableBytes()).isGreaterThan(HEAP_BYTES / 4);
 
-cluster.advanceTime(Duration.ofMinutes(3).toMillis());
-assertOthersAreServed();
+        cluster.advanceTime(Duration.ofMinutes(3).toMillis());
+        assertOthersAreServed();
 
-assertThat(cluster.getOwner(0).machine.estimateTableBytes()).isLessThan(HEAP_BYTES / 10);
-}
+        assertThat(cluster.getOwner(0).machine.estimateTableBytes()).isLessThan(HEAP_BYTES / 10);
+    }
 
-@Test void answersRetriesAndDecisionsOfAFullShardAndAdmitsAgainAfterARelease() {
+    @Test
+    void answersRetriesAndDecisionsOfAFullShardAndAdmitsAgainAfterARelease() {
         setCapacity(new ShardCapacity(UNLIMITED, 0, UNLIMITED, 20));
         Response.Transfer completed = cluster.runSaga(createRequest("completed", PAYEE, 1, false));
         Response.Transfer hold = cluster.runSaga(createRequest("hold", PAYEE, 1, true));

@@ -26,7 +26,9 @@ final class ProfilePool {
     private final IntIntHashMap profileCounts = new IntIntHashMap();
 
     /** Includes the unreferenced elements, which keep their memory. */
-int getProfileCount() { return profiles.size(); }
+    int getProfileCount() {
+        return profiles.size();
+    }
 
     long getProfileCount(int participantId) {
         return profileCounts.get(participantId);

@@ -124,10 +124,13 @@ public sealed interface Response extends MachineResponse, View {
     record AccruedFees(String currency, long amount) implements Response {}
 
     record Accounts(List<Account> accounts) implements Response {
-private static final long BYTES_PER_ACCOUNT = 64;
+        private static final long BYTES_PER_ACCOUNT = 64;
 
-@Override
-public long estimateHeapBytes() { return BYTES_PER_ACCOUNT * accounts.size(); } }
+        @Override
+        public long estimateHeapBytes() {
+            return BYTES_PER_ACCOUNT * accounts.size();
+        }
+    }
 
     record Audit(Map<String, Totals> currencies, long inFlight, Losses losses) implements Response {
         public Audit(Map<String, Totals> currencies, long inFlight) {

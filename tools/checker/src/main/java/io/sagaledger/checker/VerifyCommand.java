@@ -1,6 +1,5 @@
 package io.sagaledger.checker;
 
-import java.nio.file.StandardOpenOption;
 import io.sagaledger.checker.check.CheckResult;
 import io.sagaledger.checker.check.HistoryChecker;
 import io.sagaledger.checker.fault.Fault;
@@ -18,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,9 +35,9 @@ import picocli.CommandLine.Option;
 public final class VerifyCommand implements Callable<Integer> {
     private static final String HISTORY_FILE_NAME = "history.ndjson";
     /** Far above what the clients open, and low enough for runaway_bank to reach its share. */
-private static final String SAGA_LIMIT_SETTING = "max_in_flight_sagas_per_shard: 3000\n";
+    private static final String SAGA_LIMIT_SETTING = "max_in_flight_sagas_per_shard: 3000\n";
 
-/** The load is low, so small JVMs without the optimizing compiler let several runs share a host. */
+    /** The load is low, so small JVMs without the optimizing compiler let several runs share a host. */
     private static final List<String> NODE_JAVA_OPTIONS =
             List.of("-Xms64m", "-Xmx768m", "-XX:ActiveProcessorCount=2", "-XX:TieredStopAtLevel=1");
 
@@ -138,7 +138,7 @@ private static final String SAGA_LIMIT_SETTING = "max_in_flight_sagas_per_shard:
                 LocalCluster.createTemporary(new ClusterOptions(nodesPerSite, shardCount, network))) {
             cluster.addNodeJavaOptions(NODE_JAVA_OPTIONS);
             Files.writeString(cluster.getConfigFile(), SAGA_LIMIT_SETTING, StandardOpenOption.APPEND);
-cluster.enableClockOffsets();
+            cluster.enableClockOffsets();
             cluster.startNodes();
             try (HttpApi api = new HttpApi(cluster.readClusterFile())) {
                 FaultSchedule schedule = new FaultSchedule(cluster, api, history, seed);

@@ -34,9 +34,9 @@ public final class WriteForwarder {
             Refusal.Kind.NO_QUORUM, "Another shard that the request needs cannot commit. The request had no effect.");
 
     /** While the node's logs are nearly full, further writes wait in the queue, where participants take turns. */
-private static final int MAX_COUNT_WHEN_LOG_IS_FULL = 32;
+    private static final int MAX_COUNT_WHEN_LOG_IS_FULL = 32;
 
-private final HostContext context;
+    private final HostContext context;
     private final ReplicaView replica;
     private final Supplier<ReplicatedStateMachine> machine;
     private final ResultResolver results;
@@ -87,7 +87,9 @@ private final HostContext context;
     }
 
     private boolean isWindowFull() {
-        return getOutstandingCount() >= window.getSize() || (context.getEnvironment().getCapacity().getLogMemory().isNearlyFull() && (getOutstandingCount() >= MAX_COUNT_WHEN_LOG_IS_FULL || replica.isAwaitingCheckpoint()));
+        return getOutstandingCount() >= window.getSize()
+                || (context.getEnvironment().getCapacity().getLogMemory().isNearlyFull()
+                        && (getOutstandingCount() >= MAX_COUNT_WHEN_LOG_IS_FULL || replica.isAwaitingCheckpoint()));
     }
 
     private int getOutstandingCount() {

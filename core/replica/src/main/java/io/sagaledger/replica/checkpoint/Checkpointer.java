@@ -69,9 +69,11 @@ public final class Checkpointer {
         }
     }
 
-    public boolean isPending() { return writing || isDue(); }
+    public boolean isPending() {
+        return writing || isDue();
+    }
 
-private boolean isDue() {
+    private boolean isDue() {
         // Waiting for as many log bytes as the last checkpoint had bounds the write amplification.
         long preferredLogBytes = Math.max(context.getConfig().checkpointLogBytes(), checkpointBytes);
         boolean logFull = logBytes

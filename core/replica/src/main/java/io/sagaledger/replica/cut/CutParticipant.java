@@ -73,9 +73,15 @@ public final class CutParticipant {
             return Reply.Failed.NOT_SERVING;
         }
         long queryId = context.createUniqueId();
-        var query = new CutQuery(queryId, call, context.getNowNanos() + QUERY_TIMEOUT_NANOS, context.getEnvironment().getCapacity().getMemoryBudget());
-if (!query.tryReserveMemory()) { return Reply.createRefusal(Refusal.Kind.OVERLOADED, "The caller's share of a node's memory is full."); }
-queries.put(queryId, query);
+        var query = new CutQuery(
+                queryId,
+                call,
+                context.getNowNanos() + QUERY_TIMEOUT_NANOS,
+                context.getEnvironment().getCapacity().getMemoryBudget());
+        if (!query.tryReserveMemory()) {
+            return Reply.createRefusal(Refusal.Kind.OVERLOADED, "The caller's share of a node's memory is full.");
+        }
+        queries.put(queryId, query);
         return new Reply.CutOpened(
                 context.getConfig().node(), queryId, state.get().getChannels().getCutNumber());
     }
@@ -131,7 +137,11 @@ queries.put(queryId, query);
                     state.get().getMachine().captureCut(query.call.principal(), query.call.query()),
                     appliedSequences,
                     listAffectingMessages(query.call.query()));
-if (query.tryAddCapture(capture)) { replyIfCaptured(query); } else { failQuery(query); }
+            if (query.tryAddCapture(capture)) {
+                replyIfCaptured(query);
+            } else {
+                failQuery(query);
+            }
         }
     }
 
@@ -179,9 +189,12 @@ if (query.tryAddCapture(capture)) { replyIfCaptured(query); } else { failQuery(q
         query.sendReply(Reply.Failed.NOT_SERVING);
     }
 
-    private void removeQuery(CutQuery query) { queries.remove(query.id); query.releaseMemory(); }
+    private void removeQuery(CutQuery query) {
+        queries.remove(query.id);
+        query.releaseMemory();
+    }
 
-private void proposeCut() {
+    private void proposeCut() {
         if (requiredCutNumber <= state.get().getChannels().getCutNumber()) {
             return;
         }

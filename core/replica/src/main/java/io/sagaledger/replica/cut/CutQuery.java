@@ -1,9 +1,9 @@
 package io.sagaledger.replica.cut;
 
-import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.CutRequest;
+import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.routing.Call;
 import io.sagaledger.replica.routing.Reply;
 import java.util.ArrayList;
@@ -26,11 +26,11 @@ final class CutQuery {
     private static final long UNCLAIMED_SNAPSHOT_TIMEOUT_NANOS = 500_000_000;
 
     /** The objects of a query, or of a capture, without their contents. */
-private static final long OVERHEAD_BYTES = 192;
+    private static final long OVERHEAD_BYTES = 192;
 
-private static final long MESSAGE_OVERHEAD_BYTES = 48;
+    private static final long MESSAGE_OVERHEAD_BYTES = 48;
 
-/** The query's result at every cut number from {@code firstCutNumber} to {@code lastCutNumber}. */
+    /** The query's result at every cut number from {@code firstCutNumber} to {@code lastCutNumber}. */
     record Capture(
             long firstCutNumber,
             long lastCutNumber,
@@ -39,13 +39,20 @@ private static final long MESSAGE_OVERHEAD_BYTES = 48;
             long[] appliedSequences,
             List<Reply.OutboxMessage> messages) {
         boolean includesCut(long cutNumber) {
-            return firstCutNumber <= cutNumber && cutNumber <= lastCutNumber; }
+            return firstCutNumber <= cutNumber && cutNumber <= lastCutNumber;
+        }
 
-/** Excludes a snapshot, which {@link SnapshotQueryQueue} bounds. */
-long estimateHeapBytes() {
-long resultBytes = result instanceof ApplyResult.Ready(MachineResponse response) ? response.estimateHeapBytes() : 0;
-return OVERHEAD_BYTES + resultBytes + (long) Long.BYTES * appliedSequences.length + messages.stream().mapToLong(message -> MESSAGE_OVERHEAD_BYTES + message.payload().length).sum();
-}
+        /** Excludes a snapshot, which {@link SnapshotQueryQueue} bounds. */
+        long estimateHeapBytes() {
+            long resultBytes =
+                    result instanceof ApplyResult.Ready(MachineResponse response) ? response.estimateHeapBytes() : 0;
+            return OVERHEAD_BYTES
+                    + resultBytes
+                    + (long) Long.BYTES * appliedSequences.length
+                    + messages.stream()
+                            .mapToLong(message -> MESSAGE_OVERHEAD_BYTES + message.payload().length)
+                            .sum();
+        }
     }
 
     final long id;
@@ -53,11 +60,11 @@ return OVERHEAD_BYTES + resultBytes + (long) Long.BYTES * appliedSequences.lengt
     final long deadlineNanos;
     private final List<Capture> captures = new ArrayList<>();
     private final MemoryBudget.Reservation memory;
-private long targetCutNumber;
+    private long targetCutNumber;
     private @Nullable Consumer<Reply> callback;
 
     CutQuery(long id, Call.OpenCut call, long deadlineNanos, MemoryBudget budget) {
-memory = budget.createReservation(call.principal().participantId());
+        memory = budget.createReservation(call.principal().participantId());
         this.id = id;
         this.call = call;
         this.deadlineNanos = deadlineNanos;
@@ -82,12 +89,18 @@ memory = budget.createReservation(call.principal().participantId());
     }
 
     /** Reserves the query's own memory from its participant's share. */
-boolean tryReserveMemory() { return memory.tryReserve(OVERHEAD_BYTES + call.query().estimateHeapBytes()); }
+    boolean tryReserveMemory() {
+        return memory.tryReserve(OVERHEAD_BYTES + call.query().estimateHeapBytes());
+    }
 
-/** Returns false if {@code capture} does not fit in the participant's share of the memory. */
-boolean tryAddCapture(Capture capture) { return memory.tryReserve(capture.estimateHeapBytes()) && captures.add(capture); }
+    /** Returns false if {@code capture} does not fit in the participant's share of the memory. */
+    boolean tryAddCapture(Capture capture) {
+        return memory.tryReserve(capture.estimateHeapBytes()) && captures.add(capture);
+    }
 
-void releaseMemory() { memory.releaseAllBytes(); }
+    void releaseMemory() {
+        memory.releaseAllBytes();
+    }
 
     @Nullable
     Capture findTargetCapture() {

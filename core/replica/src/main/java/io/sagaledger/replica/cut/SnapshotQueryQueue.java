@@ -31,7 +31,9 @@ public final class SnapshotQueryQueue {
     }
 
     public void addQuery(Principal principal, CutRequest query, Consumer<MachineResponse> callback) {
-        waitingCallbacks.computeIfAbsent(new Key(principal, query), _ -> new ArrayList<>()).add(callback);
+        waitingCallbacks
+                .computeIfAbsent(new Key(principal, query), _ -> new ArrayList<>())
+                .add(callback);
         startNextQuery();
     }
 

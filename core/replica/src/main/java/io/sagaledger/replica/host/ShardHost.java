@@ -1,6 +1,5 @@
 package io.sagaledger.replica.host;
 
-import io.sagaledger.replica.cut.SnapshotQueryQueue;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.consensus.ConsensusListener;
@@ -15,6 +14,7 @@ import io.sagaledger.replica.checkpoint.Checkpointer;
 import io.sagaledger.replica.checkpoint.InstallationPacer;
 import io.sagaledger.replica.cut.BackupSource;
 import io.sagaledger.replica.cut.CutCoordinator;
+import io.sagaledger.replica.cut.SnapshotQueryQueue;
 import io.sagaledger.replica.endpoint.EndpointScheduler;
 import io.sagaledger.replica.log.ShardState;
 import io.sagaledger.replica.machine.CutRequest;
@@ -60,7 +60,7 @@ public final class ShardHost implements ConsensusListener {
     private final Router router;
     private final EndpointScheduler endpoints;
     private final InstallationPacer installations = new InstallationPacer();
-private final SnapshotQueryQueue snapshotQueries = new SnapshotQueryQueue(this::startCut);
+    private final SnapshotQueryQueue snapshotQueries = new SnapshotQueryQueue(this::startCut);
 
     private long nextTickNanos = Long.MIN_VALUE;
     private long tickCount;
@@ -98,13 +98,15 @@ private final SnapshotQueryQueue snapshotQueries = new SnapshotQueryQueue(this::
     /** Executes {@code request} wherever its shard is served, and calls {@code callback} exactly once. */
     public void submitRequest(Principal principal, MachineRequest request, Consumer<MachineResponse> callback) {
         switch (request) {
-case CutRequest query when query.capturesSnapshot() -> snapshotQueries.addQuery(principal, query, callback);
-case CutRequest query -> startCut(principal, query, callback);
-default -> routeRequest(principal, request, callback);
-} }
+            case CutRequest query when query.capturesSnapshot() -> snapshotQueries.addQuery(principal, query, callback);
+            case CutRequest query -> startCut(principal, query, callback);
+            default -> routeRequest(principal, request, callback);
+        }
+    }
 
-private void startCut(Principal principal, CutRequest query, Consumer<MachineResponse> callback) {
-new CutCoordinator(context, router, principal, query, callback).startCut(); }
+    private void startCut(Principal principal, CutRequest query, Consumer<MachineResponse> callback) {
+        new CutCoordinator(context, router, principal, query, callback).startCut();
+    }
 
     private void routeRequest(Principal principal, MachineRequest request, Consumer<MachineResponse> callback) {
         MachineProtocol protocol = context.getProtocol();

@@ -179,9 +179,12 @@ final class ShardReplica implements ReplicaView {
     }
 
     @Override
-public boolean isAwaitingCheckpoint() { return checkpointer.isPending(); }
+    public boolean isAwaitingCheckpoint() {
+        return checkpointer.isPending();
+    }
 
-@Override public boolean isInstallingSnapshot() {
+    @Override
+    public boolean isInstallingSnapshot() {
         return installing;
     }
 

@@ -11,6 +11,8 @@ public interface CutRequest extends MachineRequest {
         return false;
     }
 
-/** Returns the heap of the fields whose size the caller chooses. */
-default long estimateHeapBytes() { return 0; }
+    /** Returns the heap of the fields whose size the caller chooses. */
+    default long estimateHeapBytes() {
+        return 0;
+    }
 }

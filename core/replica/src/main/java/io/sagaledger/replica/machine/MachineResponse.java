@@ -10,6 +10,8 @@ public interface MachineResponse {
     /** Writes the type code, the length and the fields. */
     void writeTo(ByteWriter writer);
 
-/** Returns the heap of the fields whose size the caller of a {@link CutRequest} chooses. */
-default long estimateHeapBytes() { return 0; }
+    /** Returns the heap of the fields whose size the caller of a {@link CutRequest} chooses. */
+    default long estimateHeapBytes() {
+        return 0;
+    }
 }

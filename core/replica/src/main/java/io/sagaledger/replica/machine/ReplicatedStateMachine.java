@@ -71,7 +71,7 @@ public interface ReplicatedStateMachine {
     boolean isPending(EndpointCall call);
 
     /** Returns the part of {@link #estimateTableBytes} that is allocated for operations in flight. */
-long estimateInFlightBytes();
+    long estimateInFlightBytes();
 
     /** Returns the approximate heap size of the tables, which is the most that a snapshot can copy. */
     long estimateTableBytes();

@@ -114,8 +114,12 @@ final class Owner implements CallOwner {
         if (write.getWorkClass() == WorkClass.DECISION) {
             return unappliedBytes < 2 * MAX_UNAPPLIED_BYTES;
         }
-        boolean logFull = write.getWorkClass() == WorkClass.NEW_WRITE && context.getEnvironment().getCapacity().getLogMemory().isFull() && (unappliedBytes >= MAX_ENTRY_BYTES || ports.replica().isAwaitingCheckpoint());
-return !logFull && unappliedBytes < MAX_UNAPPLIED_BYTES && !ports.store().isBacklogged();
+        boolean logFull = write.getWorkClass() == WorkClass.NEW_WRITE
+                && context.getEnvironment().getCapacity().getLogMemory().isFull()
+                && (unappliedBytes >= MAX_ENTRY_BYTES || ports.replica().isAwaitingCheckpoint());
+        return !logFull
+                && unappliedBytes < MAX_UNAPPLIED_BYTES
+                && !ports.store().isBacklogged();
     }
 
     /** Returns false if the next entry is full. */

@@ -15,8 +15,8 @@ public interface ReplicaView {
 
     boolean isInstallingSnapshot();
 
-/** Returns whether a checkpoint is due or being written, which will shorten the log in memory. */
-boolean isAwaitingCheckpoint();
+    /** Returns whether a checkpoint is due or being written, which will shorten the log in memory. */
+    boolean isAwaitingCheckpoint();
 
     /** Returns null if the leader is unknown or is this replica. */
     @Nullable

@@ -1,9 +1,9 @@
 package io.sagaledger.replica.cut;
 
-import io.sagaledger.memory.MemoryBudget;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.consensus.LogPosition;
+import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.replica.Stubs;
 import io.sagaledger.replica.TestRequest;
 import io.sagaledger.replica.Topology;
@@ -80,21 +80,23 @@ class CutParticipantTest {
     }
 
     @Test
-void boundsTheCapturesOfAbandonedQueriesByTheMemoryBudget() {
-MemoryBudget budget = context.getEnvironment().getCapacity().getMemoryBudget();
-for (int index = 0; index < 100; index++) { assertThat(cuts.openCut(createQuery(false))).isInstanceOf(Reply.CutOpened.class); }
-var opened = (Reply.CutOpened) cuts.openCut(new Call.OpenCut(new Principal(7, 1), new TestRequest(0)));
+    void boundsTheCapturesOfAbandonedQueriesByTheMemoryBudget() {
+        MemoryBudget budget = context.getEnvironment().getCapacity().getMemoryBudget();
+        for (int index = 0; index < 100; index++) {
+            assertThat(cuts.openCut(createQuery(false))).isInstanceOf(Reply.CutOpened.class);
+        }
+        var opened = (Reply.CutOpened) cuts.openCut(new Call.OpenCut(new Principal(7, 1), new TestRequest(0)));
 
-LongStream.rangeClosed(1, 200).forEach(this::advanceCut);
+        LongStream.rangeClosed(1, 200).forEach(this::advanceCut);
 
-assertThat(budget.getReservedBytes()).isBetween(1L, budget.getCapacityBytes() * 2 / 3);
-cuts.captureCut(new Call.CaptureCut(opened.queryId(), 1), replies::add);
-assertThat(replies).singleElement().isInstanceOf(Reply.CutCaptured.class);
-cuts.expireCuts(Long.MAX_VALUE);
-assertThat(budget.getReservedBytes()).isZero();
-}
+        assertThat(budget.getReservedBytes()).isBetween(1L, budget.getCapacityBytes() * 2 / 3);
+        cuts.captureCut(new Call.CaptureCut(opened.queryId(), 1), replies::add);
+        assertThat(replies).singleElement().isInstanceOf(Reply.CutCaptured.class);
+        cuts.expireCuts(Long.MAX_VALUE);
+        assertThat(budget.getReservedBytes()).isZero();
+    }
 
-private static Call.OpenCut createQuery(boolean capturesSnapshot) {
+    private static Call.OpenCut createQuery(boolean capturesSnapshot) {
         return new Call.OpenCut(Principal.OPERATOR, new TestRequest(0, capturesSnapshot));
     }
 

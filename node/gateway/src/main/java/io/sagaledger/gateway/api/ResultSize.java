@@ -1,10 +1,10 @@
 package io.sagaledger.gateway.api;
 
-import io.sagaledger.model.operation.transfer.ListHolds;
 import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.gateway.operation.Operation;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.operation.transfer.ListHolds;
 
 /** Estimates the most memory that an operation occupies from its start until its result is written. */
 final class ResultSize {
@@ -18,9 +18,9 @@ final class ResultSize {
     private static final long ELEMENT_BYTES = 512;
 
     /** A hold with the longest key and reference. A page is selected from up to two pages and one hold per shard. */
-private static final long HOLD_BYTES = 2_560;
+    private static final long HOLD_BYTES = 2_560;
 
-private static final int MAX_ELEMENT_COUNT = 1_000;
+    private static final int MAX_ELEMENT_COUNT = 1_000;
     private static final int REPORT_ELEMENT_COUNT = 100;
     /** A character of 4 bytes in the input is written as two escapes of 6. */
     private static final int ESCAPE_FACTOR = 3;
@@ -35,7 +35,9 @@ private static final int MAX_ELEMENT_COUNT = 1_000;
             case NEW_TRANSFER -> includeSteps ? STEPS_BYTES : 0;
             case ACCOUNT -> 0;
             case ENTRY_PAGE -> ELEMENT_BYTES * FieldParsers.parsePageSize(fields, MAX_ELEMENT_COUNT);
-            case HOLD_PAGE -> HOLD_BYTES * (2L * FieldParsers.parsePageSize(fields, ListHolds.MAX_PAGE_SIZE) + fields.getShardCount());
+            case HOLD_PAGE ->
+                HOLD_BYTES
+                        * (2L * FieldParsers.parsePageSize(fields, ListHolds.MAX_PAGE_SIZE) + fields.getShardCount());
             case ACCOUNT_LIST ->
                 ELEMENT_BYTES
                         * Math.min(

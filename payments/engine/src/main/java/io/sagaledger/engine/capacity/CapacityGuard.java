@@ -1,8 +1,8 @@
 package io.sagaledger.engine.capacity;
 
-import io.sagaledger.engine.saga.SagaTable;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.engine.saga.SagaTable;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.ledger.Ledger;
 import io.sagaledger.model.ErrorCode;
@@ -54,22 +54,27 @@ public final class CapacityGuard {
         if (!hasShare(principal, counts.get(participantId), capacity.maxInFlightCount() - counts.getTotal())) {
             return createProblem("max_in_flight_sagas_per_shard=" + capacity.maxInFlightCount(), "open sagas");
         }
-return hasSagaMemory(principal, participantId) ? null : createMemoryProblem("open sagas");
-}
+        return hasSagaMemory(principal, participantId) ? null : createMemoryProblem("open sagas");
+    }
 
-/** Rows and texts have separate tables, so the freed space of one is of no use to the other. */
-private boolean hasSagaMemory(Principal principal, int participantId) {
-SagaTable sagas = state.sagas;
-long unallocatedBytes = Math.max(capacity.heapBytes() - getPermanentBytes(), capacity.reservedHeapBytes()) - getAllocatedSagaBytes();
-long unusedRowBytes = (sagas.getAllocatedCount() - sagas.getSagaCounts().getTotal()) * SAGA_ROW_BYTES;
-long unusedDetailBytes = sagas.getAllocatedDetailBytes() - sagas.getDetailBytes().getTotal();
-long ownRowBytes = sagas.getSagaCounts().get(participantId) * SAGA_ROW_BYTES;
-long ownDetailBytes = sagas.getDetailBytes().get(participantId);
-long ownNoticeBytes = state.cancelNotices.getCounts().get(participantId) * CANCEL_NOTICE_BYTES;
-return hasShare(principal, ownRowBytes + ownDetailBytes + ownNoticeBytes, unallocatedBytes + unusedRowBytes + unusedDetailBytes)
- && hasShare(principal, ownRowBytes, Math.max(0, unallocatedBytes) + unusedRowBytes)
- && hasShare(principal, ownDetailBytes, Math.max(0, unallocatedBytes) + unusedDetailBytes);
-}
+    /** Rows and texts have separate tables, so the freed space of one is of no use to the other. */
+    private boolean hasSagaMemory(Principal principal, int participantId) {
+        SagaTable sagas = state.sagas;
+        long unallocatedBytes = Math.max(capacity.heapBytes() - getPermanentBytes(), capacity.reservedHeapBytes())
+                - getAllocatedSagaBytes();
+        long unusedRowBytes = (sagas.getAllocatedCount() - sagas.getSagaCounts().getTotal()) * SAGA_ROW_BYTES;
+        long unusedDetailBytes =
+                sagas.getAllocatedDetailBytes() - sagas.getDetailBytes().getTotal();
+        long ownRowBytes = sagas.getSagaCounts().get(participantId) * SAGA_ROW_BYTES;
+        long ownDetailBytes = sagas.getDetailBytes().get(participantId);
+        long ownNoticeBytes = state.cancelNotices.getCounts().get(participantId) * CANCEL_NOTICE_BYTES;
+        return hasShare(
+                        principal,
+                        ownRowBytes + ownDetailBytes + ownNoticeBytes,
+                        unallocatedBytes + unusedRowBytes + unusedDetailBytes)
+                && hasShare(principal, ownRowBytes, Math.max(0, unallocatedBytes) + unusedRowBytes)
+                && hasShare(principal, ownDetailBytes, Math.max(0, unallocatedBytes) + unusedDetailBytes);
+    }
 
     /** Checks a new account of {@code participantId}, or new limits of one. */
     public Response.@Nullable Problem checkAccount(Principal principal, int participantId) {
@@ -125,7 +130,9 @@ return hasShare(principal, ownRowBytes + ownDetailBytes + ownNoticeBytes, unallo
     }
 
     public long getAllocatedSagaBytes() {
-        return (long) state.sagas.getAllocatedCount() * SAGA_ROW_BYTES + state.sagas.getAllocatedDetailBytes() + state.cancelNotices.getCounts().getTotal() * CANCEL_NOTICE_BYTES;
+        return (long) state.sagas.getAllocatedCount() * SAGA_ROW_BYTES
+                + state.sagas.getAllocatedDetailBytes()
+                + state.cancelNotices.getCounts().getTotal() * CANCEL_NOTICE_BYTES;
     }
 
     private Response.Problem createMemoryProblem(String resource) {

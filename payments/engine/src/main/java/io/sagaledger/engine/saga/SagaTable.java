@@ -28,12 +28,12 @@ import org.jspecify.annotations.Nullable;
 /** The in-flight sagas of one shard in primitive tables, indexed by key hash, deadline and activation order. */
 public final class SagaTable {
     /** A table shrinks once less than one part in this many is in use, which a steady load never causes. */
-private static final int SHRINK_DIVISOR = 4;
+    private static final int SHRINK_DIVISOR = 4;
 
-private static final int MIN_SHRINK_SLOT_COUNT = 64;
-private static final long MIN_SHRINK_DETAIL_BYTES = 16 << 10;
+    private static final int MIN_SHRINK_SLOT_COUNT = 64;
+    private static final long MIN_SHRINK_DETAIL_BYTES = 16 << 10;
 
-private final MachineContext context;
+    private final MachineContext context;
     private final Ledger ledger;
     private final RefundCounters refunds;
     private final SlotTable rows = new SlotTable(SagaRow.COLUMN_COUNT);
@@ -82,9 +82,12 @@ private final MachineContext context;
         return detailBytes;
     }
 
-    public int getAllocatedCount() { return rows.getAllocatedCount(); }
+    public int getAllocatedCount() {
+        return rows.getAllocatedCount();
+    }
 
-public long getAllocatedDetailBytes() { return details.getAllocatedBytes();
+    public long getAllocatedDetailBytes() {
+        return details.getAllocatedBytes();
     }
 
     public long getLastSequence() {
@@ -231,19 +234,24 @@ public long getAllocatedDetailBytes() { return details.getAllocatedBytes();
     }
 
     /** Frees the memory that a past peak left behind. A saga keeps its slot, so the rows below an open one stay allocated. */
-public void shrinkTables() {
-if (getSlotLimit() > MIN_SHRINK_SLOT_COUNT + SHRINK_DIVISOR * sagaCounts.getTotal()) { rows.trimSlots(SagaRow::isFree); deadlines.trimSlots(getSlotLimit()); }
-if (details.getAllocatedBytes() > MIN_SHRINK_DETAIL_BYTES + SHRINK_DIVISOR * detailBytes.getTotal()) {
-BlobTable compacted = new BlobTable();
-for (int slot = 1; slot < getSlotLimit(); slot++) {
-Row row = rows.get(slot);
-if (!SagaRow.isFree(row)) { row.set(SagaRow.DETAILS_HANDLE, compacted.add(details.get(row.getInt(SagaRow.DETAILS_HANDLE)))); }
-}
-details = compacted;
-}
-}
+    public void shrinkTables() {
+        if (getSlotLimit() > MIN_SHRINK_SLOT_COUNT + SHRINK_DIVISOR * sagaCounts.getTotal()) {
+            rows.trimSlots(SagaRow::isFree);
+            deadlines.trimSlots(getSlotLimit());
+        }
+        if (details.getAllocatedBytes() > MIN_SHRINK_DETAIL_BYTES + SHRINK_DIVISOR * detailBytes.getTotal()) {
+            BlobTable compacted = new BlobTable();
+            for (int slot = 1; slot < getSlotLimit(); slot++) {
+                Row row = rows.get(slot);
+                if (!SagaRow.isFree(row)) {
+                    row.set(SagaRow.DETAILS_HANDLE, compacted.add(details.get(row.getInt(SagaRow.DETAILS_HANDLE))));
+                }
+            }
+            details = compacted;
+        }
+    }
 
-public void onNewEpoch() {
+    public void onNewEpoch() {
         activeSagas.markAllInherited();
     }
 

@@ -139,7 +139,8 @@ public final class RefundCounters {
     }
 
     /** Moves up to {@code maxCount} idle counters to {@code history}. */
-public void evictIdleCounters(HistoryAppender history, int maxCount) { for (int count = 0; count < maxCount && !context.isLevel1() && hasExpiry(); count++) {
+    public void evictIdleCounters(HistoryAppender history, int maxCount) {
+        for (int count = 0; count < maxCount && !context.isLevel1() && hasExpiry(); count++) {
             int slot = expiries.getFirstSlot();
             long key = expiringKeys.get(slot).get(COUNTER_KEY);
             Row counter = Objects.requireNonNull(counters.findRow(key));

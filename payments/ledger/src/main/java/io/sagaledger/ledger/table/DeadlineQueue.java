@@ -49,9 +49,12 @@ public final class DeadlineQueue {
     }
 
     /** Frees the memory of removed nodes. Every slot in the queue is below {@code slotLimit}. */
-public void trimSlots(int slotLimit) { heap.truncateRows(heap.size()); heapIndexesBySlot.truncateRows(slotLimit); }
+    public void trimSlots(int slotLimit) {
+        heap.truncateRows(heap.size());
+        heapIndexesBySlot.truncateRows(slotLimit);
+    }
 
-/** Prefetches the nodes of {@code slots}, which are in the queue. See {@link RowMap#prefetchRows}. */
+    /** Prefetches the nodes of {@code slots}, which are in the queue. See {@link RowMap#prefetchRows}. */
     public long prefetchNodes(IntArrayList slots) {
         IntArrayList indexes = new IntArrayList(slots.size());
         for (int position = 0; position < slots.size(); position++) {

@@ -53,9 +53,12 @@ final class PageDirectory {
         versions[index] = null;
     }
 
-    void removePagesFrom(int firstIndex) { Arrays.fill(pages, firstIndex, pages.length, null); Arrays.fill(versions, firstIndex, versions.length, null); }
+    void removePagesFrom(int firstIndex) {
+        Arrays.fill(pages, firstIndex, pages.length, null);
+        Arrays.fill(versions, firstIndex, versions.length, null);
+    }
 
-TableSnapshot takeSnapshot(int columnCount, int rowCount, boolean sparse) {
+    TableSnapshot takeSnapshot(int columnCount, int rowCount, boolean sparse) {
         ArrayDeque<PageVersion> captured = new ArrayDeque<>();
         for (int index = 0; index < pages.length; index++) {
             if (pages[index] != null) {

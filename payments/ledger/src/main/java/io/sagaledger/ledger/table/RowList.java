@@ -80,22 +80,22 @@ public final class RowList {
     }
 
     /** Keeps at most {@code maxSize} rows, and frees the memory after them. */
-void truncateRows(int maxSize) {
-size = Math.min(size, maxSize);
-int pageIndex = size >>> pageShift;
-int usedRowCount = size - (pageIndex << pageShift);
-capacity = pageIndex << pageShift;
-if (usedRowCount > 0) {
-int rowCount = Math.max(INITIAL_PAGE_ROWS, Integer.highestOneBit(2 * usedRowCount - 1));
-long[] page = new long[rowCount * columnCount];
-System.arraycopy(pages.getPage(pageIndex), 0, page, 0, usedRowCount * columnCount);
-pages.setPage(pageIndex++, page);
-capacity += rowCount;
-}
-pages.removePagesFrom(pageIndex);
-}
+    void truncateRows(int maxSize) {
+        size = Math.min(size, maxSize);
+        int pageIndex = size >>> pageShift;
+        int usedRowCount = size - (pageIndex << pageShift);
+        capacity = pageIndex << pageShift;
+        if (usedRowCount > 0) {
+            int rowCount = Math.max(INITIAL_PAGE_ROWS, Integer.highestOneBit(2 * usedRowCount - 1));
+            long[] page = new long[rowCount * columnCount];
+            System.arraycopy(pages.getPage(pageIndex), 0, page, 0, usedRowCount * columnCount);
+            pages.setPage(pageIndex++, page);
+            capacity += rowCount;
+        }
+        pages.removePagesFrom(pageIndex);
+    }
 
-public TableSnapshot takeSnapshot() {
+    public TableSnapshot takeSnapshot() {
         return pages.takeSnapshot(columnCount, size, false);
     }
 

@@ -23,8 +23,8 @@ public final class RowMap {
     private static final int GROWTH_PERCENT = 20;
     private static final int MIN_GROWTH_ROWS = 4;
 
-/** A page shrinks below this fraction of its capacity, so that the heap follows the row count. */
-private static final int SHRINK_DIVISOR = 4;
+    /** A page shrinks below this fraction of its capacity, so that the heap follows the row count. */
+    private static final int SHRINK_DIVISOR = 4;
 
     private static final int PREFETCHED_BUCKET_COUNT = 4;
 
@@ -53,9 +53,11 @@ private static final int SHRINK_DIVISOR = 4;
         return size;
     }
 
-    int getCapacity() { return Arrays.stream(capacities).sum(); }
+    int getCapacity() {
+        return Arrays.stream(capacities).sum();
+    }
 
-public @Nullable Row findRow(long key) {
+    public @Nullable Row findRow(long key) {
         long hash = hashKey(key);
         int pageIndex = getPageIndex(hash);
         int capacity = capacities[pageIndex];
@@ -98,8 +100,11 @@ public @Nullable Row findRow(long key) {
         int offset = findOffset(page, capacities[pageIndex], hash, key);
         if (page[offset] != 0) {
             deleteBucket(page, capacities[pageIndex], offset);
-            sizes[pageIndex]--; size--;
-if (capacities[pageIndex] > SHRINK_DIVISOR * (sizes[pageIndex] + MIN_GROWTH_ROWS)) { resizePage(pageIndex, 2 * (sizes[pageIndex] + MIN_GROWTH_ROWS)); }
+            sizes[pageIndex]--;
+            size--;
+            if (capacities[pageIndex] > SHRINK_DIVISOR * (sizes[pageIndex] + MIN_GROWTH_ROWS)) {
+                resizePage(pageIndex, 2 * (sizes[pageIndex] + MIN_GROWTH_ROWS));
+            }
         }
     }
 

@@ -1,9 +1,9 @@
 package io.sagaledger.ledger.table;
 
-import java.util.function.Predicate;
 import com.carrotsearch.hppc.IntArrayList;
 import io.sagaledger.codec.ChunkReader;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /**
  * Rows with stable positive indexes, called slots. Freed slots are reused last in, first out, and a snapshot preserves
@@ -30,9 +30,11 @@ public final class SlotTable {
     }
 
     /** Returns the number of slots that are in use or free. */
-public int getAllocatedCount() { return Math.max(0, rows.size() - 1); }
+    public int getAllocatedCount() {
+        return Math.max(0, rows.size() - 1);
+    }
 
-public Row get(int slot) {
+    public Row get(int slot) {
         return rows.get(slot);
     }
 
@@ -72,18 +74,23 @@ public Row get(int slot) {
     }
 
     /** Drops the free slots above the last used one, and makes the lowest free slots the next to be reused, so that high ones drain. */
-public void trimSlots(Predicate<Row> isFree) {
-int slotLimit = rows.size();
-while (slotLimit > 1 && isFree.test(rows.get(slotLimit - 1))) { slotLimit--; }
-rows.truncateRows(slotLimit);
-int nextFreeSlot = NO_SLOT;
-for (int slot = slotLimit - 1; slot >= NO_SLOT; slot--) {
-Row row = rows.get(slot);
-if (slot == NO_SLOT || isFree.test(row)) { row.set(NEXT_FREE, nextFreeSlot); nextFreeSlot = slot; }
-}
-}
+    public void trimSlots(Predicate<Row> isFree) {
+        int slotLimit = rows.size();
+        while (slotLimit > 1 && isFree.test(rows.get(slotLimit - 1))) {
+            slotLimit--;
+        }
+        rows.truncateRows(slotLimit);
+        int nextFreeSlot = NO_SLOT;
+        for (int slot = slotLimit - 1; slot >= NO_SLOT; slot--) {
+            Row row = rows.get(slot);
+            if (slot == NO_SLOT || isFree.test(row)) {
+                row.set(NEXT_FREE, nextFreeSlot);
+                nextFreeSlot = slot;
+            }
+        }
+    }
 
-/** Captures all rows, the free ones included. */
+    /** Captures all rows, the free ones included. */
     public TableSnapshot takeSnapshot() {
         return rows.takeSnapshot();
     }

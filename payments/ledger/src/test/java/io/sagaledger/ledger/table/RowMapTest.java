@@ -65,16 +65,17 @@ class RowMapTest {
     }
 
     @Test
-void shrinksAsRowsAreRemoved() {
-RowMap table = new RowMap(2, 4);
-IntStream.rangeClosed(1, 10_000).forEach(table::findOrInsert);
-IntStream.rangeClosed(101, 10_000).forEach(table::remove);
+    void shrinksAsRowsAreRemoved() {
+        RowMap table = new RowMap(2, 4);
+        IntStream.rangeClosed(1, 10_000).forEach(table::findOrInsert);
+        IntStream.rangeClosed(101, 10_000).forEach(table::remove);
 
-assertThat(table.getCapacity()).isLessThan(500);
-assertThat(IntStream.rangeClosed(1, 100)).allMatch(key -> table.findRow(key) != null);
-}
+        assertThat(table.getCapacity()).isLessThan(500);
+        assertThat(IntStream.rangeClosed(1, 100)).allMatch(key -> table.findRow(key) != null);
+    }
 
-@Test void restoresWithAnotherPageCount() {
+    @Test
+    void restoresWithAnotherPageCount() {
         RowMap table = new RowMap(2, 16);
         IntStream.rangeClosed(1, 5_000).forEach(key -> table.findOrInsert(key).set(1, -key));
 

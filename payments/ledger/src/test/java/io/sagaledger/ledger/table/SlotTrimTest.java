@@ -23,7 +23,9 @@ class SlotTrimTest {
                     expectedSlot++;
                 }
                 assertThat(table.allocateSlot()).isEqualTo(expectedSlot);
-                assertThat(table.get(expectedSlot).get(0) | table.get(expectedSlot).get(VALUE)).isZero();
+                assertThat(table.get(expectedSlot).get(0)
+                                | table.get(expectedSlot).get(VALUE))
+                        .isZero();
                 table.get(expectedSlot).set(VALUE, expectedSlot);
                 usedSlots.add(expectedSlot);
             }

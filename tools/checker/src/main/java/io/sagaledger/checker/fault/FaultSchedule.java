@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 public final class FaultSchedule {
     private final LocalCluster cluster;
     private final HttpApi api;
-private final HistoryFile history;
+    private final HistoryFile history;
     private final NodeSupervisor supervisor;
     private final List<String> sites;
     private final long seed;
@@ -27,7 +27,7 @@ private final HistoryFile history;
     public FaultSchedule(LocalCluster cluster, HttpApi api, HistoryFile history, long seed) {
         this.cluster = cluster;
         this.api = api;
-this.history = history;
+        this.history = history;
         this.supervisor = new NodeSupervisor(cluster, api, history);
         this.sites = api.listSites();
         this.seed = seed;
@@ -99,7 +99,7 @@ this.history = history;
             case TWO_REBOOTS_WITH_SITE_DOWN -> new RecoveryFaults(context).rebootWithSiteDown(2);
             case FORCED_RECOVERY -> new RecoveryFaults(context).forceRecovery();
             case SHARD_MOVE -> new PlacementFaults(context).moveShards();
-case RUNAWAY_BANK -> new ParticipantFaults(context, api).floodCluster();
+            case RUNAWAY_BANK -> new ParticipantFaults(context, api).floodCluster();
         }
     }
 }

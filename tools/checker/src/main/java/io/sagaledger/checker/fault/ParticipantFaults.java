@@ -16,7 +16,8 @@ record ParticipantFaults(FaultContext context, HttpApi api) {
     void floodCluster() throws IOException, InterruptedException {
         RunawayBank bank = new RunawayBank(api, PAYER_COUNT);
         bank.putQuotas(Map.of("accounts", ACCOUNT_QUOTA));
-        bank.startFloods(Flood.CREATE_HOLD, Flood.CREATE_HOLD, Flood.CREATE_HOLD, Flood.CREATE_ACCOUNT, Flood.LIST_HOLDS);
+        bank.startFloods(
+                Flood.CREATE_HOLD, Flood.CREATE_HOLD, Flood.CREATE_HOLD, Flood.CREATE_ACCOUNT, Flood.LIST_HOLDS);
         try {
             context.waitForFaultDuration(FaultContext.LONG_FAULT, List.of());
         } finally {

@@ -9,11 +9,11 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.Locale;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -36,8 +36,8 @@ public final class RunawayBank {
     private static final Duration MAX_HOLD_TIMEOUT = Duration.ofDays(90);
     private static final int LINES_PER_BATCH = 200;
 
-/** Their results are about 20 MB. */
-private static final int PAGES_PER_BATCH = 40;
+    /** Their results are about 20 MB. */
+    private static final int PAGES_PER_BATCH = 40;
 
     private static final Duration BATCH_INTERVAL = Duration.ofMillis(100);
     private static final long OPENING_BALANCE = 1_000_000_000;
@@ -64,9 +64,14 @@ private static final int PAGES_PER_BATCH = 40;
         this.payerCount = payerCount;
         operator = new Provisioner(api);
         operator.sendRequest("PUT", getPath(), Map.of());
-        token = operator.sendRequest("POST", getPath() + "/tokens", Map.of()).path("token").asText();
+        token = operator.sendRequest("POST", getPath() + "/tokens", Map.of())
+                .path("token")
+                .asText();
         for (long id = firstPayer; id < firstPayer + payerCount; id++) {
-            operator.sendRequest("POST", "/v1/accounts", Map.of("id", id, "currency", CURRENCY, "participant", name, "opening_balance", OPENING_BALANCE));
+            operator.sendRequest(
+                    "POST",
+                    "/v1/accounts",
+                    Map.of("id", id, "currency", CURRENCY, "participant", name, "opening_balance", OPENING_BALANCE));
         }
     }
 
@@ -104,7 +109,9 @@ private static final int PAGES_PER_BATCH = 40;
         long heldAmount = readHeldAmount();
         long admittedCount = getSuccessCount(Flood.CREATE_HOLD);
         if (heldAmount < admittedCount || heldAmount > admittedCount + unknownHoldCount.get()) {
-            throw new IOException("participant=%s has held=%d after admitted_count=%d and unknown_count=%d holds of amount=1".formatted(name, heldAmount, admittedCount, unknownHoldCount.get()));
+            throw new IOException(
+                    "participant=%s has held=%d after admitted_count=%d and unknown_count=%d holds of amount=1"
+                            .formatted(name, heldAmount, admittedCount, unknownHoldCount.get()));
         }
         return heldAmount;
     }
@@ -115,13 +122,20 @@ private static final int PAGES_PER_BATCH = 40;
         operator.sendRequest("POST", getPath() + "/holds/release", Map.of());
         long heldAmount = readHeldAmount();
         if (heldAmount != 0) {
-            throw new IOException("participant=%s has held=%d after the release of its holds".formatted(name, heldAmount));
+            throw new IOException(
+                    "participant=%s has held=%d after the release of its holds".formatted(name, heldAmount));
         }
     }
 
     private long readHeldAmount() throws IOException, InterruptedException {
-        String ids = LongStream.range(firstPayer, firstPayer + payerCount).mapToObj(Long::toString).collect(Collectors.joining(","));
-        return operator.sendRequest("GET", "/v1/accounts?ids=" + ids, Map.of()).path("accounts").valueStream().mapToLong(account -> account.path("held").asLong()).sum();
+        String ids = LongStream.range(firstPayer, firstPayer + payerCount)
+                .mapToObj(Long::toString)
+                .collect(Collectors.joining(","));
+        return operator.sendRequest("GET", "/v1/accounts?ids=" + ids, Map.of())
+                .path("accounts")
+                .valueStream()
+                .mapToLong(account -> account.path("held").asLong())
+                .sum();
     }
 
     private String getPath() {
@@ -142,11 +156,14 @@ private static final int PAGES_PER_BATCH = 40;
 
     /** Returns how many lines have a known outcome. */
     private long sendBatch(Flood flood) throws InterruptedException {
-        String lines = Stream.generate(() -> createLine(flood) + "\n").limit(flood == Flood.LIST_HOLDS ? PAGES_PER_BATCH : LINES_PER_BATCH).collect(Collectors.joining());
+        String lines = Stream.generate(() -> createLine(flood) + "\n")
+                .limit(flood == Flood.LIST_HOLDS ? PAGES_PER_BATCH : LINES_PER_BATCH)
+                .collect(Collectors.joining());
         long definiteCount = 0;
         try {
             HttpResponse<String> response = api.sendRequest(
-                    api.createRequest(api.chooseNode(random), Caller.OPERATOR, "POST", "/v1/batch", lines).setHeader("Authorization", "Bearer " + token),
+                    api.createRequest(api.chooseNode(random), Caller.OPERATOR, "POST", "/v1/batch", lines)
+                            .setHeader("Authorization", "Bearer " + token),
                     HttpApi.REQUEST_TIMEOUT);
             if (response.statusCode() != 200) {
                 return hasKnownOutcome(response.statusCode()) ? LINES_PER_BATCH : 0;
@@ -170,12 +187,13 @@ private static final int PAGES_PER_BATCH = 40;
         long number = lastNumber.incrementAndGet();
         ObjectNode line = Json.MAPPER.createObjectNode().put("op", flood.name().toLowerCase(Locale.ROOT));
         return switch (flood) {
-            case CREATE_HOLD -> line.put("key", ("%0" + MAX_KEY_LENGTH + "d").formatted(number))
-                    .put("payer", firstPayer + number % payerCount)
-                    .put("payee", firstPayer + (number + 1) % payerCount)
-                    .put("amount", 1)
-                    .put("timeout_ms", MAX_HOLD_TIMEOUT.toMillis())
-                    .put("reference", LONGEST_REFERENCE);
+            case CREATE_HOLD ->
+                line.put("key", ("%0" + MAX_KEY_LENGTH + "d").formatted(number))
+                        .put("payer", firstPayer + number % payerCount)
+                        .put("payee", firstPayer + (number + 1) % payerCount)
+                        .put("amount", 1)
+                        .put("timeout_ms", MAX_HOLD_TIMEOUT.toMillis())
+                        .put("reference", LONGEST_REFERENCE);
             case CREATE_ACCOUNT -> {
                 line.putObject("limits").put("daily", number);
                 yield line.put("id", firstPayer + payerCount + number).put("currency", CURRENCY);

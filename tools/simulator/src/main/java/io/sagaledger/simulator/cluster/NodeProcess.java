@@ -1,6 +1,5 @@
 package io.sagaledger.simulator.cluster;
 
-import io.sagaledger.memory.MemoryBudget;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 
 import io.sagaledger.codec.MalformedDataException;
@@ -14,6 +13,7 @@ import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.engine.runtime.PaymentEnvironment;
 import io.sagaledger.engine.runtime.PaymentProtocol;
 import io.sagaledger.engine.runtime.PaymentRequests;
+import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
@@ -70,7 +70,10 @@ public final class NodeProcess {
 
     NodeProcess(ClusterContext context, SimulatedNode node, TaskGroup tasks, long bootNonce) throws IOException {
         this.context = context;
-        capacity = new NodeCapacity(ShardCapacity.UNLIMITED_BYTES, node::getFreeHistoryBytes, new MemoryBudget(ShardCapacity.UNLIMITED_BYTES));
+        capacity = new NodeCapacity(
+                ShardCapacity.UNLIMITED_BYTES,
+                node::getFreeHistoryBytes,
+                new MemoryBudget(ShardCapacity.UNLIMITED_BYTES));
         this.node = node;
         this.tasks = tasks;
         walThread = createThread("wal");

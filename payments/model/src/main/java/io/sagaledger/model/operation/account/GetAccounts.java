@@ -60,10 +60,12 @@ public record GetAccounts(long[] accounts) implements Request.CutQuery {
     }
 
     @Override
-public long estimateHeapBytes() { return (long) Long.BYTES * accounts.length; }
+    public long estimateHeapBytes() {
+        return (long) Long.BYTES * accounts.length;
+    }
 
-@Override
-public OperationSpec<?> getSpec() {
+    @Override
+    public OperationSpec<?> getSpec() {
         return SPEC;
     }
 

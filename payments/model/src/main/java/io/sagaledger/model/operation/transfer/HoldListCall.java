@@ -78,7 +78,8 @@ final class HoldListCall {
         for (Part part : unfinishedParts) {
             // Even a full page must learn whether another hold follows it.
             int limit = Math.clamp(part.maxAddedCount, 1, maxLimit);
-            var request = new ListHolds(getShard(part.nextCursor), getSlot(part.nextCursor), limit, account, participant, confirmed);
+            var request = new ListHolds(
+                    getShard(part.nextCursor), getSlot(part.nextCursor), limit, account, participant, confirmed);
             call.submitRequest(call.getPrincipal(), request, response -> onResponse(part, response));
         }
     }
@@ -102,7 +103,9 @@ final class HoldListCall {
             call.sendView(problem);
         } else if (unfinishedParts.isEmpty()) {
             long nextCursor = parts.getLast().nextCursor;
-            call.sendView(new Response.HoldPage(parts.stream().flatMap(part -> part.holds.stream()).toList(), nextCursor == 0 ? followingCursor : nextCursor));
+            call.sendView(new Response.HoldPage(
+                    parts.stream().flatMap(part -> part.holds.stream()).toList(),
+                    nextCursor == 0 ? followingCursor : nextCursor));
         } else {
             startRound(unfinishedParts);
         }

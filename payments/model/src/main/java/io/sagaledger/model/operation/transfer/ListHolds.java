@@ -29,7 +29,7 @@ public record ListHolds(
         boolean confirmed) implements Request.ForShard {
     public static final int MAX_PAGE_SIZE = 200;
 
-public static final OperationSpec<ListHolds> SPEC = new OperationSpec<>(
+    public static final OperationSpec<ListHolds> SPEC = new OperationSpec<>(
             26,
             ListHolds.class,
             Authorization.ANY_CALLER,

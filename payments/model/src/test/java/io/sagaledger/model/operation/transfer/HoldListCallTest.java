@@ -1,12 +1,12 @@
 package io.sagaledger.model.operation.transfer;
 
-import io.sagaledger.model.TransferState;
-import io.sagaledger.model.TransferKind;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferKind;
+import io.sagaledger.model.TransferState;
 import io.sagaledger.model.View;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.RequestFields;
@@ -29,7 +29,9 @@ class HoldListCallTest {
     void listsEachHoldOnceInFullPagesWithBoundedReads(@ForAll Random random) {
         int maxHoldCount = 1 << random.nextInt(9);
         double emptyProbability = random.nextDouble();
-        int[] holdCounts = IntStream.range(0, SHARD_COUNT).map(_ -> random.nextDouble() < emptyProbability ? 0 : 1 + random.nextInt(maxHoldCount)).toArray();
+        int[] holdCounts = IntStream.range(0, SHARD_COUNT)
+                .map(_ -> random.nextDouble() < emptyProbability ? 0 : 1 + random.nextInt(maxHoldCount))
+                .toArray();
         int pageSize = 1 + random.nextInt(ListHolds.MAX_PAGE_SIZE);
         List<Response.Transfer> listed = new ArrayList<>();
         long cursor = 0;
@@ -40,11 +42,34 @@ class HoldListCallTest {
             listed.addAll(page.holds());
         } while (cursor != 0);
 
-        assertThat(listed).isEqualTo(IntStream.range(0, SHARD_COUNT).boxed().flatMap(shard -> listHolds(shard, 1, holdCounts[shard]).stream()).toList());
+        assertThat(listed)
+                .isEqualTo(IntStream.range(0, SHARD_COUNT)
+                        .boxed()
+                        .flatMap(shard -> listHolds(shard, 1, holdCounts[shard]).stream())
+                        .toList());
     }
 
     private static List<Response.Transfer> listHolds(int shard, int firstSlot, int lastSlot) {
-        return IntStream.rangeClosed(firstSlot, lastSlot).mapToObj(slot -> new Response.Transfer(new TransferId(shard, slot, 0), TransferKind.HOLD, "key", 1, 2, 1, 1, 1, 0, "EUR", TransferState.HELD, 0, null, 0, null, null, List.of())).toList();
+        return IntStream.rangeClosed(firstSlot, lastSlot)
+                .mapToObj(slot -> new Response.Transfer(
+                        new TransferId(shard, slot, 0),
+                        TransferKind.HOLD,
+                        "key",
+                        1,
+                        2,
+                        1,
+                        1,
+                        1,
+                        0,
+                        "EUR",
+                        TransferState.HELD,
+                        0,
+                        null,
+                        0,
+                        null,
+                        null,
+                        List.of()))
+                .toList();
     }
 
     /** Each shard has its holds in the slots from 1, and the replies of a round arrive in any order. */
@@ -77,13 +102,16 @@ class HoldListCallTest {
         }
 
         private RequestFields createFields(long cursor) {
-            return (RequestFields) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {RequestFields.class}, (_, method, arguments) -> switch (method.getName()) {
-                case "getShardCount" -> SHARD_COUNT;
-                case "getIntegerOrDefault" -> arguments[0] == Field.LIMIT ? (long) pageSize : 0L;
-                case "hasValue" -> arguments[0] == Field.CURSOR && cursor != 0;
-                case "getString" -> Long.toString(cursor);
-                default -> false;
-            });
+            return (RequestFields) Proxy.newProxyInstance(
+                    getClass().getClassLoader(),
+                    new Class<?>[] {RequestFields.class},
+                    (_, method, arguments) -> switch (method.getName()) {
+                        case "getShardCount" -> SHARD_COUNT;
+                        case "getIntegerOrDefault" -> arguments[0] == Field.LIMIT ? (long) pageSize : 0L;
+                        case "hasValue" -> arguments[0] == Field.CURSOR && cursor != 0;
+                        case "getString" -> Long.toString(cursor);
+                        default -> false;
+                    });
         }
 
         @Override
@@ -96,8 +124,10 @@ class HoldListCallTest {
             ListHolds read = (ListHolds) request;
             requestedCount += read.limit();
             int lastSlot = Math.min(holdCounts[read.shard()], read.firstSlot() + read.limit() - 1);
-            long nextCursor = lastSlot < holdCounts[read.shard()] ? ListHolds.encodeCursor(read.shard(), lastSlot + 1) : 0;
-            replies.add(() -> callback.accept(new Response.HoldPage(listHolds(read.shard(), read.firstSlot(), lastSlot), nextCursor)));
+            long nextCursor =
+                    lastSlot < holdCounts[read.shard()] ? ListHolds.encodeCursor(read.shard(), lastSlot + 1) : 0;
+            replies.add(() -> callback.accept(
+                    new Response.HoldPage(listHolds(read.shard(), read.firstSlot(), lastSlot), nextCursor)));
         }
 
         @Override
