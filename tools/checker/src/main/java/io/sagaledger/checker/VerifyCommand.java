@@ -35,7 +35,7 @@ import picocli.CommandLine.Option;
 public final class VerifyCommand implements Callable<Integer> {
     private static final String HISTORY_FILE_NAME = "history.ndjson";
     /** Far above what the clients open, and low enough for runaway_bank to reach its share. */
-    private static final String SAGA_LIMIT_SETTING = "max_in_flight_sagas_per_shard: 3000\n";
+    private static final String SAGA_LIMIT_SETTING = "tuning: {max_in_flight_sagas_per_shard: 3000}\n";
 
     /** The load is low, so small JVMs without the optimizing compiler let several runs share a host. */
     private static final List<String> NODE_JAVA_OPTIONS =
