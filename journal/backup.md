@@ -22,6 +22,11 @@ endpoint that saw the first would ignore the second. The epoch is therefore a fu
 dependency on that host's clock, which is checked only against the backup's log time, and five bytes for a stored owner instead of one
 or two.
 
+The function was first the number of 100 ms intervals since 2025, about 6e8. Generations then introduced terms at the Unix time in
+milliseconds, about 1.8e12, and `restore` took such a term for a wrong clock: after one power loss with a site away, no later backup could
+be restored. Each feature had tests, but none combined them. Both now use the Unix time, a restore adds the tolerated clock error of one
+minute, and a term in the backup raises the epoch instead of refusing the restore. A stored owner takes six or seven bytes.
+
 ## Properties
 
 Clearing the placement properties in each snapshot is not enough: a change in a channel at the cut would set one again on some shards.

@@ -2,6 +2,7 @@ package io.sagaledger.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.sagaledger.devcluster.ClusterFaults;
 import io.sagaledger.devcluster.ClusterFile;
 import io.sagaledger.devcluster.ClusterOptions;
@@ -10,6 +11,7 @@ import io.sagaledger.devcluster.NetworkProfile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
@@ -17,6 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Forces a recovery on node processes, and then starts the sites that hold the abandoned writes. */
 @Timeout(240)
@@ -24,12 +27,13 @@ class ForcedRecoveryTest {
     private static final int ACCOUNT_COUNT = 30;
     private static final int SHARD_COUNT = 4;
     private static final long POLL_INTERVAL_MILLIS = 200;
+    private static final ClusterOptions OPTIONS = new ClusterOptions(1, SHARD_COUNT, NetworkProfile.NONE, 0, false);
 
     private LocalCluster cluster;
 
     @BeforeEach
     void startCluster() throws Exception {
-        cluster = LocalCluster.startTemporary(new ClusterOptions(1, SHARD_COUNT, NetworkProfile.NONE, 0, false));
+        cluster = LocalCluster.startTemporary(OPTIONS);
     }
 
     @AfterEach
@@ -38,7 +42,7 @@ class ForcedRecoveryTest {
     }
 
     @Test
-    void returningSitesSetTheirDataAsideAndJoinTheNewGeneration() throws Exception {
+    void returningSitesSetTheirDataAsideAndJoinTheNewGeneration(@TempDir Path directory) throws Exception {
         ClusterFaults faults = cluster.getFaults();
         for (int account = 1; account <= ACCOUNT_COUNT; account++) {
             createCaller("s1").getResult("POST /v1/accounts", null, "{'id':%d,'currency':'EUR'}".formatted(account));
@@ -70,15 +74,38 @@ class ForcedRecoveryTest {
                 String prefix = "set-aside-shard-" + shard;
                 assertThat(listSetAsideDirectories(node))
                         .filteredOn(
-                                directory -> directory.getFileName().toString().startsWith(prefix))
+                                setAside -> setAside.getFileName().toString().startsWith(prefix))
                         .singleElement()
-                        .satisfies(directory ->
-                                assertThat(directory.resolve("log")).isNotEmptyFile());
+                        .satisfies(setAside ->
+                                assertThat(setAside.resolve("log")).isNotEmptyFile());
             }
             assertThat(cluster.getLogFile(node)).content().contains("holds committed entries that generation=");
         }
         waitUntil(() -> runCommand("status") == 0);
         assertThat(createCaller("s1").readJson("/v1/audit").at("/losses/gaps")).hasSize(SHARD_COUNT);
+
+        assertBackupRestoresWithHigherEpochs(directory);
+    }
+
+    /** Replaces the cluster by one that is restored from its backup. */
+    private void assertBackupRestoresWithHigherEpochs(Path directory) throws Exception {
+        Path backupDirectory = directory.resolve("backup");
+        assertThat(Main.executeCommand("backup", "--cluster=" + cluster.getDirectory(), "--output=" + backupDirectory))
+                .isZero();
+        long lastSourceEpoch = Collections.max(listEpochs());
+        cluster.close();
+
+        cluster = LocalCluster.createFromBackup(directory.resolve("restored"), OPTIONS, backupDirectory);
+        cluster.startNodes();
+
+        assertBalances("s1", 7);
+        assertThat(listEpochs()).hasSize(SHARD_COUNT).allMatch(epoch -> epoch > lastSourceEpoch);
+    }
+
+    private List<Long> listEpochs() throws Exception {
+        return createCaller("s1").readJson("/v1/status").path("shards").findValues("epoch").stream()
+                .map(JsonNode::asLong)
+                .toList();
     }
 
     private void depositIntoAllAccounts(String site, long amount) throws Exception {

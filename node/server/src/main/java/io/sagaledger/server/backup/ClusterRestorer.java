@@ -24,11 +24,6 @@ import java.util.List;
 
 /** Creates a cluster with a new identity whose replicas all start from a backup. */
 public final class ClusterRestorer implements ClusterInitializer.InitialData {
-    private static final Instant EPOCH_ORIGIN = Instant.parse("2025-01-01T00:00:00Z");
-
-    /** Far less than the average time between two elections of a shard. */
-    private static final Duration EPOCH_INTERVAL = Duration.ofMillis(100);
-
     private static final Duration MAX_CLOCK_ERROR = Duration.ofMinutes(1);
 
     private final Path backupDirectory;
@@ -46,19 +41,21 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
         manifest.verifyFiles(backupDirectory);
         sharding = new Sharding(manifest.shardCount());
         // Approval endpoints ignore low epochs, and the backup cannot tell which were used after it, by its own cluster
-        // or by earlier restores. No epoch grows as fast as this function of time.
-        epoch = Duration.between(EPOCH_ORIGIN, now).dividedBy(EPOCH_INTERVAL);
+        // or by earlier restores. A new generation starts at the Unix time in milliseconds, and elections are far slower.
+        long firstUnusedEpoch = now.plus(MAX_CLOCK_ERROR).toEpochMilli();
         long oldestFileAgeMillis = 0;
         long earliestCutMillis = Long.MAX_VALUE;
         for (int shard = 0; shard < sharding.getGroupCount(); shard++) {
             try (ShardArchive archive = openArchive(shard)) {
                 checkClock(now, archive.getPosition());
+                firstUnusedEpoch = Math.max(firstUnusedEpoch, archive.getPosition().term() + 1);
                 historyEndOffsets.add(archive.getHistoryEndOffset());
                 oldestFileAgeMillis = Math.max(oldestFileAgeMillis, archive.getOldestFileAgeMillis());
                 earliestCutMillis =
                         Math.min(earliestCutMillis, archive.getPosition().timeMillis());
             }
         }
+        epoch = firstUnusedEpoch;
         try (ShardArchive archive = openArchive(sharding.getControlShard())) {
             Settings settings = decodeState(archive, sharding.getControlShard())
                     .getMachine()
@@ -121,10 +118,10 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
 
     private void checkClock(Instant now, LogPosition cut) throws IOException {
         Instant cutTime = Instant.ofEpochMilli(cut.timeMillis());
-        if (now.plus(MAX_CLOCK_ERROR).isBefore(cutTime) || epoch <= cut.term()) {
+        if (now.plus(MAX_CLOCK_ERROR).isBefore(cutTime)) {
             throw new IOException(
-                    "this host's time=%s is behind the backup, which has time=%s and epoch=%d; correct the clock"
-                            .formatted(now, cutTime, cut.term()));
+                    "this host's time=%s is behind the backup, which has time=%s; correct the clock"
+                            .formatted(now, cutTime));
         }
     }
 
