@@ -76,8 +76,8 @@ class ForcedRecoveryTest {
                         .filteredOn(
                                 setAside -> setAside.getFileName().toString().startsWith(prefix))
                         .singleElement()
-                        .satisfies(setAside ->
-                                assertThat(setAside.resolve("log")).isNotEmptyFile());
+                        .satisfies(
+                                setAside -> assertThat(setAside.resolve("log")).isNotEmptyFile());
             }
             assertThat(cluster.getLogFile(node)).content().contains("holds committed entries that generation=");
         }

@@ -41,14 +41,16 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
         manifest.verifyFiles(backupDirectory);
         sharding = new Sharding(manifest.shardCount());
         // Approval endpoints ignore low epochs, and the backup cannot tell which were used after it, by its own cluster
-        // or by earlier restores. A new generation starts at the Unix time in milliseconds, and elections are far slower.
+        // or by earlier restores. A new generation starts at the Unix time in milliseconds, and elections are far
+        // slower.
         long firstUnusedEpoch = now.plus(MAX_CLOCK_ERROR).toEpochMilli();
         long oldestFileAgeMillis = 0;
         long earliestCutMillis = Long.MAX_VALUE;
         for (int shard = 0; shard < sharding.getGroupCount(); shard++) {
             try (ShardArchive archive = openArchive(shard)) {
                 checkClock(now, archive.getPosition());
-                firstUnusedEpoch = Math.max(firstUnusedEpoch, archive.getPosition().term() + 1);
+                firstUnusedEpoch =
+                        Math.max(firstUnusedEpoch, archive.getPosition().term() + 1);
                 historyEndOffsets.add(archive.getHistoryEndOffset());
                 oldestFileAgeMillis = Math.max(oldestFileAgeMillis, archive.getOldestFileAgeMillis());
                 earliestCutMillis =
@@ -119,9 +121,8 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
     private void checkClock(Instant now, LogPosition cut) throws IOException {
         Instant cutTime = Instant.ofEpochMilli(cut.timeMillis());
         if (now.plus(MAX_CLOCK_ERROR).isBefore(cutTime)) {
-            throw new IOException(
-                    "this host's time=%s is behind the backup, which has time=%s; correct the clock"
-                            .formatted(now, cutTime));
+            throw new IOException("this host's time=%s is behind the backup, which has time=%s; correct the clock"
+                    .formatted(now, cutTime));
         }
     }
 
