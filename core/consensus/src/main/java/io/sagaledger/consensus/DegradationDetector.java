@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.ToIntFunction;
 
 /**
- * Keeps this node from leading while it is reachable but unfit: its network is much slower or loses much more than that of its
+ * Keeps this node from leading while it is reachable but unfit: its network is much slower, lossier or fuller than that of its
  * peers, or it was recently paused or cut off from all of them. A condition that the peers share, such as full links, is no reason to move a group.
  */
 final class DegradationDetector {
@@ -13,6 +13,14 @@ final class DegradationDetector {
     private static final int MAX_EXTRA_ROUND_TRIP_MILLIS = 150;
 
     private static final int MAX_EXTRA_LOSS_PERMILLE = 100;
+
+private static final int MAX_BACKLOG_MILLIS = 1_000;
+
+/** Above this, the peers' links are full too. */
+private static final int MAX_PEER_BACKLOG_MILLIS = 250;
+
+/** Equally full links drain at different times, so the peers' backlog counts for this long. */
+private static final long PEER_BACKLOG_NANOS = 10_000 * Timeouts.MILLISECOND_NANOS;
 
     /** Exceeds the time in which the peers' reports show a change that affects them too. */
     private static final long CONFIRMATION_NANOS = 600 * Timeouts.MILLISECOND_NANOS;
@@ -26,7 +34,8 @@ final class DegradationDetector {
     private final NodeTime time;
     private NetworkQuality quality = NetworkQuality.UNKNOWN;
     private long normalQualityNanos;
-    private long contactNanos;
+    private long peerBacklogNanos;
+private long contactNanos;
     private long backoffNanos;
     private long faultNanos;
 
@@ -47,14 +56,17 @@ final class DegradationDetector {
                 .map(ConsensusLink::getMonitor)
                 .toList();
         updateQuality(connected);
-        if (connected.size() < NodeIds.QUORUM_SIZE - 1 || !isWorseThanPeers(connected)) {
+if (!connected.isEmpty() && computePeerMedian(connected, NetworkQuality::backlogMillis) > MAX_PEER_BACKLOG_MILLIS) {
+peerBacklogNanos = time.getNanos();
+}
+if (connected.size() < NodeIds.QUORUM_SIZE - 1 || !isWorseThanPeers(connected)) {
             normalQualityNanos = time.getNanos();
         } else if (time.hasElapsed(normalQualityNanos, CONFIRMATION_NANOS)) {
             recordFault(time.getNanos());
         }
     }
 
-    /** A slow peer raises the round trip of one link, and only a slow local network raises that of the best. */
+    /** Only the local network raises the round trip of the best link, or the backlog of the second best, which a commit needs. */
     private void updateQuality(List<LinkMonitor> connected) {
         List<NetworkQuality> qualities =
                 connected.stream().map(LinkMonitor::getLinkQuality).toList();
@@ -65,15 +77,16 @@ final class DegradationDetector {
                         .orElse(0),
                 (int) qualities.stream()
                         .mapToInt(NetworkQuality::lossPermille)
-                        .average()
-                        .orElse(0));
+                        .average().orElse(0),
+qualities.stream().mapToInt(NetworkQuality::backlogMillis).sorted().skip(Math.max(0, qualities.size() - 1) / 2).findFirst().orElse(0));
     }
 
     private boolean isWorseThanPeers(List<LinkMonitor> connected) {
         return quality.roundTripMillis() - computePeerMedian(connected, NetworkQuality::roundTripMillis)
                         > MAX_EXTRA_ROUND_TRIP_MILLIS
                 || quality.lossPermille() - computePeerMedian(connected, NetworkQuality::lossPermille)
-                        > MAX_EXTRA_LOSS_PERMILLE;
+                        > MAX_EXTRA_LOSS_PERMILLE
+|| (quality.backlogMillis() > MAX_BACKLOG_MILLIS && time.hasElapsed(peerBacklogNanos, PEER_BACKLOG_NANOS));
     }
 
     private static int computePeerMedian(List<LinkMonitor> connected, ToIntFunction<NetworkQuality> measure) {

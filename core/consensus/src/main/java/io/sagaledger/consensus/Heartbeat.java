@@ -26,7 +26,7 @@ record Heartbeat(
                 Fields.readCounter(reader),
                 reader.readVarInt(),
                 reader.readVarInt(),
-                new NetworkQuality(reader.readVarInt(), reader.readVarInt()),
+                new NetworkQuality(reader.readVarInt(), reader.readVarInt(), reader.readVarInt()),
                 reader.readBoolean());
     }
 
@@ -36,6 +36,7 @@ record Heartbeat(
         writer.writeVarLong(inboundBacklogMillis);
         writer.writeVarLong(senderQuality.roundTripMillis());
         writer.writeVarLong(senderQuality.lossPermille());
-        writer.writeBoolean(senderDegraded);
+        writer.writeVarLong(senderQuality.backlogMillis());
+writer.writeBoolean(senderDegraded);
     }
 }

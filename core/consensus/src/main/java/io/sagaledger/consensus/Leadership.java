@@ -1,5 +1,7 @@
 package io.sagaledger.consensus;
 
+import java.util.stream.IntStream;
+
 import static io.sagaledger.consensus.NodeIds.QUORUM_SIZE;
 import static io.sagaledger.consensus.NodeIds.SITE_COUNT;
 
@@ -22,7 +24,10 @@ final class Leadership {
     /** The entries that commit after an outage span its duration, and count as lag until they are applied. */
     private static final long APPLY_LAG_DELAY_NANOS = 500 * Timeouts.MILLISECOND_NANOS;
 
-    /** Bounds the checkpointed entries that are kept for a follower, in replication windows. */
+    /** A degraded leader resigns if no follower catches up for a transfer within this time. */
+private static final long HANDOVER_TIMEOUT_NANOS = 2_000 * Timeouts.MILLISECOND_NANOS;
+
+/** Bounds the checkpointed entries that are kept for a follower, in replication windows. */
     private static final int MAX_NEEDED_WINDOWS = 8;
 
     private final RaftState state;
@@ -35,6 +40,7 @@ final class Leadership {
     private long transferStartNanos;
     private long bestConnectedNanos;
     private long applyCurrentNanos;
+private long bestSuitedNanos;
 
     Leadership(RaftState state, CommitTracker commits) {
         this.state = state;
@@ -43,7 +49,8 @@ final class Leadership {
         lease = new LeaderLease(state);
         bestConnectedNanos = node.time.getNanos();
         applyCurrentNanos = node.time.getNanos();
-        Arrays.setAll(followers, site -> new FollowerProgress(state, site));
+        bestSuitedNanos = node.time.getNanos();
+Arrays.setAll(followers, site -> new FollowerProgress(state, site));
     }
 
     void appendPayload(byte[] payload) {
@@ -112,7 +119,10 @@ final class Leadership {
         } else if (node.time.hasElapsed(bestConnectedNanos, CONNECTIVITY_DELAY_NANOS)) {
             startTransfer(betterConnectedSite);
         }
-        // A leader decides from its applied state, so a slow one would delay all sagas of the group.
+        if (!node.links.isNodeDegraded() || !hasEligibleMajority()) {
+bestSuitedNanos = node.time.getNanos();
+}
+// A leader decides from its applied state, so a slow one would delay all sagas of the group.
         if (applyLagMillis <= MAX_APPLY_LAG_MILLIS) {
             applyCurrentNanos = node.time.getNanos();
         }
@@ -123,7 +133,12 @@ final class Leadership {
         }
     }
 
-    private int findSuccessor(int minSiteCount) {
+    /** Returns whether three other sites are fit to lead, so that they can elect one of them without this leader's entries. */
+private boolean hasEligibleMajority() {
+return IntStream.range(0, SITE_COUNT).filter(site -> site != node.site && state.members.isEligible(site, QUORUM_SIZE)).count() >= QUORUM_SIZE;
+}
+
+private int findSuccessor(int minSiteCount) {
         return SuccessorOrder.findFirstSite(state.group, site -> isReadyToLead(site, minSiteCount));
     }
 
@@ -156,6 +171,7 @@ final class Leadership {
     }
 
     boolean hasFailed() {
-        return lease.hasLostQuorum() || (node.wal.isStalled() && !isTransferring());
+        boolean unfit = node.wal.isStalled() || node.time.hasElapsed(bestSuitedNanos, HANDOVER_TIMEOUT_NANOS);
+return lease.hasLostQuorum() || (unfit && !isTransferring());
     }
 }

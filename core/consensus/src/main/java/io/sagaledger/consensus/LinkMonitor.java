@@ -60,11 +60,12 @@ final class LinkMonitor {
                 degraded);
     }
 
-    /** The loss is that of the worse direction. */
+    /** The loss and the backlog are those of the worse direction. */
     NetworkQuality getLinkQuality() {
         return new NetworkQuality(
                 toMillis(roundTripNanos.getValue()),
-                Math.max(getInboundLossPermille(), Math.min(latest.inboundLossPermille(), PERMILLE)));
+                Math.max(getInboundLossPermille(), Math.min(latest.inboundLossPermille(), PERMILLE)),
+Math.max(toMillis(inboundBacklogNanos.getValue()), latest.inboundBacklogMillis()));
     }
 
     /** Returns how long this node's frames wait for the link, as the peer last reported. */

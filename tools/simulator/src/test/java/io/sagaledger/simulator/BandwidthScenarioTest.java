@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The load ignores latency, and a simulated node has no load shedder, so the backlog of a full link grows for the whole test. */
 class BandwidthScenarioTest {
@@ -30,10 +32,8 @@ class BandwidthScenarioTest {
     @Test
     void keepsOwnersAndFinishesEveryTransferWhenLinksCarryAFractionOfTheLoad() {
         var load = new FixedRateLoad(scenario, "s1n1", "s2n1", "s3n1", "s4n1", "s5n1");
-        long startBytes = countOfferedBytes();
-        scenario.runFor(MEASURED_SECONDS * SECOND);
-        long neededBytesPerSecond = (countOfferedBytes() - startBytes) / links.size() / MEASURED_SECONDS;
-        List<Long> epochs = listEpochs();
+long neededBytesPerSecond = measureBytesPerSecond();
+List<Long> epochs = listEpochs();
 
         network.limitBandwidth(links, neededBytesPerSecond / 4);
         scenario.runFor(10 * SECOND);
@@ -43,7 +43,31 @@ class BandwidthScenarioTest {
         assertThat(listEpochs()).isEqualTo(epochs);
     }
 
-    private long countOfferedBytes() {
+    @ParameterizedTest
+@ValueSource(strings = {"s2n1", "s2n1 s5n1"})
+void movesShardsAwayFromSitesWhoseLinksAloneAreFull(String limitedNames) {
+    var load = new FixedRateLoad(scenario, "s1n1", "s3n1", "s4n1");
+    long neededBytesPerSecond = measureBytesPerSecond();
+
+    network.limitBandwidth(scenario.cluster.listBoundaryLinks(scenario.getNodes(limitedNames.split(" "))), neededBytesPerSecond / 10);
+    scenario.runFor(20 * SECOND);
+    load.takeMaxLatencyNanos();
+    int resultCount = load.getResults().size();
+    scenario.runFor(10 * SECOND);
+
+    assertThat(load.getResults().size() - resultCount).isBetween(950, 1_050);
+    assertThat(load.takeMaxLatencyNanos()).isLessThan(SECOND);
+    load.awaitAllCompleted();
+}
+
+/** Returns the mean traffic of a link. */
+private long measureBytesPerSecond() {
+    long startBytes = countOfferedBytes();
+    scenario.runFor(MEASURED_SECONDS * SECOND);
+    return (countOfferedBytes() - startBytes) / links.size() / MEASURED_SECONDS;
+}
+
+private long countOfferedBytes() {
         return links.stream().mapToLong(network::getOfferedBytes).sum();
     }
 
