@@ -166,7 +166,7 @@ public final class ChannelReceiver {
         inboxes[source].relayUntilNanos = anyRelayUntilNanos;
         ResendGuard guard = inboxes[source].resendGuard;
         PeerLink leader = replica.findLinkToLeader();
-        if (leader != null && !guard.isResendInFlight()) {
+        if (leader != null && !guard.isResendInFlight(leader)) {
             relayMessages(source, receivedSequence);
             guard.recordResend(leader);
         }

@@ -1,5 +1,7 @@
 package io.sagaledger.replica.channel;
 
+import io.sagaledger.replica.worker.PeerLink;
+
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.Generations;
@@ -90,15 +92,16 @@ public final class ChannelSender {
         reportedSequences[destination] = Math.max(reportedSequences[destination], appliedSequence);
         MessageQueue outbox = getOutboxes().loadQueue(destination);
         ResendGuard guard = resendGuards[destination];
-        // A replica that is behind the trimmed sequence gets those messages from its own log.
+        PeerLink link = context.getLinkToReplica(node, destination);
+// A replica that is behind the trimmed sequence gets those messages from its own log.
         if (receivedSequence >= outbox.getTrimmedSequence()
                 && receivedSequence < outbox.getLastSequence()
-                && !guard.isResendInFlight()) {
+                && !guard.isResendInFlight(link)) {
             long lastSequence = Math.min(outbox.getLastSequence(), receivedSequence + MAX_RESENT_MESSAGES);
             for (long sequence = receivedSequence + 1; sequence <= lastSequence; sequence++) {
                 sendToNode(node, destination, sequence, outbox.get(sequence));
             }
-            guard.recordResend(context.getLinkToReplica(node, destination));
+            guard.recordResend(link);
         }
     }
 

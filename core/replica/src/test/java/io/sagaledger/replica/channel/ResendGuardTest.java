@@ -27,18 +27,18 @@ class ResendGuardTest {
     @Test
     void blocksNextResendUntilPeerConfirmsTheFrameOfTheFirst() {
         sendMessage();
-        assertThat(guard.isResendInFlight()).isFalse();
+        assertThat(guard.isResendInFlight(link)).isFalse();
         sendMessage();
         guard.recordResend(link);
 
         for (int tick = 0; tick < 30; tick++) {
             runTick();
             link.onPong(0, 1);
-            assertThat(guard.isResendInFlight()).isTrue();
+            assertThat(guard.isResendInFlight(link)).isTrue();
         }
         link.onPong(0, 2);
 
-        assertThat(guard.isResendInFlight()).isFalse();
+        assertThat(guard.isResendInFlight(link)).isFalse();
         assertThat(sentFrames).as("two messages and one ping per tick").hasSize(32);
         runTick();
         assertThat(sentFrames).hasSize(32);
@@ -53,10 +53,19 @@ class ResendGuardTest {
             runTick();
         }
 
-        assertThat(guard.isResendInFlight()).isFalse();
+        assertThat(guard.isResendInFlight(link)).isFalse();
     }
 
-    private void sendMessage() {
+    @Test
+void allowsResendOnAnotherLink() {
+sendMessage();
+guard.recordResend(link);
+
+assertThat(guard.isResendInFlight(link)).isTrue();
+assertThat(guard.isResendInFlight(context.getLinkToReplica(2, 0))).isFalse();
+}
+
+private void sendMessage() {
         link.beginMessage(MessageType.CHANNEL_MESSAGE, 0);
         context.sendFrames();
     }
