@@ -16,20 +16,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class SimulationTest {
-    private static final int SEED_COUNT = 40;
+    private static final int MIN_SEED_COUNT = 40;
+
+/** Any change of timing gives each seed another run, so a rare event can need more than the minimum. */
+private static final int MAX_SEED_COUNT = 200;
 
     @Test
     void fixedSeedsPassAndCoverEveryKindOfEvent() {
-        Set<TraceEvent> covered = EnumSet.noneOf(TraceEvent.class);
-        for (SimulationResult result : LongStream.rangeClosed(1, SEED_COUNT)
-                .mapToObj(seed -> Simulation.runSeed(seed, null))
-                .toList()) {
-            assertThat(result.failure()).as("failure of seed=%d", result.seed()).isNull();
-            covered.addAll(result.counts().keySet());
-        }
-
         // A snapshot transfer fails in only 2% of the seeds, so RecoveryScenarioTest scripts one.
-        assertThat(covered).containsAll(EnumSet.complementOf(EnumSet.of(TraceEvent.SNAPSHOT_FAILED)));
+Set<TraceEvent> uncovered = EnumSet.complementOf(EnumSet.of(TraceEvent.SNAPSHOT_FAILED));
+for (int seed = 1; seed <= (uncovered.isEmpty() ? MIN_SEED_COUNT : MAX_SEED_COUNT); seed++) {
+SimulationResult result = Simulation.runSeed(seed, null);
+assertThat(result.failure()).as("failure of seed=%d", seed).isNull();
+uncovered.removeAll(result.counts().keySet());
+}
+
+assertThat(uncovered).isEmpty();
     }
 
     @ParameterizedTest

@@ -68,7 +68,7 @@ public final class Router {
             return;
         }
         PeerLink link = context.getLinkToReplica(node, shard);
-        if (!link.isResponsive()) {
+        if (!link.isTimely()) {
             callback.accept(Reply.Failed.NOT_SERVING);
             return;
         }
@@ -192,7 +192,7 @@ public final class Router {
         }
 
         void checkLink() {
-            if (interruptionCount != link.getInterruptionCount() || !link.isResponsive()) {
+            if (interruptionCount != link.getInterruptionCount() || !link.isTimely()) {
                 interruptionCount = link.getInterruptionCount();
                 callbacks.removeIf(_ -> true).forEach(callback -> callback.accept(Reply.Failed.INTERRUPTED));
             } else if (!callbacks.isEmpty()) {

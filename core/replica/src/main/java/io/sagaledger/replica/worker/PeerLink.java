@@ -10,7 +10,8 @@ import io.sagaledger.codec.LittleEndian;
 public final class PeerLink {
     private static final long PING_INTERVAL_NANOS = 100_000_000;
     private static final long RESPONSE_TIMEOUT_NANOS = 800_000_000;
-    private static final long REORDERING_TIMEOUT_NANOS = 250_000_000;
+    private static final long MAX_ROUND_TRIP_NANOS = 10_000_000_000L;
+private static final long REORDERING_TIMEOUT_NANOS = 250_000_000;
     private static final int MAX_FRAME_BYTES = 256 << 10;
 
     private final HostContext context;
@@ -40,6 +41,12 @@ public final class PeerLink {
     private long nextPingNanos = Long.MIN_VALUE;
     private int unansweredPingCount;
 
+/** The ping whose round trip is being measured, and the pings since then. */
+private long timedFrameNumber;
+
+private int timedPingCount;
+private boolean delayed;
+
     PeerLink(HostContext context, int node, int worker) {
         this.context = context;
         this.node = node;
@@ -60,7 +67,12 @@ public final class PeerLink {
         return unansweredPingCount <= RESPONSE_TIMEOUT_NANOS / PING_INTERVAL_NANOS;
     }
 
-    /** Pings until the peer has received the frame of the latest message, and returns the number of that frame. */
+    /** Like {@link #isResponsive}, and the responses are recent. On a very slow link, those to old pings keep arriving. */
+public boolean isTimely() {
+return isResponsive() && !delayed;
+}
+
+/** Pings until the peer has received the frame of the latest message, and returns the number of that frame. */
     public long requestConfirmation() {
         awaitedFrameNumber = sentFrameCount;
         return awaitedFrameNumber;
@@ -142,6 +154,11 @@ public final class PeerLink {
 
     public void onPong(long lostFrameNumber, long receivedFrameNumber) {
         confirmedFrameNumber = receivedFrameNumber;
+if (timedPingCount > 0 && isFrameConfirmed(timedFrameNumber)) {
+// Pings that got no response at all measure an outage, which has ended.
+delayed = isResponsive() && isTimedPingOverdue();
+timedPingCount = 0;
+}
         // Other frames do not count: behind a one-way partition they arrive although the peer receives nothing.
         unansweredPingCount = 0;
         if (lostFrameNumber > interruptedFrameNumber) {
@@ -162,10 +179,19 @@ public final class PeerLink {
         }
         nextPingNanos = context.getNowNanos() + PING_INTERVAL_NANOS;
         beginMessage(MessageType.PING, 0);
-        if (isResponsive()) {
-            unansweredPingCount++;
-        }
-    }
+        if (isResponsive()) { unansweredPingCount++; }
+if (timedPingCount == 0) {
+timedFrameNumber = sentFrameCount;
+}
+if (!isTimedPingOverdue()) {
+timedPingCount++;
+}
+delayed |= isTimedPingOverdue();
+}
+
+private boolean isTimedPingOverdue() {
+return timedPingCount > MAX_ROUND_TRIP_NANOS / PING_INTERVAL_NANOS;
+}
 
     public void onTick() {
         if (missingFrameCount > 0 && context.getNowNanos() - missingSinceNanos > REORDERING_TIMEOUT_NANOS) {
@@ -174,7 +200,7 @@ public final class PeerLink {
             lastLostFrameNumber = lastMissingFrameNumber;
             interruptionCount++;
         }
-        if (!isResponsive() || !isFrameConfirmed(awaitedFrameNumber)) {
+        if (!isTimely() || !isFrameConfirmed(awaitedFrameNumber)) {
             pingIfDue();
         }
     }
