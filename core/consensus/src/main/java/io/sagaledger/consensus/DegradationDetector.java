@@ -14,13 +14,13 @@ final class DegradationDetector {
 
     private static final int MAX_EXTRA_LOSS_PERMILLE = 100;
 
-private static final int MAX_BACKLOG_MILLIS = 1_000;
+    private static final int MAX_BACKLOG_MILLIS = 1_000;
 
-/** Above this, the peers' links are full too. */
-private static final int MAX_PEER_BACKLOG_MILLIS = 250;
+    /** Above this, the peers' links are full too. */
+    private static final int MAX_PEER_BACKLOG_MILLIS = 250;
 
-/** Equally full links drain at different times, so the peers' backlog counts for this long. */
-private static final long PEER_BACKLOG_NANOS = 10_000 * Timeouts.MILLISECOND_NANOS;
+    /** Equally full links drain at different times, so the peers' backlog counts for this long. */
+    private static final long PEER_BACKLOG_NANOS = 10_000 * Timeouts.MILLISECOND_NANOS;
 
     /** Exceeds the time in which the peers' reports show a change that affects them too. */
     private static final long CONFIRMATION_NANOS = 600 * Timeouts.MILLISECOND_NANOS;
@@ -35,7 +35,7 @@ private static final long PEER_BACKLOG_NANOS = 10_000 * Timeouts.MILLISECOND_NAN
     private NetworkQuality quality = NetworkQuality.UNKNOWN;
     private long normalQualityNanos;
     private long peerBacklogNanos;
-private long contactNanos;
+    private long contactNanos;
     private long backoffNanos;
     private long faultNanos;
 
@@ -56,10 +56,11 @@ private long contactNanos;
                 .map(ConsensusLink::getMonitor)
                 .toList();
         updateQuality(connected);
-if (!connected.isEmpty() && computePeerMedian(connected, NetworkQuality::backlogMillis) > MAX_PEER_BACKLOG_MILLIS) {
-peerBacklogNanos = time.getNanos();
-}
-if (connected.size() < NodeIds.QUORUM_SIZE - 1 || !isWorseThanPeers(connected)) {
+        if (!connected.isEmpty()
+                && computePeerMedian(connected, NetworkQuality::backlogMillis) > MAX_PEER_BACKLOG_MILLIS) {
+            peerBacklogNanos = time.getNanos();
+        }
+        if (connected.size() < NodeIds.QUORUM_SIZE - 1 || !isWorseThanPeers(connected)) {
             normalQualityNanos = time.getNanos();
         } else if (time.hasElapsed(normalQualityNanos, CONFIRMATION_NANOS)) {
             recordFault(time.getNanos());
@@ -77,8 +78,14 @@ if (connected.size() < NodeIds.QUORUM_SIZE - 1 || !isWorseThanPeers(connected)) 
                         .orElse(0),
                 (int) qualities.stream()
                         .mapToInt(NetworkQuality::lossPermille)
-                        .average().orElse(0),
-qualities.stream().mapToInt(NetworkQuality::backlogMillis).sorted().skip(Math.max(0, qualities.size() - 1) / 2).findFirst().orElse(0));
+                        .average()
+                        .orElse(0),
+                qualities.stream()
+                        .mapToInt(NetworkQuality::backlogMillis)
+                        .sorted()
+                        .skip(Math.max(0, qualities.size() - 1) / 2)
+                        .findFirst()
+                        .orElse(0));
     }
 
     private boolean isWorseThanPeers(List<LinkMonitor> connected) {
@@ -86,7 +93,8 @@ qualities.stream().mapToInt(NetworkQuality::backlogMillis).sorted().skip(Math.ma
                         > MAX_EXTRA_ROUND_TRIP_MILLIS
                 || quality.lossPermille() - computePeerMedian(connected, NetworkQuality::lossPermille)
                         > MAX_EXTRA_LOSS_PERMILLE
-|| (quality.backlogMillis() > MAX_BACKLOG_MILLIS && time.hasElapsed(peerBacklogNanos, PEER_BACKLOG_NANOS));
+                || (quality.backlogMillis() > MAX_BACKLOG_MILLIS
+                        && time.hasElapsed(peerBacklogNanos, PEER_BACKLOG_NANOS));
     }
 
     private static int computePeerMedian(List<LinkMonitor> connected, ToIntFunction<NetworkQuality> measure) {

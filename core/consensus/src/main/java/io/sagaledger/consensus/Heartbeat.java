@@ -37,6 +37,6 @@ record Heartbeat(
         writer.writeVarLong(senderQuality.roundTripMillis());
         writer.writeVarLong(senderQuality.lossPermille());
         writer.writeVarLong(senderQuality.backlogMillis());
-writer.writeBoolean(senderDegraded);
+        writer.writeBoolean(senderDegraded);
     }
 }

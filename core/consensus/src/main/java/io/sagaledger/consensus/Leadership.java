@@ -1,11 +1,10 @@
 package io.sagaledger.consensus;
 
-import java.util.stream.IntStream;
-
 import static io.sagaledger.consensus.NodeIds.QUORUM_SIZE;
 import static io.sagaledger.consensus.NodeIds.SITE_COUNT;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The state of a replica for one term in which it leads: replication, the lease and leadership transfer. */
@@ -25,9 +24,9 @@ final class Leadership {
     private static final long APPLY_LAG_DELAY_NANOS = 500 * Timeouts.MILLISECOND_NANOS;
 
     /** A degraded leader resigns if no follower catches up for a transfer within this time. */
-private static final long HANDOVER_TIMEOUT_NANOS = 2_000 * Timeouts.MILLISECOND_NANOS;
+    private static final long HANDOVER_TIMEOUT_NANOS = 2_000 * Timeouts.MILLISECOND_NANOS;
 
-/** Bounds the checkpointed entries that are kept for a follower, in replication windows. */
+    /** Bounds the checkpointed entries that are kept for a follower, in replication windows. */
     private static final int MAX_NEEDED_WINDOWS = 8;
 
     private final RaftState state;
@@ -40,7 +39,7 @@ private static final long HANDOVER_TIMEOUT_NANOS = 2_000 * Timeouts.MILLISECOND_
     private long transferStartNanos;
     private long bestConnectedNanos;
     private long applyCurrentNanos;
-private long bestSuitedNanos;
+    private long bestSuitedNanos;
 
     Leadership(RaftState state, CommitTracker commits) {
         this.state = state;
@@ -50,7 +49,7 @@ private long bestSuitedNanos;
         bestConnectedNanos = node.time.getNanos();
         applyCurrentNanos = node.time.getNanos();
         bestSuitedNanos = node.time.getNanos();
-Arrays.setAll(followers, site -> new FollowerProgress(state, site));
+        Arrays.setAll(followers, site -> new FollowerProgress(state, site));
     }
 
     void appendPayload(byte[] payload) {
@@ -120,9 +119,9 @@ Arrays.setAll(followers, site -> new FollowerProgress(state, site));
             startTransfer(betterConnectedSite);
         }
         if (!node.links.isNodeDegraded() || !hasEligibleMajority()) {
-bestSuitedNanos = node.time.getNanos();
-}
-// A leader decides from its applied state, so a slow one would delay all sagas of the group.
+            bestSuitedNanos = node.time.getNanos();
+        }
+        // A leader decides from its applied state, so a slow one would delay all sagas of the group.
         if (applyLagMillis <= MAX_APPLY_LAG_MILLIS) {
             applyCurrentNanos = node.time.getNanos();
         }
@@ -134,11 +133,14 @@ bestSuitedNanos = node.time.getNanos();
     }
 
     /** Returns whether three other sites are fit to lead, so that they can elect one of them without this leader's entries. */
-private boolean hasEligibleMajority() {
-return IntStream.range(0, SITE_COUNT).filter(site -> site != node.site && state.members.isEligible(site, QUORUM_SIZE)).count() >= QUORUM_SIZE;
-}
+    private boolean hasEligibleMajority() {
+        return IntStream.range(0, SITE_COUNT)
+                        .filter(site -> site != node.site && state.members.isEligible(site, QUORUM_SIZE))
+                        .count()
+                >= QUORUM_SIZE;
+    }
 
-private int findSuccessor(int minSiteCount) {
+    private int findSuccessor(int minSiteCount) {
         return SuccessorOrder.findFirstSite(state.group, site -> isReadyToLead(site, minSiteCount));
     }
 
@@ -172,6 +174,6 @@ private int findSuccessor(int minSiteCount) {
 
     boolean hasFailed() {
         boolean unfit = node.wal.isStalled() || node.time.hasElapsed(bestSuitedNanos, HANDOVER_TIMEOUT_NANOS);
-return lease.hasLostQuorum() || (unfit && !isTransferring());
+        return lease.hasLostQuorum() || (unfit && !isTransferring());
     }
 }

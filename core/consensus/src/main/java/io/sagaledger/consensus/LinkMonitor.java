@@ -65,7 +65,7 @@ final class LinkMonitor {
         return new NetworkQuality(
                 toMillis(roundTripNanos.getValue()),
                 Math.max(getInboundLossPermille(), Math.min(latest.inboundLossPermille(), PERMILLE)),
-Math.max(toMillis(inboundBacklogNanos.getValue()), latest.inboundBacklogMillis()));
+                Math.max(toMillis(inboundBacklogNanos.getValue()), latest.inboundBacklogMillis()));
     }
 
     /** Returns how long this node's frames wait for the link, as the peer last reported. */

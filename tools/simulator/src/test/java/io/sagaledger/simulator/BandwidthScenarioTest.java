@@ -32,8 +32,8 @@ class BandwidthScenarioTest {
     @Test
     void keepsOwnersAndFinishesEveryTransferWhenLinksCarryAFractionOfTheLoad() {
         var load = new FixedRateLoad(scenario, "s1n1", "s2n1", "s3n1", "s4n1", "s5n1");
-long neededBytesPerSecond = measureBytesPerSecond();
-List<Long> epochs = listEpochs();
+        long neededBytesPerSecond = measureBytesPerSecond();
+        List<Long> epochs = listEpochs();
 
         network.limitBandwidth(links, neededBytesPerSecond / 4);
         scenario.runFor(10 * SECOND);
@@ -44,30 +44,32 @@ List<Long> epochs = listEpochs();
     }
 
     @ParameterizedTest
-@ValueSource(strings = {"s2n1", "s2n1 s5n1"})
-void movesShardsAwayFromSitesWhoseLinksAloneAreFull(String limitedNames) {
-    var load = new FixedRateLoad(scenario, "s1n1", "s3n1", "s4n1");
-    long neededBytesPerSecond = measureBytesPerSecond();
+    @ValueSource(strings = {"s2n1", "s2n1 s5n1"})
+    void movesShardsAwayFromSitesWhoseLinksAloneAreFull(String limitedNames) {
+        var load = new FixedRateLoad(scenario, "s1n1", "s3n1", "s4n1");
+        long neededBytesPerSecond = measureBytesPerSecond();
 
-    network.limitBandwidth(scenario.cluster.listBoundaryLinks(scenario.getNodes(limitedNames.split(" "))), neededBytesPerSecond / 10);
-    scenario.runFor(20 * SECOND);
-    load.takeMaxLatencyNanos();
-    int resultCount = load.getResults().size();
-    scenario.runFor(10 * SECOND);
+        network.limitBandwidth(
+                scenario.cluster.listBoundaryLinks(scenario.getNodes(limitedNames.split(" "))),
+                neededBytesPerSecond / 10);
+        scenario.runFor(20 * SECOND);
+        load.takeMaxLatencyNanos();
+        int resultCount = load.getResults().size();
+        scenario.runFor(10 * SECOND);
 
-    assertThat(load.getResults().size() - resultCount).isBetween(950, 1_050);
-    assertThat(load.takeMaxLatencyNanos()).isLessThan(SECOND);
-    load.awaitAllCompleted();
-}
+        assertThat(load.getResults().size() - resultCount).isBetween(950, 1_050);
+        assertThat(load.takeMaxLatencyNanos()).isLessThan(SECOND);
+        load.awaitAllCompleted();
+    }
 
-/** Returns the mean traffic of a link. */
-private long measureBytesPerSecond() {
-    long startBytes = countOfferedBytes();
-    scenario.runFor(MEASURED_SECONDS * SECOND);
-    return (countOfferedBytes() - startBytes) / links.size() / MEASURED_SECONDS;
-}
+    /** Returns the mean traffic of a link. */
+    private long measureBytesPerSecond() {
+        long startBytes = countOfferedBytes();
+        scenario.runFor(MEASURED_SECONDS * SECOND);
+        return (countOfferedBytes() - startBytes) / links.size() / MEASURED_SECONDS;
+    }
 
-private long countOfferedBytes() {
+    private long countOfferedBytes() {
         return links.stream().mapToLong(network::getOfferedBytes).sum();
     }
 

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,20 +17,20 @@ import picocli.CommandLine;
 class SimulationTest {
     private static final int MIN_SEED_COUNT = 40;
 
-/** Any change of timing gives each seed another run, so a rare event can need more than the minimum. */
-private static final int MAX_SEED_COUNT = 200;
+    /** Any change of timing gives each seed another run, so a rare event can need more than the minimum. */
+    private static final int MAX_SEED_COUNT = 200;
 
     @Test
     void fixedSeedsPassAndCoverEveryKindOfEvent() {
         // A snapshot transfer fails in only 2% of the seeds, so RecoveryScenarioTest scripts one.
-Set<TraceEvent> uncovered = EnumSet.complementOf(EnumSet.of(TraceEvent.SNAPSHOT_FAILED));
-for (int seed = 1; seed <= (uncovered.isEmpty() ? MIN_SEED_COUNT : MAX_SEED_COUNT); seed++) {
-SimulationResult result = Simulation.runSeed(seed, null);
-assertThat(result.failure()).as("failure of seed=%d", seed).isNull();
-uncovered.removeAll(result.counts().keySet());
-}
+        Set<TraceEvent> uncovered = EnumSet.complementOf(EnumSet.of(TraceEvent.SNAPSHOT_FAILED));
+        for (int seed = 1; seed <= (uncovered.isEmpty() ? MIN_SEED_COUNT : MAX_SEED_COUNT); seed++) {
+            SimulationResult result = Simulation.runSeed(seed, null);
+            assertThat(result.failure()).as("failure of seed=%d", seed).isNull();
+            uncovered.removeAll(result.counts().keySet());
+        }
 
-assertThat(uncovered).isEmpty();
+        assertThat(uncovered).isEmpty();
     }
 
     @ParameterizedTest

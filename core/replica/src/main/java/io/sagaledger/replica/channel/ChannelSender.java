@@ -1,13 +1,12 @@
 package io.sagaledger.replica.channel;
 
-import io.sagaledger.replica.worker.PeerLink;
-
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.Generations;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.worker.HostContext;
 import io.sagaledger.replica.worker.MessageType;
+import io.sagaledger.replica.worker.PeerLink;
 import io.sagaledger.replica.worker.ReplicaView;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -93,7 +92,7 @@ public final class ChannelSender {
         MessageQueue outbox = getOutboxes().loadQueue(destination);
         ResendGuard guard = resendGuards[destination];
         PeerLink link = context.getLinkToReplica(node, destination);
-// A replica that is behind the trimmed sequence gets those messages from its own log.
+        // A replica that is behind the trimmed sequence gets those messages from its own log.
         if (receivedSequence >= outbox.getTrimmedSequence()
                 && receivedSequence < outbox.getLastSequence()
                 && !guard.isResendInFlight(link)) {

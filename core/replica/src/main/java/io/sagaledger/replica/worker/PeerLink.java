@@ -11,7 +11,7 @@ public final class PeerLink {
     private static final long PING_INTERVAL_NANOS = 100_000_000;
     private static final long RESPONSE_TIMEOUT_NANOS = 800_000_000;
     private static final long MAX_ROUND_TRIP_NANOS = 10_000_000_000L;
-private static final long REORDERING_TIMEOUT_NANOS = 250_000_000;
+    private static final long REORDERING_TIMEOUT_NANOS = 250_000_000;
     private static final int MAX_FRAME_BYTES = 256 << 10;
 
     private final HostContext context;
@@ -41,11 +41,11 @@ private static final long REORDERING_TIMEOUT_NANOS = 250_000_000;
     private long nextPingNanos = Long.MIN_VALUE;
     private int unansweredPingCount;
 
-/** The ping whose round trip is being measured, and the pings since then. */
-private long timedFrameNumber;
+    /** The ping whose round trip is being measured, and the pings since then. */
+    private long timedFrameNumber;
 
-private int timedPingCount;
-private boolean delayed;
+    private int timedPingCount;
+    private boolean delayed;
 
     PeerLink(HostContext context, int node, int worker) {
         this.context = context;
@@ -68,11 +68,11 @@ private boolean delayed;
     }
 
     /** Like {@link #isResponsive}, and the responses are recent. On a very slow link, those to old pings keep arriving. */
-public boolean isTimely() {
-return isResponsive() && !delayed;
-}
+    public boolean isTimely() {
+        return isResponsive() && !delayed;
+    }
 
-/** Pings until the peer has received the frame of the latest message, and returns the number of that frame. */
+    /** Pings until the peer has received the frame of the latest message, and returns the number of that frame. */
     public long requestConfirmation() {
         awaitedFrameNumber = sentFrameCount;
         return awaitedFrameNumber;
@@ -154,11 +154,11 @@ return isResponsive() && !delayed;
 
     public void onPong(long lostFrameNumber, long receivedFrameNumber) {
         confirmedFrameNumber = receivedFrameNumber;
-if (timedPingCount > 0 && isFrameConfirmed(timedFrameNumber)) {
-// Pings that got no response at all measure an outage, which has ended.
-delayed = isResponsive() && isTimedPingOverdue();
-timedPingCount = 0;
-}
+        if (timedPingCount > 0 && isFrameConfirmed(timedFrameNumber)) {
+            // Pings that got no response at all measure an outage, which has ended.
+            delayed = isResponsive() && isTimedPingOverdue();
+            timedPingCount = 0;
+        }
         // Other frames do not count: behind a one-way partition they arrive although the peer receives nothing.
         unansweredPingCount = 0;
         if (lostFrameNumber > interruptedFrameNumber) {
@@ -179,19 +179,21 @@ timedPingCount = 0;
         }
         nextPingNanos = context.getNowNanos() + PING_INTERVAL_NANOS;
         beginMessage(MessageType.PING, 0);
-        if (isResponsive()) { unansweredPingCount++; }
-if (timedPingCount == 0) {
-timedFrameNumber = sentFrameCount;
-}
-if (!isTimedPingOverdue()) {
-timedPingCount++;
-}
-delayed |= isTimedPingOverdue();
-}
+        if (isResponsive()) {
+            unansweredPingCount++;
+        }
+        if (timedPingCount == 0) {
+            timedFrameNumber = sentFrameCount;
+        }
+        if (!isTimedPingOverdue()) {
+            timedPingCount++;
+        }
+        delayed |= isTimedPingOverdue();
+    }
 
-private boolean isTimedPingOverdue() {
-return timedPingCount > MAX_ROUND_TRIP_NANOS / PING_INTERVAL_NANOS;
-}
+    private boolean isTimedPingOverdue() {
+        return timedPingCount > MAX_ROUND_TRIP_NANOS / PING_INTERVAL_NANOS;
+    }
 
     public void onTick() {
         if (missingFrameCount > 0 && context.getNowNanos() - missingSinceNanos > REORDERING_TIMEOUT_NANOS) {

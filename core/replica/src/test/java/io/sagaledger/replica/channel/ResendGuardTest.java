@@ -57,15 +57,15 @@ class ResendGuardTest {
     }
 
     @Test
-void allowsResendOnAnotherLink() {
-sendMessage();
-guard.recordResend(link);
+    void allowsResendOnAnotherLink() {
+        sendMessage();
+        guard.recordResend(link);
 
-assertThat(guard.isResendInFlight(link)).isTrue();
-assertThat(guard.isResendInFlight(context.getLinkToReplica(2, 0))).isFalse();
-}
+        assertThat(guard.isResendInFlight(link)).isTrue();
+        assertThat(guard.isResendInFlight(context.getLinkToReplica(2, 0))).isFalse();
+    }
 
-private void sendMessage() {
+    private void sendMessage() {
         link.beginMessage(MessageType.CHANNEL_MESSAGE, 0);
         context.sendFrames();
     }

@@ -12,11 +12,11 @@ class PeerLinkDelayTest {
     private long nowNanos;
     private int pingCount;
     private final HostContext context = new HostContext(
-                    Stubs.CONFIG,
-                    Topology.createUniform(5, 1, 1),
-                    Stubs.PROTOCOL,
-                    Stubs.createEnvironment(() -> nowNanos, _ -> {}, _ -> {}));
-private final PeerLink link = context.getLinkToReplica(1, 0);
+            Stubs.CONFIG,
+            Topology.createUniform(5, 1, 1),
+            Stubs.PROTOCOL,
+            Stubs.createEnvironment(() -> nowNanos, _ -> {}, _ -> {}));
+    private final PeerLink link = context.getLinkToReplica(1, 0);
 
     @Test
     void isNotTimelyWhileOnlyOldPingsAreAnswered() {
@@ -49,7 +49,7 @@ private final PeerLink link = context.getLinkToReplica(1, 0);
     private void sendPing() {
         nowNanos += PING_INTERVAL_NANOS;
         context.readClock();
-link.pingIfDue();
+        link.pingIfDue();
         link.sendFrame();
         pingCount++;
     }
