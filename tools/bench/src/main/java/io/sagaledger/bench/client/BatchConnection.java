@@ -100,7 +100,7 @@ final class BatchConnection extends Connection {
                     RefusalFilter.removeRefusals(input, length, index -> deliverResult(index, refusal, nowNanos));
         }
         ResultParser.parseBatchLines(input, remainingLength, keepRawBody, result -> {
-            if (result.status == Result.OVERLOADED && firstRefusal == null) {
+            if (firstRefusal == null && result.code.equals("overloaded")) {
                 firstRefusal = result;
             }
             deliverResult(result.batchIndex, result, nowNanos);

@@ -140,11 +140,12 @@ public final class FailoverClient {
     }
 
     /** Returns false if the operation gets no further attempt. */
-    private boolean scheduleRetry(Node node, Operation operation, int status, long nowNanos) {
+    private boolean scheduleRetry(Node node, Operation operation, Result result, long nowNanos) {
+int status = result.status;
         boolean canRetry = operation.getPinnedSiteIndex() == Operation.ANY_SITE
                 && nowNanos - operation.getScheduledNanos() < operationTimeoutNanos;
         if (status == Result.OVERLOADED) {
-            long delayNanos = operation.onOverloaded(nowNanos);
+            long delayNanos = operation.onOverloaded(result.code.isEmpty() ? "overloaded" : result.code, nowNanos);
             return canRetry
                     && delayNanos != Operation.NO_RETRY
                     && (delayNanos == 0
@@ -167,7 +168,7 @@ public final class FailoverClient {
             if (history != null) {
                 history.recordAttempt(node, operation, result, nowNanos);
             }
-            if (!result.isUnavailable() || !scheduleRetry(node, operation, result.status, nowNanos)) {
+            if (!result.isUnavailable() || !scheduleRetry(node, operation, result, nowNanos)) {
                 outstandingCount--;
                 operation.onResult(result, nowNanos);
             }

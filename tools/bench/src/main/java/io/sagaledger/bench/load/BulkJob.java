@@ -88,7 +88,7 @@ public final class BulkJob implements Activity {
         }
 
         @Override
-        protected long onOverloaded(long nowNanos) {
+        protected long onOverloaded(String code, long nowNanos) {
             window = Math.max(MIN_WINDOW, window - 2);
             return OVERLOAD_BACKOFF_NANOS;
         }

@@ -35,10 +35,10 @@ public abstract class MeasuredOperation extends Operation {
     }
 
     @Override
-    protected long onOverloaded(long nowNanos) {
+    protected long onOverloaded(String code, long nowNanos) {
         recorder.timeline().incrementCounter(Counter.OVERLOADED, nowNanos);
         recorder.timeline().recordLatency(LatencyKind.REFUSAL, getAttemptStartNanos(), nowNanos);
-        recordMiss("overloaded");
+        recordMiss(code);
         return NO_RETRY;
     }
 

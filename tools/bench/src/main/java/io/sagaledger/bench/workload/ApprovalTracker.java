@@ -175,8 +175,8 @@ final class ApprovalTracker implements Activity, ApprovalPolicy, VerdictSender {
         }
 
         @Override
-        protected long onOverloaded(long nowNanos) {
-            super.onOverloaded(nowNanos);
+        protected long onOverloaded(String code, long nowNanos) {
+            super.onOverloaded(code, nowNanos);
             return BACKOFF_NANOS;
         }
 

@@ -43,8 +43,8 @@ final class HoldDecider {
         }
 
         @Override
-        protected long onOverloaded(long nowNanos) {
-            super.onOverloaded(nowNanos);
+        protected long onOverloaded(String code, long nowNanos) {
+            super.onOverloaded(code, nowNanos);
             return BACKOFF_NANOS;
         }
     }

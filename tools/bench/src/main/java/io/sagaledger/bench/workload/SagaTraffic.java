@@ -113,8 +113,8 @@ final class SagaTraffic implements Activity {
         }
 
         @Override
-        protected long onOverloaded(long nowNanos) {
-            super.onOverloaded(nowNanos);
+        protected long onOverloaded(String code, long nowNanos) {
+            super.onOverloaded(code, nowNanos);
             if (++refusalCount > config.overloadRetryCount()) {
                 return NO_RETRY;
             }
