@@ -68,12 +68,18 @@ entry pages, hold lists, multi-account reads, status, events and deep audits, fr
 |---|---|---|
 | 5 x 1, 512 MiB | A paused site, a killed and a wiped one, a backup, a restart of all nodes | No exit. At most 373 MiB were live after a full collection. |
 | 5 x 1, 1 GiB | The same | No exit; at most 688 MiB |
+| 5 x 3, 512 MiB | The same, with single nodes | No exit. The host was too busy for the floods to pass 100 of 172 MiB of state. |
 | 5 x 1, one node on a volume of 700 MiB | | No exit. One participant was refused at 74% while the other was served. Four took it to 93%, and all were refused. |
 
-Releasing 10,173 holds took 0.16 s.
+`bench` on 5 x 1 with 20 shards and 13.3 M accounts gives a node the state and the heap of the full-size workloads. `peak` at 20,000/s and
+`approval` at 24,000/s had no miss, with 505,000 and 517,000 sagas in flight. A full-size `approval` created its 40 M accounts and reached
+1.57 M sagas, but overloaded the host and was ended before its report.
+
+With 2 GiB heaps, one participant was refused at 2,099,471 holds, or 541 of 1,057 MiB, and the other had no error. Releasing them took 3.2 s.
 
 ## Not solved
 
-- Each further runaway participant halves what remains. After eight, the other participant's new accounts were refused, but not its transfers.
-- On the saturated host the other participant got a few 429 `overloaded` and waited up to 11 s.
+- Each further runaway participant halves what remains. After eight or nine, the other participant's new accounts were refused, and in one run
+  2% of its transfers.
+- On the saturated host the other participant got a few 429 `overloaded`, 503 and 504, and waited up to 11 s.
 - The worst cases of the state, the logs, the key filters, the budget and two snapshots sum to more than the heap. No flood reached them together.
