@@ -141,7 +141,7 @@ public final class FailoverClient {
 
     /** Returns false if the operation gets no further attempt. */
     private boolean scheduleRetry(Node node, Operation operation, Result result, long nowNanos) {
-int status = result.status;
+        int status = result.status;
         boolean canRetry = operation.getPinnedSiteIndex() == Operation.ANY_SITE
                 && nowNanos - operation.getScheduledNanos() < operationTimeoutNanos;
         if (status == Result.OVERLOADED) {
