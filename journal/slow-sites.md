@@ -21,5 +21,6 @@ There were two causes.
 | Guard the resends of a channel per link instead of per channel | A wrong guess for the last seed. It is kept, because a resend to a slow site must not block one to a healthy site. |
 | Fail over when a ping's round trip exceeds 4 s | Fixed the last seed. With all links full, the retries added load and the backlog never drained. |
 | The same at 10 s (chosen) | Both pass. |
+| Count a link whose frames are 8 s late as failed (chosen too) | Three further seeds had slow links between only some sites, so every owner had a quorum and no node was degraded. The rules for partial connectivity now apply to them. |
 
 These are simulator results. The rule has not been measured on separate machines.

@@ -44,7 +44,7 @@ final class ConsensusLink {
 
     /**
      * Records that {@code frame} arrived, and returns whether it is the latest evidence that the peer works. A heartbeat is none
-     * on a link that delivers nothing else.
+     * on a link that delivers nothing else, or only very late.
      */
     boolean recordArrival(Frame frame) {
         Heartbeat heartbeat = frame.heartbeat();
@@ -54,7 +54,7 @@ final class ConsensusLink {
         } else {
             monitor.recordHeartbeat(frame.id(), heartbeat);
         }
-        return isNewest(frame) && !time.hasElapsed(dataReceiveNanos, Timeouts.DATA_SILENCE_NANOS);
+        return isNewest(frame) && !time.hasElapsed(dataReceiveNanos, Timeouts.DATA_SILENCE_NANOS) && monitor.getInboundBacklogNanos() < Timeouts.MAX_BACKLOG_NANOS;
     }
 
     /** Frames of different processes have no order. A delayed one is corrected by the next from the live process. */

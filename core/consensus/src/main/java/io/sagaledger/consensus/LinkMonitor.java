@@ -68,7 +68,11 @@ final class LinkMonitor {
                 Math.max(toMillis(inboundBacklogNanos.getValue()), latest.inboundBacklogMillis()));
     }
 
-    /** Returns how long this node's frames wait for the link, as the peer last reported. */
+    long getInboundBacklogNanos() {
+return inboundBacklogNanos.getValue();
+}
+
+/** Returns how long this node's frames wait for the link, as the peer last reported. */
     long getOutboundBacklogNanos() {
         return latest.inboundBacklogMillis() * Timeouts.MILLISECOND_NANOS;
     }

@@ -13,7 +13,10 @@ final class Timeouts {
     /** Heartbeats count for this long after the last other frame. A full link delays frames, but some still arrive. */
     static final long DATA_SILENCE_NANOS = 2_000 * MILLISECOND_NANOS;
 
-    /** The interval at which an unanswered request is repeated. */
+    /** A link has failed while its frames trail its heartbeats by this much. Load shedding keeps a full link far below it. */
+static final long MAX_BACKLOG_NANOS = 8_000 * MILLISECOND_NANOS;
+
+/** The interval at which an unanswered request is repeated. */
     static final long RETRY_NANOS = 100 * MILLISECOND_NANOS;
 
     /** A voter grants pre-votes after this long without a leader. */
