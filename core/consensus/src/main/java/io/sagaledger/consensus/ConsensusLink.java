@@ -54,7 +54,9 @@ final class ConsensusLink {
         } else {
             monitor.recordHeartbeat(frame.id(), heartbeat);
         }
-        return isNewest(frame) && !time.hasElapsed(dataReceiveNanos, Timeouts.DATA_SILENCE_NANOS) && monitor.getInboundBacklogNanos() < Timeouts.MAX_BACKLOG_NANOS;
+        return isNewest(frame)
+                && !time.hasElapsed(dataReceiveNanos, Timeouts.DATA_SILENCE_NANOS)
+                && monitor.getInboundBacklogNanos() < Timeouts.MAX_BACKLOG_NANOS;
     }
 
     /** Frames of different processes have no order. A delayed one is corrected by the next from the live process. */

@@ -69,10 +69,10 @@ final class LinkMonitor {
     }
 
     long getInboundBacklogNanos() {
-return inboundBacklogNanos.getValue();
-}
+        return inboundBacklogNanos.getValue();
+    }
 
-/** Returns how long this node's frames wait for the link, as the peer last reported. */
+    /** Returns how long this node's frames wait for the link, as the peer last reported. */
     long getOutboundBacklogNanos() {
         return latest.inboundBacklogMillis() * Timeouts.MILLISECOND_NANOS;
     }

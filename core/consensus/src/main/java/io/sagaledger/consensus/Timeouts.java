@@ -14,9 +14,9 @@ final class Timeouts {
     static final long DATA_SILENCE_NANOS = 2_000 * MILLISECOND_NANOS;
 
     /** A link has failed while its frames trail its heartbeats by this much. Load shedding keeps a full link far below it. */
-static final long MAX_BACKLOG_NANOS = 8_000 * MILLISECOND_NANOS;
+    static final long MAX_BACKLOG_NANOS = 8_000 * MILLISECOND_NANOS;
 
-/** The interval at which an unanswered request is repeated. */
+    /** The interval at which an unanswered request is repeated. */
     static final long RETRY_NANOS = 100 * MILLISECOND_NANOS;
 
     /** A voter grants pre-votes after this long without a leader. */
