@@ -68,6 +68,10 @@ final class CongestionWindow {
     private long deliveredCount;
     private long lostCount;
     private double previousLossRate;
+    private double maxLossRate = MAX_LOSS_RATE;
+
+    /** The delivery rate when the present excessive loss was detected, or 0 if there is none. */
+    private double lossStartBytesPerNano;
 
     CongestionWindow(long nowNanos) {
         round = new Round(nowNanos);
@@ -123,7 +127,7 @@ final class CongestionWindow {
         }
         queueStartBytesPerNano = 0;
         if (lossExcessive) {
-            decreaseWindow(Math.min(windowBytes, (double) round.peakFlightBytes) * LOSS_DECREASE_FACTOR, nowNanos);
+            reduceLoss(bytesPerNano, nowNanos);
         } else {
             double fullLinkFactor = clearRoundCount < SLOW_GROWTH_ROUNDS ? SLOW_GROWTH_FACTOR : FAST_GROWTH_FACTOR;
             double factor = isLinkFull(nowNanos) ? fullLinkFactor : 2;
@@ -139,8 +143,7 @@ final class CongestionWindow {
             // A delay that outlasts half of the rate is a longer route, or the queue of other traffic.
             delays.acceptDelay(queueDelayNanos);
             round.queueDelayNanos = 0;
-            windowBytes = Math.clamp(2 * queueStartBytesPerNano * round.rttNanos, windowBytes, MAX_BYTES);
-            decreaseNanos = nowNanos - 2 * MAX_FULL_NANOS;
+            restoreWindow(queueStartBytesPerNano, nowNanos);
             return;
         }
         // A long queue proves that the present rate is the capacity. A short queue is left, which keeps the link busy.
@@ -150,13 +153,37 @@ final class CongestionWindow {
         decreaseWindow(Math.min(targetBytes, QUEUE_DECREASE_FACTOR * round.peakFlightBytes), nowNanos);
     }
 
+    private void reduceLoss(double bytesPerNano, long nowNanos) {
+        if (lossStartBytesPerNano == 0) {
+            lossStartBytesPerNano = bytesPerNano;
+        } else if (bytesPerNano < lossStartBytesPerNano / 2) {
+            // A loss that outlasts half of the rate is random. Sending less would only keep a lossy leader from handing over.
+            maxLossRate = previousLossRate + MAX_LOSS_RATE;
+            restoreWindow(lossStartBytesPerNano, nowNanos);
+            return;
+        }
+        decreaseWindow(Math.min(windowBytes, (double) round.peakFlightBytes) * LOSS_DECREASE_FACTOR, nowNanos);
+    }
+
+    /** Reverts decreases that had no effect. */
+    private void restoreWindow(double bytesPerNano, long nowNanos) {
+        windowBytes = Math.clamp(2 * bytesPerNano * round.rttNanos, windowBytes, MAX_BYTES);
+        decreaseNanos = nowNanos - 2 * MAX_FULL_NANOS;
+    }
+
     /** Returns whether the sample that ends now and the one before it both show excessive loss. */
     private boolean takeLossSample() {
         if (deliveredCount + lostCount < MIN_PACKETS_PER_LOSS_SAMPLE) {
             return false;
         }
         double lossRate = (double) lostCount / (deliveredCount + lostCount);
-        boolean excessive = Math.min(lossRate, previousLossRate) > MAX_LOSS_RATE;
+        boolean excessive = Math.min(lossRate, previousLossRate) > maxLossRate;
+        if (Math.max(lossRate, previousLossRate) <= maxLossRate) {
+            lossStartBytesPerNano = 0;
+        }
+        if (Math.max(lossRate, previousLossRate) < MAX_LOSS_RATE / 2) {
+            maxLossRate = MAX_LOSS_RATE;
+        }
         previousLossRate = lossRate;
         deliveredCount = 0;
         lostCount = 0;
