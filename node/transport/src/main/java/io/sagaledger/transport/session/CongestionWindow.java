@@ -157,7 +157,8 @@ final class CongestionWindow {
         if (lossStartBytesPerNano == 0) {
             lossStartBytesPerNano = bytesPerNano;
         } else if (bytesPerNano < lossStartBytesPerNano / 2) {
-            // A loss that outlasts half of the rate is random. Sending less would only keep a lossy leader from handing over.
+            // A loss that outlasts half of the rate is random. Sending less would only keep a lossy leader from handing
+            // over.
             maxLossRate = previousLossRate + MAX_LOSS_RATE;
             restoreWindow(lossStartBytesPerNano, nowNanos);
             return;
