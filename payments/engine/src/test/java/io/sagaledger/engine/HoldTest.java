@@ -20,6 +20,7 @@ import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.model.operation.transfer.ListHolds;
 import io.sagaledger.model.operation.transfer.RejectHold;
@@ -94,6 +95,29 @@ class HoldTest {
         assertThat(cluster.getTransfer(expired).reason()).isEqualTo(Reason.EXPIRED);
         assertThat(next.reason()).isEqualTo(Reason.PAYEE_NOT_FOUND);
         cluster.assertBalances(PAYER, 1_000, 0);
+    }
+
+    @Test
+    void acceptsHoldAfterTheSagaTableHasShrunkBelowItsFormerSuccessor() {
+        TransferId id = ((Response.Transfer) cluster.submitRequest(
+                        new CreateTransfer(PAYER, "key", PAYEE, 100, 10 * TIMEOUT_MILLIS, null, true, true)))
+                .id();
+        cluster.createAccount(SAME_SHARD_PAYEE, "payee", 0);
+        // These are held at once, so the hold's successor among the active sagas is the transfer, in a high slot.
+        for (int index = 0; index < 100; index++) {
+            cluster.submitRequest(createRequest("local" + index, SAME_SHARD_PAYEE, 1, true));
+        }
+        cluster.runSaga(createRequest("successor", PAYEE, 1, false));
+        cluster.advanceTime(TIMEOUT_MILLIS);
+        cluster.expireSagas();
+        // The first entry of the next shrink period trims the table.
+        cluster.advanceTime(TIMEOUT_MILLIS);
+        cluster.expireSagas();
+
+        var accepted = (Response.Transfer) cluster.awaitResponse(payeeBank, new AcceptHold(id, 0));
+
+        assertThat(accepted.state()).isEqualTo(TransferState.COMPLETED);
+        cluster.assertBalances(PAYEE, 101, 0);
     }
 
     @Test

@@ -210,7 +210,7 @@ public final class SagaTable {
         return keyIndex.prefetchChains(keyHashes);
     }
 
-    /** Prefetches the rows in {@code slots}, and then what they point to. */
+    /** Prefetches the rows in {@code slots}, and then what they point to. A slot or a link may predate {@link #shrinkTables}. */
     public long prefetchSagas(IntArrayList slots) {
         long sum = rows.prefetchRows(slots);
         LongArrayList keyHashes = new LongArrayList(slots.size());
@@ -218,6 +218,9 @@ public final class SagaTable {
         IntArrayList adjacentSlots = new IntArrayList(2 * slots.size());
         IntArrayList expiringSlots = new IntArrayList();
         for (int index = 0; index < slots.size(); index++) {
+            if (slots.get(index) >= getSlotLimit()) {
+                continue;
+            }
             Row row = rows.get(slots.get(index));
             keyHashes.add(row.get(SagaRow.KEY_HASH));
             detailHandles.add(row.getInt(SagaRow.DETAILS_HANDLE));

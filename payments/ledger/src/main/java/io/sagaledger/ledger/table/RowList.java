@@ -34,12 +34,14 @@ public final class RowList {
         return new Row(pages.getPage(index >>> pageShift), getOffset(index));
     }
 
-    /** See {@link RowMap#prefetchRows}. */
+    /** See {@link RowMap#prefetchRows}. The indexes are hints, which may be stale, so those beyond the list are ignored. */
     long prefetchRows(IntArrayList indexes) {
         long sum = 0;
         for (int position = 0; position < indexes.size(); position++) {
             int index = indexes.get(position);
-            sum += pages.prefetchRange(index >>> pageShift, getOffset(index), getOffset(index) + columnCount - 1);
+            if (index < size) {
+                sum += pages.prefetchRange(index >>> pageShift, getOffset(index), getOffset(index) + columnCount - 1);
+            }
         }
         return sum;
     }
@@ -48,7 +50,10 @@ public final class RowList {
     long prefetchColumn(IntArrayList indexes, int column) {
         long sum = 0;
         for (int position = 0; position < indexes.size(); position++) {
-            sum += get(indexes.get(position)).get(column);
+            int index = indexes.get(position);
+            if (index < size) {
+                sum += get(index).get(column);
+            }
         }
         return sum;
     }
