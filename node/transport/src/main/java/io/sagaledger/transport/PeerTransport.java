@@ -46,6 +46,8 @@ public final class PeerTransport implements AutoCloseable {
     private final LongAdder droppedFrameCount = new LongAdder();
 
     /**
+     * The totals and the current state of all links.
+     *
      * @param sentFrameCount the frames that entered a send queue
      * @param droppedFrameCount the frames that did not, because it was full or the peer unknown
      * @param lossyPeerCount the peers to which data travels as datagrams, because packets were lost recently
