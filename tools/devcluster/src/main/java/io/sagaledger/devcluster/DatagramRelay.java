@@ -49,7 +49,12 @@ final class DatagramRelay extends SimpleChannelInboundHandler<DatagramPacket> {
             long delayNanos =
                     Math.ceilDiv(dueNanos, TIMER_RESOLUTION_NANOS) * TIMER_RESOLUTION_NANOS - System.nanoTime();
             var _ = context.executor()
-                    .schedule(() -> { var _ = context.writeAndFlush(forwarded); }, delayNanos, TimeUnit.NANOSECONDS);
+                    .schedule(
+                            () -> {
+                                var _ = context.writeAndFlush(forwarded);
+                            },
+                            delayNanos,
+                            TimeUnit.NANOSECONDS);
         }
     }
 

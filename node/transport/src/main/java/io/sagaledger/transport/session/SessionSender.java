@@ -131,7 +131,8 @@ public final class SessionSender {
     }
 
     private void recordDatagrams(long deliveredCount, long lostCount, long nowNanos) {
-        lossRate = Math.min(1, lossRate * Math.pow(1 - LOSS_RATE_GAIN, (double) deliveredCount) + lostCount * LOSS_RATE_GAIN);
+        lossRate = Math.min(
+                1, lossRate * Math.pow(1 - LOSS_RATE_GAIN, (double) deliveredCount) + lostCount * LOSS_RATE_GAIN);
         if (window != null) {
             window.recordDatagrams(deliveredCount, lostCount);
         }
