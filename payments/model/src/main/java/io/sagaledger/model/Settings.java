@@ -96,10 +96,6 @@ public record Settings(
         return Objects.requireNonNull(participants.get(name), () -> "participant=" + name + " does not exist");
     }
 
-    public Participant getParticipant(int id) {
-        return Objects.requireNonNull(participantsById.get(id), () -> "participantId=" + id + " does not exist");
-    }
-
     /** Returns settings of this version without content, to which an excerpt adds its part. */
     public Settings createEmptyExcerpt() {
         return EMPTY.withVersion(version);

@@ -111,6 +111,7 @@ public final class ReplicatedSettings {
         setSettings(SettingsCache.SHARED.internSettings(replacement));
         participantIdsByTokenId.clear();
         approvingParticipantIds.clear();
+        participantsWithQuotas.clear();
         indexSettings(settings);
         hashSettings();
     }

@@ -8,13 +8,18 @@ import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.replica.EndpointBatch;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Maps the runtime's endpoint calls to approval batches, and verdicts to the writes that the owner logs. */
 final class ApprovalMapper {
     private ApprovalMapper() {}
 
-    static ApprovalBatch createBatch(EndpointBatch calls) {
-        Settings.Participant participant = ((Settings) calls.settings()).getParticipant(calls.participantId());
+    /** Returns null if the participant has no endpoint, or if a forced recovery has lost the participant. */
+    static @Nullable ApprovalBatch createBatch(EndpointBatch calls) {
+        Settings.Participant participant = ((Settings) calls.settings()).participantsById().get(calls.participantId());
+        if (participant == null || participant.approvalUrl() == null) {
+            return null;
+        }
         List<ApprovalBatch.Line> lines = calls.lines().stream()
                 .map(line -> new ApprovalBatch.Line((ApprovalTask) line.call(), line.epoch()))
                 .toList();

@@ -31,7 +31,7 @@ public interface PaymentEnvironment extends HostEnvironment {
         ApprovalBatch batch = ApprovalMapper.createBatch(calls);
         Consumer<Map<TransferId, ApprovalBatch.Verdict>> onVerdicts =
                 verdicts -> onResponse.accept(line -> ApprovalMapper.mapVerdict(line, verdicts));
-        if (batch.participant().approvalUrl() == null) {
+        if (batch == null) {
             // The endpoint was removed: nobody is left to notify, and undecided sagas wait for a verdict or their
             // deadline.
             onVerdicts.accept(Map.of());
