@@ -6,6 +6,10 @@ import static io.sagaledger.engine.TestCluster.assertProblem;
 import static io.sagaledger.engine.TestCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.codec.ChunkReader;
+import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.model.Limits;
+import io.sagaledger.model.TransferId;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Reason;
@@ -117,6 +121,38 @@ class RefundTotalTest {
 
         assertProblem(cluster.readRefundTotal(old), ErrorCode.TRANSFER_NOT_FOUND);
         assertThat(cluster.readRefundTotal(recent)).extracting("amount").isEqualTo(0L);
+    }
+
+    @Test
+    void fillsAPageOfEventsThatSpansRefundTotals() {
+        cluster.activateLevel2();
+        for (int count = 0; count < 10; count++) {
+            evictIdleCounters();
+        }
+
+        var firstPage = (Response.EventPage) cluster.submitRequest(new ListEvents(1, 0, 8, true));
+        var lastPage = (Response.EventPage) cluster.submitRequest(new ListEvents(1, firstPage.nextOffset(), 8, true));
+
+        assertThat(firstPage.transfers()).hasSize(8);
+        assertThat(lastPage.transfers()).hasSize(2).doesNotContainAnyElementsOf(firstPage.transfers());
+    }
+
+    /** A forced recovery of the payer's shard can give a second transfer the sequence of a lost one. */
+    @Test
+    void countsACounterForTheParticipantOfItsLatestPayer() {
+        var state = new MachineState(new SagaConfig(1, TestCluster.SHARDING, 0), _ -> {});
+        for (int participantId = 1; participantId <= 2; participantId++) {
+            long account = 10L + participantId;
+            state.ledger.createAccount(account, "EUR", participantId, Limits.NONE, false, 0);
+            state.refunds.recordRefund(
+                    new CreateRefund(account, "key", PAYER, 1, new TransferId(0, 1, participantId), 100, 0), 1);
+        }
+        var restored = new MachineState(new SagaConfig(1, TestCluster.SHARDING, 0), _ -> {});
+
+        restored.restore(new ChunkReader(TestReplica.encodeChunks(state.takeSnapshot())::remove));
+
+        assertThat(List.of(state.refunds.getCounts(), restored.refunds.getCounts()))
+                .allSatisfy(counts -> assertThat(new long[] {counts.get(1), counts.get(2)}).containsExactly(0, 1));
     }
 
     private void evictIdleCounters() {

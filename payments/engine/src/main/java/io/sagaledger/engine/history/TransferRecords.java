@@ -13,6 +13,7 @@ import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.replica.machine.HistoryReader;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class TransferRecords {
     /** Set in the type code of a transfer record, whose other bits are the kind, and clear in that of an entry. */
     private static final int TRANSFER_FLAG = 0x80;
+
+    /** Bounds the work of one page within a long run of refund totals. */
+    private static final int MAX_SCANS_PER_PAGE = 256;
 
     private static final Step.Name[] STEP_NAMES = Step.Name.values();
 
@@ -82,19 +86,26 @@ public final class TransferRecords {
                 record -> findFirstMatch(List.of(record), id.shard(), transfer -> transfer.id.equals(id)));
     }
 
+    /** Scans on past refund totals, because an event stream pauses after a page that is not full. */
     public static Response listEvents(HistoryReader history, ListEvents request) {
         try {
-            HistoryReader.Scan scan = history.scanIndexed(request.offset(), request.limit());
-            if (scan == null) {
-                return Problems.createCursorExpired(request.offset());
+            List<Response.Transfer> transfers = new ArrayList<>();
+            long offset = request.offset();
+            for (int scanCount = 0; scanCount < MAX_SCANS_PER_PAGE; scanCount++) {
+                int missingCount = request.limit() - transfers.size();
+                HistoryReader.Scan scan = history.scanIndexed(offset, missingCount);
+                if (scan == null) {
+                    return Problems.createCursorExpired(request.offset());
+                }
+                scan.records().stream()
+                        .filter(record -> !RefundTotalRecord.isRefundTotal(record.content()))
+                        .forEach(record -> transfers.add(readTransfer(request.shard(), record).toResponse()));
+                offset = scan.nextOffset();
+                if (transfers.size() == request.limit() || scan.records().size() < missingCount) {
+                    break;
+                }
             }
-            return new Response.EventPage(
-                    scan.records().stream()
-                            .filter(record -> !RefundTotalRecord.isRefundTotal(record.content()))
-                            .map(record -> readTransfer(request.shard(), record).toResponse())
-                            .toList(),
-                    scan.nextOffset(),
-                    history.computeChecksumBefore(scan.nextOffset()));
+            return new Response.EventPage(transfers, offset, history.computeChecksumBefore(offset));
         } catch (MalformedDataException exception) {
             return Problems.createInvalidCursor(request.offset());
         }

@@ -109,7 +109,6 @@ public final class RefundCounters {
         long key = getKey(refund.original());
         boolean inMemory = counters.findRow(key) != null;
         if (!inMemory) {
-            countCounter(refund.account(), 1);
             int slot = expiringKeys.allocateSlot();
             expiringKeys.get(slot).set(COUNTER_KEY, key);
             expiries.add(
@@ -119,6 +118,11 @@ public final class RefundCounters {
                             : context.getTimeMillis() + IDLE_TIMEOUT_MILLIS);
         }
         Row counter = counters.findOrInsert(key);
+        if (inMemory) {
+            // A forced recovery can reuse the original's sequence, so the payer can differ.
+            countCounter(counter.get(PAYER), -1);
+        }
+        countCounter(refund.account(), 1);
         counter.set(PAYER, refund.account());
         addAmount(counter, reservedAmount + (inMemory ? 0 : refund.storedTotal().amount()));
     }
