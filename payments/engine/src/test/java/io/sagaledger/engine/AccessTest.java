@@ -71,7 +71,8 @@ class AccessTest {
     void sendsTheSettingsOnlyToAReaderWithAnOlderVersion() {
         Settings settings = ((Response.CurrentSettings) cluster.submitRequest(new GetSettings(true))).settings();
 
-        assertThat(settings.participantsById().get(other.participantId()).name()).isEqualTo("other");
+        assertThat(settings.participantsById().get(other.participantId()).name())
+                .isEqualTo("other");
         assertThat(cluster.submitRequest(new GetSettings(true, settings.version() - 1)))
                 .isEqualTo(new Response.CurrentSettings(settings));
         assertThat(cluster.submitRequest(new GetSettings(true, settings.version())))

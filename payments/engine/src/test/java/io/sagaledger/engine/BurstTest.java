@@ -7,6 +7,7 @@ import static io.sagaledger.engine.TestCluster.SHARDING;
 import static io.sagaledger.engine.TestCluster.TIMEOUT_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.codec.Snapshot;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
@@ -15,7 +16,6 @@ import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Principal;
-import io.sagaledger.codec.Snapshot;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -41,7 +41,8 @@ class BurstTest {
         for (int burst = 0; burst < BURST_COUNT; burst++) {
             startBurst(cluster, random, burst, longHolds);
             long peakBytes = cluster.getOwner(0).machine.estimateInFlightBytes();
-            List<String> expectedChunks = encodeSnapshot(cluster.getOwner(0).machine.takeSnapshot());
+            List<String> expectedChunks =
+                    encodeSnapshot(cluster.getOwner(0).machine.takeSnapshot());
             Snapshot openSnapshot = cluster.getOwner(0).machine.takeSnapshot();
             if (random.nextBoolean()) {
                 cluster.deliverAllMessages();

@@ -8,12 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.engine.state.MachineState;
-import io.sagaledger.model.Limits;
-import io.sagaledger.model.TransferId;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Limits;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.transfer.CreateRefund;
@@ -152,7 +152,8 @@ class RefundTotalTest {
         restored.restore(new ChunkReader(TestReplica.encodeChunks(state.takeSnapshot())::remove));
 
         assertThat(List.of(state.refunds.getCounts(), restored.refunds.getCounts()))
-                .allSatisfy(counts -> assertThat(new long[] {counts.get(1), counts.get(2)}).containsExactly(0, 1));
+                .allSatisfy(counts ->
+                        assertThat(new long[] {counts.get(1), counts.get(2)}).containsExactly(0, 1));
     }
 
     private void evictIdleCounters() {

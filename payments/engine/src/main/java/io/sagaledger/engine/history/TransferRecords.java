@@ -99,7 +99,8 @@ public final class TransferRecords {
                 }
                 scan.records().stream()
                         .filter(record -> !RefundTotalRecord.isRefundTotal(record.content()))
-                        .forEach(record -> transfers.add(readTransfer(request.shard(), record).toResponse()));
+                        .forEach(record -> transfers.add(
+                                readTransfer(request.shard(), record).toResponse()));
                 offset = scan.nextOffset();
                 if (transfers.size() == request.limit() || scan.records().size() < missingCount) {
                     break;

@@ -16,7 +16,8 @@ final class ApprovalMapper {
 
     /** Returns null if the participant has no endpoint, or if a forced recovery has lost the participant. */
     static @Nullable ApprovalBatch createBatch(EndpointBatch calls) {
-        Settings.Participant participant = ((Settings) calls.settings()).participantsById().get(calls.participantId());
+        Settings.Participant participant =
+                ((Settings) calls.settings()).participantsById().get(calls.participantId());
         if (participant == null || participant.approvalUrl() == null) {
             return null;
         }
