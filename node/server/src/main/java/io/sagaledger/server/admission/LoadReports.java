@@ -62,12 +62,11 @@ final class LoadReports {
                                 entry -> Arrays.stream(entry.getValue().report().workerDelaysMicros()))))));
     }
 
-    /** Returns the lasting backlog of the fullest link. Every site stores every entry, so no transfer can avoid that link's sites. */
-    long computeLinkDelayNanos() {
+    /** Returns the backlog of the fullest link that {@code filter} accepts. Every site stores every entry, so no transfer can avoid that link's sites. */
+    long computeLinkDelayNanos(Predicate<LoadReport> filter) {
         return TimeUnit.MICROSECONDS.toNanos(reportsByNode.values().stream()
                 .map(Received::report)
-                .filter(LoadReport::overloaded)
-                .mapToLong(LoadReport::linkDelayMicros)
+                .filter(filter).mapToLong(LoadReport::linkDelayMicros)
                 .max()
                 .orElse(0));
     }
