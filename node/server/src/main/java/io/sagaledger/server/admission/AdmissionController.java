@@ -202,14 +202,14 @@ public final class AdmissionController {
             double fairRate = demands.computeFairRate(Math.max(
                     clusterController.updateFraction(
                             reports.computeClusterDelayNanos(LoadReport::overloaded), elapsedNanos),
-                    linkController.updateFraction(reports.computeLinkDelayNanos(LoadReport::overloaded), elapsedNanos)));
+                    linkController.updateFraction(
+                            reports.computeLinkDelayNanos(LoadReport::overloaded), elapsedNanos)));
             double[] fairRatesByShard = new double[shardControllers.size()];
             Arrays.setAll(
                     fairRatesByShard,
                     shard -> demands.computeFairRate(updateShardFraction(topology, shard, elapsedNanos)));
             Demand runaway = demands.findRunaway();
-            double runawayRate =
-                    runawayLimiter.updateRate(runaway, computeFirstDelayNanos(), elapsedNanos);
+            double runawayRate = runawayLimiter.updateRate(runaway, computeFirstDelayNanos(), elapsedNanos);
             if (Double.isFinite(fairRate) || Arrays.stream(fairRatesByShard).anyMatch(Double::isFinite)) {
                 overloadedUntilNanos = nowNanos + RECOVERY_NANOS;
             } else if (runaway == null || runawayRate >= runaway.rate()) {
@@ -226,11 +226,13 @@ public final class AdmissionController {
         }
 
         /** Returns the delay of the workers or the links, however recent. A link's usual backlog is no delay. */
-private long computeFirstDelayNanos() {
-return Math.max(reports.computeClusterDelayNanos(_ -> true), reports.computeLinkDelayNanos(_ -> true) - LINK_TARGET_NANOS);
-}
+        private long computeFirstDelayNanos() {
+            return Math.max(
+                    reports.computeClusterDelayNanos(_ -> true),
+                    reports.computeLinkDelayNanos(_ -> true) - LINK_TARGET_NANOS);
+        }
 
-/** A request passes through the local worker of its shard, and then the worker of the site's replica. */
+        /** A request passes through the local worker of its shard, and then the worker of the site's replica. */
         private double updateShardFraction(Topology topology, int shard, long elapsedNanos) {
             int worker = topology.getWorker(shard);
             int replicaNode = topology.getNode(shard, NodeIds.getSite(localNode));

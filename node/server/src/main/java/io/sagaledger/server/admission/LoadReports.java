@@ -66,7 +66,8 @@ final class LoadReports {
     long computeLinkDelayNanos(Predicate<LoadReport> filter) {
         return TimeUnit.MICROSECONDS.toNanos(reportsByNode.values().stream()
                 .map(Received::report)
-                .filter(filter).mapToLong(LoadReport::linkDelayMicros)
+                .filter(filter)
+                .mapToLong(LoadReport::linkDelayMicros)
                 .max()
                 .orElse(0));
     }

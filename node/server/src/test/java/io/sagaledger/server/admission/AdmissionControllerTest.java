@@ -73,19 +73,21 @@ class AdmissionControllerTest {
     }
 
     @Test
-void limitsARunawayBankWithinASecondOfFillingALink() {
-int otherBank = CALLER.participantId() + 1;
-for (; nowNanos < SECOND; nowNanos += SECOND / 100) {
-gatewayController.recordLinkDelay(nowNanos / 2, nowNanos);
-gatewayController.admitOperation(CALLER.participantId(), WorkClass.NEW_WRITE, 200);
-assertThat(gatewayController.admitOperation(otherBank, WorkClass.NEW_WRITE, 5)).isTrue();
-gatewayController.updateLimits(TOPOLOGY, nowNanos);
-}
+    void limitsARunawayBankWithinASecondOfFillingALink() {
+        int otherBank = CALLER.participantId() + 1;
+        for (; nowNanos < SECOND; nowNanos += SECOND / 100) {
+            gatewayController.recordLinkDelay(nowNanos / 2, nowNanos);
+            gatewayController.admitOperation(CALLER.participantId(), WorkClass.NEW_WRITE, 200);
+            assertThat(gatewayController.admitOperation(otherBank, WorkClass.NEW_WRITE, 5))
+                    .isTrue();
+            gatewayController.updateLimits(TOPOLOGY, nowNanos);
+        }
 
-assertThat(countRefusedAtGateway()).isGreaterThan(500);
-}
+        assertThat(countRefusedAtGateway()).isGreaterThan(500);
+    }
 
-@Test void toleratesAShortBurstUnlessRequestsAreBeingRefused() {
+    @Test
+    void toleratesAShortBurstUnlessRequestsAreBeingRefused() {
         for (; nowNanos < 3 * SECOND; nowNanos += SECOND / 100) {
             busyController.recordQueueDelay(0, SECOND, nowNanos);
             assertThat(busyController.updateLimits(TOPOLOGY, nowNanos)).isNull();
