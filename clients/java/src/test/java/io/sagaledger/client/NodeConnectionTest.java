@@ -1,0 +1,48 @@
+package io.sagaledger.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+
+class NodeConnectionTest {
+    /** Closing an unfinished body closes its connection, even if another request has just taken that from the pool. */
+    @Test
+    void reusesTheConnectionWhenABodyEndsAfterItsJsonValue() throws IOException {
+        Set<Integer> clientPorts = ConcurrentHashMap.newKeySet();
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/", exchange -> {
+            clientPorts.add(exchange.getRemoteAddress().getPort());
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write("{\"id\":1}".getBytes(UTF_8));
+            exchange.getResponseBody().flush();
+            LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+            exchange.close();
+        });
+        server.start();
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            var node = new NodeConnection(http, URI.create("http://127.0.0.1:" + server.getAddress().getPort()), "token");
+            var request = new NodeConnection.Request("GET", "/v1/status", "", HttpRequest.BodyPublishers.noBody());
+
+            for (int index = 0; index < 3; index++) {
+                node.sendRequest(request, JsonParser::readValueAsTree);
+            }
+        } finally {
+            server.stop(0);
+        }
+
+        assertThat(clientPorts).hasSize(1);
+    }
+}
