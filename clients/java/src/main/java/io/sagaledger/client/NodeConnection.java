@@ -63,10 +63,11 @@ final class NodeConnection {
                 }
                 try (JsonParser parser = ApiJson.MAPPER.createParser(body)) {
                     reader.readBody(parser);
-// Closing a body before its end closes the connection, even if another request has just taken it from the pool.
-while (parser.nextToken() != null) {
-parser.skipChildren();
-}
+                    // Closing a body before its end closes the connection, even if another request has just taken it
+                    // from the pool.
+                    while (parser.nextToken() != null) {
+                        parser.skipChildren();
+                    }
                 }
             }
         } catch (ConnectException | HttpConnectTimeoutException | SSLHandshakeException exception) {

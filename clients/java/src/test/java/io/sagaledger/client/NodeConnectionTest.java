@@ -33,7 +33,8 @@ class NodeConnectionTest {
         });
         server.start();
         try (HttpClient http = HttpClient.newHttpClient()) {
-            var node = new NodeConnection(http, URI.create("http://127.0.0.1:" + server.getAddress().getPort()), "token");
+            var node = new NodeConnection(
+                    http, URI.create("http://127.0.0.1:" + server.getAddress().getPort()), "token");
             var request = new NodeConnection.Request("GET", "/v1/status", "", HttpRequest.BodyPublishers.noBody());
 
             for (int index = 0; index < 3; index++) {
