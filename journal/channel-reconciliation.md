@@ -53,4 +53,6 @@ Five sites of three nodes and 60 shards ran on one shared 32-core host, whose lo
 - Writes within one shard leave no trace elsewhere. The audit reports only the time in which they may have happened.
 - A shard stores 100,000 unmatched credits. A retry of a further one credits the payee again.
 - Issuance allowance that was in transit is not reconciled, so the cap of 2^53 per currency becomes inexact.
-- If the control shard changes its owner or needs over 4 s to reconcile, a settings change of that time can be replaced by the recovered ones.
+- The control shard accepts no write until it has reconciled with every shard. A first version waited only 4 s; a participant that was
+  created later then got the id, and so the accounts, of a lost one.
+- A lost transfer that is retried gets a new id, so refunds of the lost id that survived on another shard do not count against it.

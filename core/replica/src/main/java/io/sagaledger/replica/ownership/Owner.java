@@ -92,8 +92,7 @@ final class Owner implements CallOwner {
     }
 
     void admitWrite(ForwardedWrite forwarded) {
-        if (ports.replica().getShard() == context.getTopology().sharding().getControlShard()
-                && isAwaitingReconciliation()) {
+        if (mayHaveLostSettings()) {
             ports.refuseWrite(forwarded, ForwardRefusal.UNAVAILABLE);
         } else if (!hasCapacity(forwarded.write())) {
             ports.refuseWrite(forwarded, ForwardRefusal.OVERLOADED);
@@ -179,9 +178,15 @@ final class Owner implements CallOwner {
         }
     }
 
-    /**
+    /** A change of the settings must wait for every peer's copy, or it could replace a lost one and reuse a participant's id. */
+private boolean mayHaveLostSettings() {
+return ports.replica().getShard() == context.getTopology().sharding().getControlShard()
+&& ports.state().get().getChannels().getSuspensions().findSuspendedPeer(0) >= 0;
+}
+
+/**
      * Returns whether this epoch has just started a generation, and peers may be about to report what the lost entries did. Until then a
-     * timer could compensate work that was done, and a change of the settings could be replaced by the lost ones.
+     * timer could compensate work that was done.
      */
     private boolean isAwaitingReconciliation() {
         ChannelSuspensions suspensions = ports.state().get().getChannels().getSuspensions();
