@@ -1,13 +1,11 @@
 package io.sagaledger.simulator;
 
-import io.sagaledger.model.Patch;
-import io.sagaledger.model.operation.settings.PutParticipant;
-
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.sagaledger.model.Losses;
+import io.sagaledger.model.Patch;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.Settings;
@@ -16,6 +14,7 @@ import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.fee.SweepFees;
 import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.model.operation.settings.PutFee;
+import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
@@ -170,26 +169,30 @@ class ForcedRecoveryScenarioTest {
     }
 
     @Test
-void keepsALostParticipantWhileTheShardsThatKnowItAreUnreachable() {
-Runnable reconnect = isolateSurvivors();
-scenario.executeRequest("s1n2", new PutParticipant("lost", Patch.ofAbsent(), "secret"));
-Runnable reconnectIntactShards = scenario.isolateNodes("s1n2", "s2n2", "s3n2", "s4n2", "s5n2");
-forceRecovery(reconnect);
-scenario.runFor(10 * SECOND);
+    void keepsALostParticipantWhileTheShardsThatKnowItAreUnreachable() {
+        Runnable reconnect = isolateSurvivors();
+        scenario.executeRequest("s1n2", new PutParticipant("lost", Patch.ofAbsent(), "secret"));
+        Runnable reconnectIntactShards = scenario.isolateNodes("s1n2", "s2n2", "s3n2", "s4n2", "s5n2");
+        forceRecovery(reconnect);
+        scenario.runFor(10 * SECOND);
 
-var next = new PutParticipant("next", Patch.ofAbsent(), "secret");
-scenario.submitRequest("s3n1", next);
-scenario.submitRequest("s3n1", new PutFee("USD", new Settings.FeeSchedule(9, 0)));
-scenario.runFor(5 * SECOND);
-reconnectIntactShards.run();
-scenario.executeRequest("s3n1", next);
+        var next = new PutParticipant("next", Patch.ofAbsent(), "secret");
+        scenario.submitRequest("s3n1", next);
+        scenario.submitRequest("s3n1", new PutFee("USD", new Settings.FeeSchedule(9, 0)));
+        scenario.runFor(5 * SECOND);
+        reconnectIntactShards.run();
+        scenario.executeRequest("s3n1", next);
 
-assertThat(((Response.CurrentSettings) scenario.executeRequest("s3n2", new GetSettings(true))).settings().participants().values())
-.extracting(Settings.Participant::name, Settings.Participant::id)
-.containsExactlyInAnyOrder(tuple("lost", 1), tuple("next", 2));
-}
+        assertThat(((Response.CurrentSettings) scenario.executeRequest("s3n2", new GetSettings(true)))
+                        .settings()
+                        .participants()
+                        .values())
+                .extracting(Settings.Participant::name, Settings.Participant::id)
+                .containsExactlyInAnyOrder(tuple("lost", 1), tuple("next", 2));
+    }
 
-@Test void reconcilesMoreCreditsThanOneWindowHolds() {
+    @Test
+    void reconcilesMoreCreditsThanOneWindowHolds() {
         long secondPayer = scenario.createAccount(0);
         Runnable reconnect = isolateSurvivors();
         for (int round = 0; round < 12; round++) {

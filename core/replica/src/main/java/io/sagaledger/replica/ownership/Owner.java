@@ -179,12 +179,12 @@ final class Owner implements CallOwner {
     }
 
     /** A change of the settings must wait for every peer's copy, or it could replace a lost one and reuse a participant's id. */
-private boolean mayHaveLostSettings() {
-return ports.replica().getShard() == context.getTopology().sharding().getControlShard()
-&& ports.state().get().getChannels().getSuspensions().findSuspendedPeer(0) >= 0;
-}
+    private boolean mayHaveLostSettings() {
+        return ports.replica().getShard() == context.getTopology().sharding().getControlShard()
+                && ports.state().get().getChannels().getSuspensions().findSuspendedPeer(0) >= 0;
+    }
 
-/**
+    /**
      * Returns whether this epoch has just started a generation, and peers may be about to report what the lost entries did. Until then a
      * timer could compensate work that was done.
      */
