@@ -80,8 +80,13 @@ rows do not isolate their changes**.
 - A window that treats "no improvement after three decreases" as a longer route accepted a 2 s queue in simulation. It now needs half the rate.
 - 128 KB packets left a simulated bottleneck idle between bursts, which hid its queue.
 - Deflate at level 1 leaves 63% of consensus frames. It runs only on full links below 16 Mbit/s, so a clean link pays nothing.
-- At 3.5 Mbit/s, the first controller gave 28,075/s without an owner change, and oscillated between 12,000 and 50,000 every 9 s. Links now
-  release their limit 15 times more slowly than workers.
+- At 3.5 Mbit/s, the first controller gave 28,075/s without an owner change, and oscillated between 12,000 and 50,000 every 9 s. Releasing
+  the limit 15 times more slowly ended the oscillation, but after a step from 60,000/s the goodput fell to 1,200/s and took 50 s to reach 25,000/s.
+  It was reverted.
+- A cap of 20 Mbit/s per site pair, 10% below the need, gave 60,000/s without a miss or an owner change, in two intervals. Only one of five
+  generators finished its report: p99 702 and 518 ms.
+- A step to 1 Mbit/s under 14,000/s on 5 x 1, about three times the capacity, changed 4 and 6 owners on one busy host. Counting a long backlog
+  as an overload sooner changed 5, and had a lower goodput, so it was dropped. This remains open.
 - A policer with a 5 ms queue gets 80% utilization in simulation and loses a fifth of the heartbeats. At 0.12 Mbit/s the cluster stops.
 
 ## Sick nodes
@@ -98,7 +103,8 @@ At 20% loss the window fell to its minimum, so no follower caught up and the deg
 
 ## The takeover
 
-The failure timeout fell from 700 to 500 ms. With heartbeats that wait in no queue, no run with loss, full links or 300,000/s changed an owner.
+The failure timeout fell from 700 to 500 ms. With heartbeats that wait in no queue, no run with loss, full links or 300,000/s changed an owner, apart from the step above.
+No node logged a lost shard with 550,000/s offered either; that run ended in an unrelated fault of the saga table.
 
 | Run | Result |
 |---|---|

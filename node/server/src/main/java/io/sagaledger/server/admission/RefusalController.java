@@ -9,16 +9,12 @@ import java.util.concurrent.TimeUnit;
 final class RefusalController {
     private static final double NANOS_PER_SECOND = 1e9;
 
-    /**
-     * The first two are per second of delay. Higher gains oscillate, because an admitted saga adds load for three commits.
-     *
-     * @param release how much faster the integral decreases with each second of underload
-     */
-    record Gains(double proportional, double integral, double release) {
-        static final Gains FOR_WORKERS = new Gains(1.5, 1, 0.6);
+    /** Per second of delay. Higher gains oscillate, because an admitted saga adds load for three commits. */
+    record Gains(double proportional, double integral) {
+        static final Gains FOR_WORKERS = new Gains(1.5, 1);
 
         /** The backlog of a link is known later, because the other end measures it. */
-        static final Gains FOR_LINKS = new Gains(0.8, 0.3, 0.04);
+        static final Gains FOR_LINKS = new Gains(0.8, 0.3);
     }
 
     /** Keeps the backlog with which an overload starts from winding up the integral. */
@@ -29,6 +25,8 @@ final class RefusalController {
 
     /** After this long far below the target, the offered load is taken to have fallen and the integral decreases quickly. */
     private static final long RELEASE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+
+    private static final double RELEASE_PER_SECOND_SQUARED = 0.6;
 
     private final long targetDelayNanos;
     private final Gains gains;
@@ -53,7 +51,7 @@ final class RefusalController {
         underloadedNanos = delayNanos < targetDelayNanos / 2 ? underloadedNanos + elapsedNanos : 0;
         double errorSeconds = (delayNanos - targetDelayNanos) / NANOS_PER_SECOND;
         double changePerSecond = underloadedNanos > RELEASE_DELAY_NANOS
-                ? -gains.release() * underloadedNanos / NANOS_PER_SECOND
+                ? -RELEASE_PER_SECOND_SQUARED * underloadedNanos / NANOS_PER_SECOND
                 : Math.min(gains.integral() * errorSeconds, MAX_INCREASE_PER_SECOND);
         integral = Math.clamp(integral + changePerSecond * elapsedNanos / NANOS_PER_SECOND, 0, MAX_INTEGRAL);
         return Math.max(0, 1 - Math.exp(-integral - gains.proportional() * errorSeconds));
