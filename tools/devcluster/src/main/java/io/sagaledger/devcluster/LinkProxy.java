@@ -13,6 +13,8 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.unix.UnixChannelOption;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
@@ -48,7 +50,7 @@ public final class LinkProxy implements AutoCloseable {
     private final EventLoopGroup eventLoops;
 
     /** Separate, so that heartbeats do not wait for busy connections. */
-    private final EventLoopGroup relayLoop = EventLoops.createGroup("datagram-relay", 1);
+    private final EventLoopGroup relayLoops;
 
     private final Channel listener;
 
@@ -73,10 +75,16 @@ public final class LinkProxy implements AutoCloseable {
                 .bind(InetAddress.getLoopbackAddress(), port)
                 .syncUninterruptibly()
                 .channel();
-        EventLoops.createDatagramBootstrap(relayLoop)
-                .handler(new DatagramRelay(links, nodesByPeerPort))
-                .bind(listener.localAddress())
-                .syncUninterruptibly();
+        // The kernel assigns each sender to one of the sockets, so a link's datagrams keep their order.
+        int relayCount = Epoll.isAvailable() ? threadCount : 1;
+        relayLoops = EventLoops.createGroup("datagram-relay", relayCount);
+        for (int index = 0; index < relayCount; index++) {
+            EventLoops.createDatagramBootstrap(relayLoops)
+                    .option(UnixChannelOption.SO_REUSEPORT, relayCount > 1 ? true : null)
+                    .handler(new DatagramRelay(links, nodesByPeerPort))
+                    .bind(listener.localAddress())
+                    .syncUninterruptibly();
+        }
     }
 
     /** Serves the local cluster in the directory {@code arguments[0]} until the process is stopped. */
@@ -99,7 +107,7 @@ public final class LinkProxy implements AutoCloseable {
 
     @Override
     public void close() {
-        EventLoops.shutDownGroup(relayLoop);
+        EventLoops.shutDownGroup(relayLoops);
         eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
     }
 

@@ -22,12 +22,25 @@ final class FlightTracker {
             int lostCount) {}
 
     /** Lets the parity of a packet's group arrive first. */
-    static final long REORDERING_NANOS = 2 * ParityEncoder.MAX_GROUP_NANOS;
+    private static final long REORDERING_NANOS = 2 * ParityEncoder.MAX_GROUP_NANOS;
+
+    /** The carriers have separate sockets and can take separate routes, so one overtakes the other by less than this without a loss. */
+    private static final long CARRIER_SKEW_NANOS = 500 * SessionLimits.MILLISECOND_NANOS;
 
     private final ArrayDeque<SentPacket> packets = new ArrayDeque<>();
     private final ArrayDeque<SentPacket> overtakenPackets = new ArrayDeque<>();
     private long flightBytes;
     private int fragmentCount;
+
+    /** The send time of the newest acknowledged packet of either carrier when the stream last delivered one. */
+    private long streamProgressNanos;
+
+    private long newestDeliveredNanos;
+
+    FlightTracker(long nowNanos) {
+        streamProgressNanos = nowNanos;
+        newestDeliveredNanos = nowNanos;
+    }
 
     void addPacket(SentPacket packet) {
         packets.add(packet);
@@ -46,18 +59,20 @@ final class FlightTracker {
     /**
      * Removes the acknowledged and the lost packets.
      *
-     * @param streamReorderingNanos by how much a datagram must overtake a packet of the stream for that to count as lost
+     * @param usesDatagrams whether the link is lossy, so that a late packet of the stream is sent again at once
      */
-    Progress applyAcknowledgement(RangeSet acknowledged, long streamReorderingNanos, Consumer<Fragment> onLost) {
+    Progress applyAcknowledgement(RangeSet acknowledged, boolean usesDatagrams, Consumer<Fragment> onLost) {
         SentPacket newest = null;
+        SentPacket newestDatagram = null;
         int deliveredDatagramCount = 0;
         long deliveredBytes = 0;
         long end = acknowledged.getEnd();
         while (!packets.isEmpty() && packets.getFirst().number() < end) {
             SentPacket packet = packets.removeFirst();
             if (acknowledged.contains(packet.number())) {
-                removeFromFlight(packet);
+                recordDelivery(packet);
                 newest = packet;
+                newestDatagram = packet.carrier() == Carrier.DATAGRAM ? packet : newestDatagram;
                 deliveredBytes += packet.byteCount();
                 deliveredDatagramCount += packet.carrier() == Carrier.DATAGRAM ? 1 : 0;
             } else {
@@ -70,12 +85,10 @@ final class FlightTracker {
             SentPacket packet = overtakenPackets.removeFirst();
             boolean datagram = packet.carrier() == Carrier.DATAGRAM;
             if (acknowledged.contains(packet.number())) {
-                removeFromFlight(packet);
+                recordDelivery(packet);
                 deliveredBytes += packet.byteCount();
                 deliveredDatagramCount += datagram ? 1 : 0;
-            } else if (newest != null
-                    && newest.sendNanos() - packet.sendNanos()
-                            >= (datagram ? REORDERING_NANOS : streamReorderingNanos)) {
+            } else if (newest != null && isLost(packet, newest, newestDatagram, usesDatagrams)) {
                 removeFromFlight(packet);
                 packet.fragments().forEach(onLost);
                 lostCount++;
@@ -85,6 +98,26 @@ final class FlightTracker {
             }
         }
         return new Progress(newest, deliveredBytes, deliveredDatagramCount, lostDatagramCount, lostCount);
+    }
+
+    private boolean isLost(SentPacket packet, SentPacket newest, @Nullable SentPacket newestDatagram, boolean usesDatagrams) {
+        long overtakenNanos = newest.sendNanos() - packet.sendNanos();
+        if (packet.carrier() == Carrier.DATAGRAM) {
+            return overtakenNanos >= CARRIER_SKEW_NANOS
+                    || (newestDatagram != null && newestDatagram.sendNanos() - packet.sendNanos() >= REORDERING_NANOS);
+        }
+        // A stream that is late but delivers has a busy receiver, for which datagrams would be more work.
+        return usesDatagrams
+                ? overtakenNanos >= REORDERING_NANOS
+                : Math.min(overtakenNanos, newest.sendNanos() - streamProgressNanos) >= CARRIER_SKEW_NANOS;
+    }
+
+    private void recordDelivery(SentPacket packet) {
+        removeFromFlight(packet);
+        newestDeliveredNanos = Math.max(newestDeliveredNanos, packet.sendNanos());
+        if (packet.carrier() == Carrier.STREAM) {
+            streamProgressNanos = newestDeliveredNanos;
+        }
     }
 
     private void removeFromFlight(SentPacket packet) {

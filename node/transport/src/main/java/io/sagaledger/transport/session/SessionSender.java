@@ -15,9 +15,6 @@ public final class SessionSender {
     private static final long PROBE_INTERVAL_NANOS =
             SessionReceiver.STREAM_ACK_INTERVAL_NANOS + 5 * SessionLimits.MILLISECOND_NANOS;
 
-    /** A stream that datagrams overtake by this much has stalled, even if no loss was reported. */
-    private static final long STREAM_STALL_NANOS = 500 * SessionLimits.MILLISECOND_NANOS;
-
     /** The weight of one datagram in the loss rate. */
     private static final double LOSS_RATE_GAIN = 1.0 / 1024;
 
@@ -32,7 +29,7 @@ public final class SessionSender {
 
     private final PacketSink sink;
     private final SendQueue queue = new SendQueue();
-    private final FlightTracker flight = new FlightTracker();
+    private final FlightTracker flight;
     private final ParityEncoder parity = new ParityEncoder();
     private final ByteWriter packet = new ByteWriter();
     private final CarrierSelector carriers;
@@ -53,6 +50,7 @@ public final class SessionSender {
     public SessionSender(PacketSink sink, boolean wideArea, long nowNanos) {
         this.sink = sink;
         window = wideArea ? new CongestionWindow(nowNanos) : null;
+        flight = new FlightTracker(nowNanos);
         carriers = new CarrierSelector(nowNanos);
         pacer = new DatagramPacer(nowNanos);
         streamSendNanos = nowNanos;
@@ -110,7 +108,7 @@ public final class SessionSender {
         }
         FlightTracker.Progress progress = flight.applyAcknowledgement(
                 acknowledgement.packetNumbers(),
-                usedDatagrams ? FlightTracker.REORDERING_NANOS : STREAM_STALL_NANOS,
+                usedDatagrams,
                 queue::addLostFragment);
         long recoveredCount = Math.max(0, acknowledgement.recoveredPacketCount() - recoveredPacketCount);
         recoveredPacketCount += recoveredCount;

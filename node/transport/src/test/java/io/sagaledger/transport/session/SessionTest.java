@@ -67,6 +67,24 @@ class SessionTest {
         assertThat(session.datagramBytes).isLessThan(session.streamBytes / 100);
     }
 
+    @Test
+    void sendsNoDataAsDatagramsWhenStreamOvertakesThem() {
+        session.extraDatagramNanos = 150 * MILLISECOND;
+
+        runLoad(10_000);
+
+        assertThat(session.datagramBytes).isLessThan(session.streamBytes / 100);
+    }
+
+    @Test
+    void sendsNoDataAsDatagramsWhileStreamIsLateButDelivers() {
+        session.repeatTask(100 * MILLISECOND, 6_000 * MILLISECOND, () -> session.extraStreamNanos += 20 * MILLISECOND);
+
+        runLoad(10_000);
+
+        assertThat(session.sender.getStatus(session.nowNanos).usesDatagrams()).isFalse();
+    }
+
     @ParameterizedTest
     @CsvSource({"0.001, 0.9, 81", "0.01, 0.7, 100", "0.05, 0.99, 600", "0.2, 0.5, 1500"})
     void carriesWholeLoadThroughRandomLoss(double lossProbability, double quantile, long maxLatencyMillis) {

@@ -26,6 +26,8 @@ final class SimulatedSession {
     long nowNanos;
     long oneWayNanos = 80 * MILLISECOND;
     long extraReturnNanos;
+    long extraDatagramNanos;
+    long extraStreamNanos;
     long maxJitterNanos;
     double lossProbability;
     double duplicateProbability;
@@ -120,14 +122,14 @@ final class SimulatedSession {
                     + oneWayNanos
                     + (fromSender ? 0 : extraReturnNanos);
             if (carrier == Carrier.STREAM && !streamBlocked) {
-                streamArrivalNanos = Math.max(streamArrivalNanos, arrivalNanos + (lost ? 2 * oneWayNanos : 0));
+                streamArrivalNanos = Math.max(streamArrivalNanos, arrivalNanos + (fromSender ? extraStreamNanos : 0) + (lost ? 2 * oneWayNanos : 0));
                 deliverAt.accept(streamArrivalNanos);
                 if (lost && fromSender) {
                     scheduleEvent(nowNanos + 2 * oneWayNanos, () -> sender.onStreamLoss(nowNanos));
                 }
             } else if (carrier == Carrier.DATAGRAM && !datagramsBlocked && !lost) {
                 do {
-                    deliverAt.accept(arrivalNanos + random.nextLong(maxJitterNanos + 1));
+                    deliverAt.accept(arrivalNanos + extraDatagramNanos + random.nextLong(maxJitterNanos + 1));
                 } while (random.nextDouble() < duplicateProbability);
             }
         }
