@@ -350,6 +350,7 @@ public final class Node implements AutoCloseable {
     private void recordWorkerDelay(int worker, long queueDelayNanos, long applyLagNanos) {
         long delayNanos = health.isReady() ? Math.max(queueDelayNanos, applyLagNanos) : 0;
         admission.recordQueueDelay(worker, delayNanos, System.nanoTime());
+        admission.recordUtilization(worker, health.isReady() ? threads.getUtilization(worker) : 0);
     }
 
     private void onSettings(Settings settings) {

@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +66,7 @@ public final class AdmissionController {
 
     private final int localNode;
     private final List<WorkerDelay> workers;
+    private final AtomicLongArray utilizationPercents;
     private final WorkerDelay links;
     private final LoadReports reports = new LoadReports();
     private final DemandMeter demandMeter;
@@ -82,12 +85,18 @@ public final class AdmissionController {
                 .limit(workerCount)
                 .toList();
         links = new WorkerDelay(nowNanos);
+        utilizationPercents = new AtomicLongArray(workerCount);
         demandMeter = new DemandMeter(nowNanos);
     }
 
     /** Called by {@code worker} after each cycle. */
     public void recordQueueDelay(int worker, long delayNanos, long nowNanos) {
         workers.get(worker).recordCycle(delayNanos, nowNanos);
+    }
+
+    /** Called by {@code worker} with the recent fraction of time in which it was busy. */
+    public void recordUtilization(int worker, double utilization) {
+        utilizationPercents.setOpaque(worker, Math.round(100 * utilization));
     }
 
     /** Called by the consensus thread after each cycle, with the backlog of the node's fullest link to another site. */
@@ -110,6 +119,7 @@ public final class AdmissionController {
                 workers.stream()
                         .mapToLong(AdmissionController::getReportedMicros)
                         .toArray(),
+                IntStream.range(0, workers.size()).mapToLong(utilizationPercents::get).toArray(),
                 getReportedMicros(links),
                 demands);
         reports.removeExpiredReports(nowNanos);
@@ -209,7 +219,7 @@ public final class AdmissionController {
                     fairRatesByShard,
                     shard -> demands.computeFairRate(updateShardFraction(topology, shard, elapsedNanos)));
             Demand runaway = demands.findRunaway();
-            double runawayRate = runawayLimiter.updateRate(runaway, computeFirstDelayNanos(), elapsedNanos);
+            double runawayRate = runawayLimiter.updateRate(runaway, computeFirstDelayNanos(), reports.computeClusterUtilization(), elapsedNanos);
             if (Double.isFinite(fairRate) || Arrays.stream(fairRatesByShard).anyMatch(Double::isFinite)) {
                 overloadedUntilNanos = nowNanos + RECOVERY_NANOS;
             } else if (runaway == null || runawayRate >= runaway.rate()) {

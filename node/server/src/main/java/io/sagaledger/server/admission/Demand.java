@@ -16,8 +16,12 @@ record Demand(int participantId, double rate, double decisionRate, double usualR
     /** Less than this cannot delay anyone. */
     private static final double MIN_SURGE_RATE = 1_000;
 
+    boolean isOperator() {
+        return participantId == Principal.OPERATOR.participantId();
+    }
+
     boolean isSurging() {
-        return participantId != Principal.OPERATOR.participantId() && rate > SURGE_FACTOR * usualRate + MIN_SURGE_RATE;
+        return !isOperator() && rate > SURGE_FACTOR * usualRate + MIN_SURGE_RATE;
     }
 
     /** Decisions finish admitted work, so they come first, and the participant may always make as many as its usual rate. */

@@ -56,11 +56,14 @@ final class DemandMeter {
         List<Demand> measured = new ArrayList<>();
         countersByParticipantId.forEach((participantId, counter) -> {
             double admittedRate = counter.admittedCost.sumThenReset() / elapsedSeconds;
-            double offeredRate = admittedRate + counter.refusedCost.sumThenReset() / elapsedSeconds;
-            counter.rate += rateWeight * (offeredRate - counter.rate);
             counter.decisionRate +=
                     rateWeight * (counter.decisionCost.sumThenReset() / elapsedSeconds - counter.decisionRate);
-            counter.usualRate += usualRateWeight * (admittedRate - counter.usualRate);
+            double refusedRate = counter.refusedCost.sumThenReset() / elapsedSeconds;
+            counter.rate += rateWeight * (admittedRate + refusedRate - counter.rate);
+            // A flood that is being limited must not become usual, which would end its limit.
+            if (refusedRate == 0 || admittedRate < counter.usualRate) {
+                counter.usualRate += usualRateWeight * (admittedRate - counter.usualRate);
+            }
             if (counter.rate >= MIN_RATE) {
                 measured.add(new Demand(participantId, counter.rate, counter.decisionRate, counter.usualRate));
             }

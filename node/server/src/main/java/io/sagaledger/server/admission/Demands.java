@@ -55,10 +55,11 @@ record Demands(List<Demand> heaviest, double otherRate, int otherCount) {
         return otherCount == 0 ? 0 : otherRate / otherCount;
     }
 
-    /** Returns the participant whose surge exceeds the demand of all others together, if there are others. */
+    /** Returns the participant whose surge exceeds the demand of all others together, if another bank is active. */
     @Nullable
     Demand findRunaway() {
-        if (heaviest.isEmpty() || (heaviest.size() == 1 && otherCount == 0)) {
+        long bankCount = otherCount + heaviest.stream().filter(demand -> !demand.isOperator()).count();
+        if (bankCount < 2) {
             return null;
         }
         Demand first = heaviest.getFirst();

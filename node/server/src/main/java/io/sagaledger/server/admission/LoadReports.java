@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -49,17 +50,22 @@ final class LoadReports {
                 : TimeUnit.MICROSECONDS.toNanos(received.report().workerDelaysMicros()[worker]);
     }
 
-    /**
-     * Returns the delay that two workers reach in each of two sites, so neither a hot shard nor a slow site determines it. Only the
-     * reports that satisfy {@code filter} count.
-     */
+    /** Only the reports that satisfy {@code filter} count. */
     long computeClusterDelayNanos(Predicate<LoadReport> filter) {
-        return TimeUnit.MICROSECONDS.toNanos(findSecondHighest(IntStream.range(0, NodeIds.SITE_COUNT)
+        return TimeUnit.MICROSECONDS.toNanos(computeClusterValue(filter, LoadReport::workerDelaysMicros));
+    }
+
+    double computeClusterUtilization() {
+        return computeClusterValue(_ -> true, LoadReport::workerUtilizationPercents) / 100.0;
+    }
+
+    /** Returns the value that two workers reach in each of two sites, so neither a hot shard nor a slow site determines it. */
+    private long computeClusterValue(Predicate<LoadReport> filter, Function<LoadReport, long[]> workerValues) {
+        return findSecondHighest(IntStream.range(0, NodeIds.SITE_COUNT)
                 .mapToLong(site -> findSecondHighest(reportsByNode.entrySet().stream()
                         .filter(entry -> NodeIds.getSite(entry.getKey()) == site
                                 && filter.test(entry.getValue().report()))
-                        .flatMapToLong(
-                                entry -> Arrays.stream(entry.getValue().report().workerDelaysMicros()))))));
+                        .flatMapToLong(entry -> Arrays.stream(workerValues.apply(entry.getValue().report()))))));
     }
 
     /** Returns the backlog of the fullest link that {@code filter} accepts. Every site stores every entry, so no transfer can avoid that link's sites. */

@@ -38,6 +38,11 @@ final class BatchInterval {
         return intervalNanos - minimumNanos;
     }
 
+    /** Returns the recent fraction of time in cycles, which includes waiting for a core. Call it on the worker's thread. */
+    double getUtilization() {
+        return utilization;
+    }
+
     long getNanos() {
         return intervalNanos;
     }

@@ -58,6 +58,11 @@ public final class NodeThreads {
         return intervals.getFirst().getNanos();
     }
 
+    /** Call it on the thread of {@code worker}. */
+    public double getUtilization(int worker) {
+        return intervals.get(worker).getUtilization();
+    }
+
     /** A lightly loaded node reacts to its sockets at once. A busy one polls them a few times per batch. */
     public long getPeerPollIntervalNanos() {
         return intervals.getFirst().getGrowthNanos() / PEER_POLLS_PER_BATCH;

@@ -26,7 +26,9 @@ class FairAdmissionTest {
     private final List<Bank> banks = new ArrayList<>();
     private long nowNanos;
     private double backlog;
+    private double utilization;
     private double maxDelaySeconds;
+    private boolean reportsUtilization;
 
     private final class Bank {
         int id = banks.size() + 1;
@@ -102,6 +104,21 @@ class FairAdmissionTest {
     }
 
     @Test
+    void keepsTheUtilizationAtItsTargetDuringALongFloodThatFormsNoQueue() {
+        reportsUtilization = true;
+        Bank small = new Bank(4, 2_000);
+        runSeconds(10);
+        new Bank(0, 6 * CAPACITY / 10);
+        runSeconds(10);
+
+        for (int minute = 0; minute < 5; minute++) {
+            assertThat(utilization).isCloseTo(0.5, within(0.03));
+            runSeconds(60);
+        }
+        assertThat(small.refusedCount).isZero();
+    }
+
+    @Test
     void sharesAGeneralOverloadEquallyAmongTheBanksThatCauseIt() {
         Bank small = new Bank(4, 2_000);
         Bank large = new Bank(0, CAPACITY);
@@ -151,7 +168,11 @@ class FairAdmissionTest {
     private void runSeconds(int secondCount) {
         for (int step = 0; step < secondCount * STEPS_PER_SECOND; step++) {
             nowNanos += STEP_NANOS;
+            double previousBacklog = backlog;
             banks.forEach(Bank::sendRequests);
+            double stepUtilization = Math.min(1, (backlog - previousBacklog) * STEPS_PER_SECOND / CAPACITY);
+            // The average of 0.5 s, as a worker reports it.
+            utilization += (stepUtilization - utilization) * 2 / STEPS_PER_SECOND;
             backlog = Math.max(0, backlog - (double) CAPACITY / STEPS_PER_SECOND);
             maxDelaySeconds = Math.max(maxDelaySeconds, backlog / CAPACITY);
             for (int site = 0; site < nodes.size(); site++) {
@@ -164,6 +185,10 @@ class FairAdmissionTest {
         AdmissionController node = nodes.get(site);
         node.recordQueueDelay(0, delayNanos, nowNanos);
         node.recordQueueDelay(1, delayNanos, nowNanos);
+        if (reportsUtilization) {
+            node.recordUtilization(0, utilization);
+            node.recordUtilization(1, utilization);
+        }
         byte[] report = node.updateLimits(TOPOLOGY, nowNanos);
         if (report != null) {
             nodes.forEach(peer -> peer.recordReport(NodeIds.of(site, 0), report, nowNanos));

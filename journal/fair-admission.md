@@ -1,0 +1,50 @@
+# Fair admission
+
+## Problem
+
+The old controller refused every caller with one probability, so one flooding participant gave the others 45 to 100% 429s. The target is no
+miss and a p99 of 550 ms for the others.
+
+## Design
+
+All nodes exchange demands and delays, and compute one max-min fair rate per participant. That controller tolerates a burst for 4 s, so a
+second one limits a participant whose surge exceeds all others together.
+
+- Water-filling per node was rejected: a node with only light participants would refuse them.
+- Pacing batch lines instead of refusing them was not built.
+- The first limiter cut a merely dominant bank in the 100 ms before the real runaway was measured. Its first decrease now waits 200 ms.
+- It also overshot to its minimum while the queue drained. It now does not decrease while the delay falls.
+
+## Queue delay was not enough
+
+Single runs of `noisy-neighbor`, 40 M accounts, 20 s, the others at 60,000/s, steal 0.1 or less. The others had no miss.
+
+| Limiter's input | Flood | Others' p50 / p99 / p99.9, ms | Worst second's p99 | Flood served per s |
+|---|---|---|---|---|
+| Delay | `writes` | 418 / **775** / 880 | 874 | 296,500 of 300,000 |
+| Delay | `holds` | 302 / 526 / 628 | 653, the first | 104,300 of 125,000 |
+| Delay | `accounts` | 283 / 404 / 453 | 469 | 0 of 200,000 |
+| Delay | `entries` | 287 / 414 / 566 | 611, the first | 5,800 of 20,000; the rest timed out |
+| **Delay, and utilization up to 0.5** | `writes` | 323 / 475 / 610 | 758; the next is 530 | 182,000 of 300,000 |
+
+With delay alone, 1% of the write flood was refused, while the others' median rose by 135 ms. The explanation that fits is many short waits,
+none of which lasts for 200 ms. A worker's utilization rises before any queue lasts, so the limiter now also holds it at 0.5, about where the
+batch interval stops growing. The price is 39% of the flood's throughput. Targets of 0.52, 0.6 and 0.7 were tried in runs that
+[another fault](carrier-skew.md) spoiled, so 0.5 is the only measured value. The other three floods were not repeated.
+
+The `accounts` flood got 429 from its first request. By calculation that is the capacity limit, because `bench` sizes the heap for its 40 M
+accounts; the run therefore says little about admission.
+
+Two changes came from reading the code. The usual rate no longer rises while a participant is refused, since a long flood would become usual
+and lose its limit. The operator no longer counts as another participant, since its status polls would make a lone bank a runaway.
+
+## Other workloads, with the utilization limit
+
+| Workload | Accounts | Steal | Result |
+|---|---|---|---|
+| `hot-payer`, 10 s | 2 M | 0.0 | No refusal; 304 / 432 / 488 ms |
+| `hot-payee`, 10 s | 2 M | 7.1 | No refusal in the measured seconds, but **126,024 in the warm-up**, of unknown cause; 374 / 495 / 541 ms |
+| `storm`, 15 s | 8 M | 7.0 | No refusal; owned after 0.99 s, finished after 5.5 s, slowest transfer 2.3 s |
+| `peak --rate 600000,200000 --participants 16`, 12 s each | 2 M | 0.2 | Goodput 271,000/s, 429 p99 111 ms, no owner change. Refusals ended 8 s into the 12 s warm-up of the second rate, which then had 357 / 496 / 553 ms |
+
+The time to the first 429 and the capacity of that last configuration were not measured.
