@@ -9,12 +9,12 @@ public final class CodeTable<T extends Coded> {
     private static final int CODE_COUNT = 256;
 
     private final String typeName;
-    private final @Nullable Object[] constantsByCode = new Object[CODE_COUNT];
+    private final @Nullable Coded[] constantsByCode = new Coded[CODE_COUNT];
 
     public CodeTable(String typeName, Collection<? extends T> constants) {
         this.typeName = typeName;
         for (T constant : constants) {
-            Object other = constantsByCode[constant.getCode()];
+            Coded other = constantsByCode[constant.getCode()];
             if (other != null) {
                 throw new IllegalArgumentException(
                         "%s and %s both have code=%d".formatted(other, constant, constant.getCode()));
@@ -30,7 +30,7 @@ public final class CodeTable<T extends Coded> {
     /** Returns the constant with {@code code}, or throws {@link MalformedDataException}. */
     @SuppressWarnings("unchecked")
     public T get(int code) {
-        Object constant = code >= 0 && code < CODE_COUNT ? constantsByCode[code] : null;
+        Coded constant = code >= 0 && code < CODE_COUNT ? constantsByCode[code] : null;
         if (constant == null) {
             throw new MalformedDataException("code=%d is not a known %s".formatted(code, typeName));
         }
