@@ -119,7 +119,9 @@ public final class AdmissionController {
                 workers.stream()
                         .mapToLong(AdmissionController::getReportedMicros)
                         .toArray(),
-                IntStream.range(0, workers.size()).mapToLong(utilizationPercents::get).toArray(),
+                IntStream.range(0, workers.size())
+                        .mapToLong(utilizationPercents::get)
+                        .toArray(),
                 getReportedMicros(links),
                 demands);
         reports.removeExpiredReports(nowNanos);
@@ -219,7 +221,8 @@ public final class AdmissionController {
                     fairRatesByShard,
                     shard -> demands.computeFairRate(updateShardFraction(topology, shard, elapsedNanos)));
             Demand runaway = demands.findRunaway();
-            double runawayRate = runawayLimiter.updateRate(runaway, computeFirstDelayNanos(), reports.computeClusterUtilization(), elapsedNanos);
+            double runawayRate = runawayLimiter.updateRate(
+                    runaway, computeFirstDelayNanos(), reports.computeClusterUtilization(), elapsedNanos);
             if (Double.isFinite(fairRate) || Arrays.stream(fairRatesByShard).anyMatch(Double::isFinite)) {
                 overloadedUntilNanos = nowNanos + RECOVERY_NANOS;
             } else if (runaway == null || runawayRate >= runaway.rate()) {

@@ -58,7 +58,8 @@ record Demands(List<Demand> heaviest, double otherRate, int otherCount) {
     /** Returns the participant whose surge exceeds the demand of all others together, if another bank is active. */
     @Nullable
     Demand findRunaway() {
-        long bankCount = otherCount + heaviest.stream().filter(demand -> !demand.isOperator()).count();
+        long bankCount = otherCount
+                + heaviest.stream().filter(demand -> !demand.isOperator()).count();
         if (bankCount < 2) {
             return null;
         }

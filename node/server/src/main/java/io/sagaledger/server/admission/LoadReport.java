@@ -11,7 +11,12 @@ import io.sagaledger.codec.ByteWriter;
  * @param linkDelayMicros how long its entries wait for its fullest link to another site
  */
 record LoadReport(
-        boolean overloaded, boolean surging, long[] workerDelaysMicros, long[] workerUtilizationPercents, long linkDelayMicros, Demands demands) {
+        boolean overloaded,
+        boolean surging,
+        long[] workerDelaysMicros,
+        long[] workerUtilizationPercents,
+        long linkDelayMicros,
+        Demands demands) {
     byte[] encode() {
         ByteWriter writer = new ByteWriter();
         writer.writeBoolean(overloaded);
@@ -29,7 +34,7 @@ record LoadReport(
                 reader.readBoolean(),
                 reader.readBoolean(),
                 reader.readVarLongs(),
- reader.readVarLongs(),
+                reader.readVarLongs(),
                 reader.readVarLong(),
                 Demands.readFrom(reader));
     }

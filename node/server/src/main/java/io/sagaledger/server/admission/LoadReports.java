@@ -65,7 +65,8 @@ final class LoadReports {
                 .mapToLong(site -> findSecondHighest(reportsByNode.entrySet().stream()
                         .filter(entry -> NodeIds.getSite(entry.getKey()) == site
                                 && filter.test(entry.getValue().report()))
-                        .flatMapToLong(entry -> Arrays.stream(workerValues.apply(entry.getValue().report()))))));
+                        .flatMapToLong(entry -> Arrays.stream(
+                                workerValues.apply(entry.getValue().report()))))));
     }
 
     /** Returns the backlog of the fullest link that {@code filter} accepts. Every site stores every entry, so no transfer can avoid that link's sites. */

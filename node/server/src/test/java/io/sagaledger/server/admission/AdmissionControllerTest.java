@@ -175,7 +175,13 @@ class AdmissionControllerTest {
     /** Returns the report of an overloaded node at which only the caller is active. */
     private static byte[] encodeReport(long firstDelayMillis, long secondDelayMillis) {
         var demands = Demands.summarize(List.of(new Demand(CALLER.participantId(), 100, 0, 100)));
-        return new LoadReport(true, false, new long[] {1_000 * firstDelayMillis, 1_000 * secondDelayMillis}, new long[2], 0, demands)
+        return new LoadReport(
+                        true,
+                        false,
+                        new long[] {1_000 * firstDelayMillis, 1_000 * secondDelayMillis},
+                        new long[2],
+                        0,
+                        demands)
                 .encode();
     }
 

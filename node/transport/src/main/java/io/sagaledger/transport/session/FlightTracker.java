@@ -100,7 +100,8 @@ final class FlightTracker {
         return new Progress(newest, deliveredBytes, deliveredDatagramCount, lostDatagramCount, lostCount);
     }
 
-    private boolean isLost(SentPacket packet, SentPacket newest, @Nullable SentPacket newestDatagram, boolean usesDatagrams) {
+    private boolean isLost(
+            SentPacket packet, SentPacket newest, @Nullable SentPacket newestDatagram, boolean usesDatagrams) {
         long overtakenNanos = newest.sendNanos() - packet.sendNanos();
         if (packet.carrier() == Carrier.DATAGRAM) {
             return overtakenNanos >= CARRIER_SKEW_NANOS

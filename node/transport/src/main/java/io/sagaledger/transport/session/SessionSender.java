@@ -106,10 +106,8 @@ public final class SessionSender {
         if (carrier == Carrier.DATAGRAM) {
             carriers.recordReceivedDatagram();
         }
-        FlightTracker.Progress progress = flight.applyAcknowledgement(
-                acknowledgement.packetNumbers(),
-                usedDatagrams,
-                queue::addLostFragment);
+        FlightTracker.Progress progress =
+                flight.applyAcknowledgement(acknowledgement.packetNumbers(), usedDatagrams, queue::addLostFragment);
         long recoveredCount = Math.max(0, acknowledgement.recoveredPacketCount() - recoveredPacketCount);
         recoveredPacketCount += recoveredCount;
         // Probes that a firewall discards are no evidence of loss, and neither is a late stream while it regains its

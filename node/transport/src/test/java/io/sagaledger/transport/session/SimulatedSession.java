@@ -122,7 +122,9 @@ final class SimulatedSession {
                     + oneWayNanos
                     + (fromSender ? 0 : extraReturnNanos);
             if (carrier == Carrier.STREAM && !streamBlocked) {
-                streamArrivalNanos = Math.max(streamArrivalNanos, arrivalNanos + (fromSender ? extraStreamNanos : 0) + (lost ? 2 * oneWayNanos : 0));
+                streamArrivalNanos = Math.max(
+                        streamArrivalNanos,
+                        arrivalNanos + (fromSender ? extraStreamNanos : 0) + (lost ? 2 * oneWayNanos : 0));
                 deliverAt.accept(streamArrivalNanos);
                 if (lost && fromSender) {
                     scheduleEvent(nowNanos + 2 * oneWayNanos, () -> sender.onStreamLoss(nowNanos));
