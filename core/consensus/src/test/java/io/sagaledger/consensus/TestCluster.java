@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 final class TestCluster {
     private static final long START_WALL_MILLIS = 1_800_000_000_000L;
     private static final long TIMEOUT_MILLIS = 30_000;
-    private static final int NODE_COUNT = 2 * SITE_COUNT;
+    private static final int MEMBER_COUNT = 2 * SITE_COUNT;
     private static final int[][] ONE_WAY_MILLIS = {
         {0, 20, 40, 60, 80}, {20, 0, 30, 50, 70}, {40, 30, 0, 30, 50}, {60, 50, 30, 0, 30}, {80, 70, 50, 30, 0}
     };
@@ -41,19 +41,19 @@ final class TestCluster {
     /** Of this node's frames, only heartbeats arrive. */
     int heartbeatOnlyNode = NodeIds.NONE;
 
-    final int[] extraSendDelayMillis = new int[NODE_COUNT];
-    final double[] sendLossProbabilities = new double[NODE_COUNT];
+    final int[] extraSendDelayMillis = new int[MEMBER_COUNT];
+    final double[] sendLossProbabilities = new double[MEMBER_COUNT];
 
-    private final double[][] linkBusyUntilMillis = new double[NODE_COUNT][NODE_COUNT];
+    private final double[][] linkBusyUntilMillis = new double[MEMBER_COUNT][MEMBER_COUNT];
     private final Map<Long, List<Runnable>> events = new HashMap<>();
-    private boolean[][] blocked = new boolean[NODE_COUNT][NODE_COUNT];
+    private boolean[][] blocked = new boolean[MEMBER_COUNT][MEMBER_COUNT];
 
     TestCluster(long seed, int groupCount) {
         this.random = new SplittableRandom(seed);
         this.groupCount = groupCount;
         members = new int[groupCount][];
         Arrays.setAll(members, _ -> new int[] {0, 1, 2, 3, 4});
-        for (int id = 0; id < NODE_COUNT; id++) {
+        for (int id = 0; id < MEMBER_COUNT; id++) {
             nodes.add(new TestNode(this, id));
         }
     }
@@ -142,7 +142,7 @@ final class TestCluster {
 
     /** Cuts the links between {@code ids} and all other nodes. */
     void isolateNodes(Integer... ids) {
-        for (int other = 0; other < NODE_COUNT; other++) {
+        for (int other = 0; other < MEMBER_COUNT; other++) {
             if (!List.of(ids).contains(other)) {
                 for (int id : ids) {
                     cutLink(id, other);
@@ -152,7 +152,7 @@ final class TestCluster {
     }
 
     void healNetwork() {
-        blocked = new boolean[NODE_COUNT][NODE_COUNT];
+        blocked = new boolean[MEMBER_COUNT][MEMBER_COUNT];
     }
 
     void runFor(long durationMillis) {
