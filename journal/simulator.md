@@ -80,3 +80,13 @@ time one was installed, the leader had dropped the entries after it. Installing 
 likely, and a real shard at 300,000 transfers/s had shown the same symptom. The leader now keeps the entries that a connected follower needs,
 up to eight replication windows. A scripted test installs nine snapshots without that and one with it, and all 100,000 seeds pass. The
 run at 300,000 transfers/s on one shard was not repeated.
+
+## 100,000 seeds after the saga engine
+
+On `432dc4c`, 2 of the seeds from 2,000,000 failed, and 1 of 2,000 on `d21c8d8`.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 2023843 | A payee that had seen its credit got 404 for a verdict until the transfer settled. | The verdict waits for the payee, as reads and accepts do. |
+| 2068516 | The check was wrong. A rolled-back disk held an entry whose WAL position a later process had reused, so its sync at startup was not counted. | The check remembers every unsynced payload of a position. |
+| 1030320 | The check was wrong. A write that had been answered with `outcome_unknown` took effect between the final reads of two sites. | The final reads start 9 s after the last such answer. |

@@ -1,5 +1,8 @@
 package io.sagaledger.simulator.cluster;
 
+import java.util.ArrayList;
+import java.util.List;
+
 import static java.util.Objects.requireNonNull;
 
 import io.sagaledger.consensus.WalWriter;
@@ -12,7 +15,7 @@ final class CheckedWalWriter implements WalWriter {
     private final WalWriter wal;
     private final ReplicationChecker checker;
     private final int site;
-    private final Map<Long, byte[]> unsyncedPayloadsByPosition;
+    private final Map<Long, List<byte[]>> unsyncedPayloadsByPosition;
     private final ArrayDeque<Long> unsyncedPositions = new ArrayDeque<>();
 
     CheckedWalWriter(WalWriter wal, ReplicationChecker checker, SimulatedNode node) {
@@ -24,26 +27,23 @@ final class CheckedWalWriter implements WalWriter {
 
     void onSynced(long position) {
         while (!unsyncedPositions.isEmpty() && unsyncedPositions.element() <= position) {
-            checker.recordSyncedPayload(
-                    site, requireNonNull(unsyncedPayloadsByPosition.remove(unsyncedPositions.remove())));
+            checker.recordSyncedPayload(site, requireNonNull(unsyncedPayloadsByPosition.get(unsyncedPositions.remove())).removeLast());
         }
     }
 
     /** Replay syncs the records that an earlier process wrote just before its crash. */
     void onReplayed(long position, byte[] record) {
-        byte[] payload = unsyncedPayloadsByPosition.get(position);
-        if (payload != null
-                && payload.length <= record.length
+        for (byte[] payload : unsyncedPayloadsByPosition.getOrDefault(position, List.of())) {
+if (payload.length <= record.length
                 && Arrays.equals(payload, 0, payload.length, record, record.length - payload.length, record.length)) {
-            checker.recordSyncedPayload(site, payload);
-        }
+            checker.recordSyncedPayload(site, payload); } }
     }
 
     @Override
     public long appendRecord(byte[] header, byte[] payload) {
         long position = wal.appendRecord(header, payload);
         unsyncedPositions.add(position);
-        unsyncedPayloadsByPosition.put(position, payload);
+        unsyncedPayloadsByPosition.computeIfAbsent(position, _ -> new ArrayList<>()).add(payload);
         return position;
     }
 

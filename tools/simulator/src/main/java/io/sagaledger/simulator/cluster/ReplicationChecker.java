@@ -42,7 +42,7 @@ final class ReplicationChecker {
     private final Trace trace;
     private final SimulatedNetwork network;
     private final List<Group> groups;
-    private final Map<Integer, Map<Long, byte[]>> unsyncedPayloadsByNode = new HashMap<>();
+    private final Map<Integer, Map<Long, List<byte[]>>> unsyncedPayloadsByNode = new HashMap<>();
     /** Equal payloads share a mask, which can hide a violation but never reports a false one. */
     private final Map<Integer, Integer> siteMasksByPayloadHash = new HashMap<>();
 
@@ -60,8 +60,8 @@ final class ReplicationChecker {
         return groups.get(shard).leadersByTerm.lastEntry().getValue();
     }
 
-    /** Returns, by WAL position, the payloads that any process of {@code node} appended and did not see synced. */
-    Map<Long, byte[]> getUnsyncedPayloads(SimulatedNode node) {
+    /** Returns, by WAL position, the payloads that any process of {@code node} appended and did not see synced. A rolled-back disk can have any of them. */
+    Map<Long, List<byte[]>> getUnsyncedPayloads(SimulatedNode node) {
         return unsyncedPayloadsByNode.computeIfAbsent(node.getId(), _ -> new HashMap<>());
     }
 

@@ -28,6 +28,7 @@ public final class RecordingClient {
     private final Trace trace;
     private final List<Operation> operations = new ArrayList<>();
     private long logicalTime;
+private long lastUnknownOutcomeNanos;
 
     public RecordingClient(SimulatedCluster cluster) {
         scheduler = cluster.getScheduler();
@@ -44,14 +45,21 @@ public final class RecordingClient {
             trace.recordEvent(TraceEvent.REQUEST_SUBMITTED, operation);
             process.submitRequest(principal, request, response -> {
                 operation.recordResponse(response, ++logicalTime);
-                trace.recordEvent(classifyResponse(operation), operation);
+                if (operation.hasError(ErrorCode.OUTCOME_UNKNOWN)) {
+lastUnknownOutcomeNanos = scheduler.getNowNanos();
+}
+trace.recordEvent(classifyResponse(operation), operation);
                 scheduler.scheduleTask(0, () -> onResponse.accept(operation));
             });
         }
         return operation;
     }
 
-    /** Starts one attempt as the operator. */
+    long getLastUnknownOutcomeNanos() {
+return lastUnknownOutcomeNanos;
+}
+
+/** Starts one attempt as the operator. */
     public Operation submitRequest(SimulatedNode node, Request request) {
         return submitRequest(node, Principal.OPERATOR, request, _ -> {});
     }
