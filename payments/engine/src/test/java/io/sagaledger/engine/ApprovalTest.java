@@ -65,15 +65,16 @@ class ApprovalTest {
     }
 
     @Test
-void repeatsAnotherParticipantsVerdictUntilThePayeeIsKnown() {
-Principal other = cluster.createParticipant("other", null);
-TransferId id = cluster.runSaga(createRequest("key", PAYEE, 100, false)).id();
-var _ = cluster.startRequest(Principal.OPERATOR, new SubmitVerdict(id, true, 1));
+    void repeatsAnotherParticipantsVerdictUntilThePayeeIsKnown() {
+        Principal other = cluster.createParticipant("other", null);
+        TransferId id = cluster.runSaga(createRequest("key", PAYEE, 100, false)).id();
+        var _ = cluster.startRequest(Principal.OPERATOR, new SubmitVerdict(id, true, 1));
 
-assertThat(cluster.startRequest(other, new SubmitVerdict(id, true, 1))).isCompletedWithValue(null);
-}
+        assertThat(cluster.startRequest(other, new SubmitVerdict(id, true, 1))).isCompletedWithValue(null);
+    }
 
-@Test void keepsCancelNoticeUntilTheCurrentOwnerDeliversIt() {
+    @Test
+    void keepsCancelNoticeUntilTheCurrentOwnerDeliversIt() {
         TransferId id = cluster.runSaga(createRequest("key", 900, 100, false)).id();
         assertThat(cluster.runSaga(new SubmitVerdict(id, true, 1)).reason()).isEqualTo(Reason.PAYEE_NOT_FOUND);
         ApprovalTask notice = owner.tasks.getLast();

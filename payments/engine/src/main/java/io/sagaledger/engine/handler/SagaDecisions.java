@@ -133,10 +133,10 @@ final class SagaDecisions {
             return answerFromHistory(request.id(), validator);
         }
         if (saga.isResolvingPayee() && !saga.isVisibleTo(principal)) {
-// The caller may be the payee's participant, and may have seen the credit already.
-return new ApplyResult.Resubmit(true);
-}
-if (!effective) {
+            // The caller may be the payee's participant, and may have seen the credit already.
+            return new ApplyResult.Resubmit(true);
+        }
+        if (!effective) {
             return new ApplyResult.Ready(Objects.requireNonNull(validator.findProblem(saga)));
         }
         if (saga.isWaitingFor(StepKind.CALL_ENDPOINT) && !engine.expireIfOverdue(saga)) {

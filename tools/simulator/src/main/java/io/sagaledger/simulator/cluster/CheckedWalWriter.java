@@ -1,13 +1,12 @@
 package io.sagaledger.simulator.cluster;
 
-import java.util.ArrayList;
-import java.util.List;
-
 import static java.util.Objects.requireNonNull;
 
 import io.sagaledger.consensus.WalWriter;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 
 /** Tells the {@link ReplicationChecker} which entry payloads a node has synced. */
@@ -27,23 +26,31 @@ final class CheckedWalWriter implements WalWriter {
 
     void onSynced(long position) {
         while (!unsyncedPositions.isEmpty() && unsyncedPositions.element() <= position) {
-            checker.recordSyncedPayload(site, requireNonNull(unsyncedPayloadsByPosition.get(unsyncedPositions.remove())).removeLast());
+            checker.recordSyncedPayload(
+                    site,
+                    requireNonNull(unsyncedPayloadsByPosition.get(unsyncedPositions.remove()))
+                            .removeLast());
         }
     }
 
     /** Replay syncs the records that an earlier process wrote just before its crash. */
     void onReplayed(long position, byte[] record) {
         for (byte[] payload : unsyncedPayloadsByPosition.getOrDefault(position, List.of())) {
-if (payload.length <= record.length
-                && Arrays.equals(payload, 0, payload.length, record, record.length - payload.length, record.length)) {
-            checker.recordSyncedPayload(site, payload); } }
+            if (payload.length <= record.length
+                    && Arrays.equals(
+                            payload, 0, payload.length, record, record.length - payload.length, record.length)) {
+                checker.recordSyncedPayload(site, payload);
+            }
+        }
     }
 
     @Override
     public long appendRecord(byte[] header, byte[] payload) {
         long position = wal.appendRecord(header, payload);
         unsyncedPositions.add(position);
-        unsyncedPayloadsByPosition.computeIfAbsent(position, _ -> new ArrayList<>()).add(payload);
+        unsyncedPayloadsByPosition
+                .computeIfAbsent(position, _ -> new ArrayList<>())
+                .add(payload);
         return position;
     }
 

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 /** Checks the promises against what clients and the approval endpoint saw. It uses only the request interface. */
 public final class HistoryChecker {
     private static final long COMMIT_TIMEOUT_NANOS = 8 * SECOND;
-private static final long AUDIT_INTERVAL_NANOS = 100 * MILLISECOND;
+    private static final long AUDIT_INTERVAL_NANOS = 100 * MILLISECOND;
 
     private final SimulatedCluster cluster;
     private final RecordingClient client;
@@ -93,11 +93,14 @@ private static final long AUDIT_INTERVAL_NANOS = 100 * MILLISECOND;
     /** Runs until every request is answered and every saga has ended, and returns the accounts that were created. */
     private List<Long> awaitFinalState(SimulatedNode node) {
         List<Long> accounts = listAccounts(client.awaitAllResponses());
-        // A write that was answered with OUTCOME_UNKNOWN may still take effect when its delayed frame arrives, or while a
-// replica resubmits it.
+        // A write that was answered with OUTCOME_UNKNOWN may still take effect when its delayed frame arrives, or while
+        // a
+        // replica resubmits it.
         Scheduler scheduler = cluster.getScheduler();
-        long lastEffectNanos = Math.max(cluster.getNetwork().getLastReorderedArrivalNanos(), client.getLastUnknownOutcomeNanos() + COMMIT_TIMEOUT_NANOS);
-scheduler.runFor(lastEffectNanos + SECOND - scheduler.getNowNanos());
+        long lastEffectNanos = Math.max(
+                cluster.getNetwork().getLastReorderedArrivalNanos(),
+                client.getLastUnknownOutcomeNanos() + COMMIT_TIMEOUT_NANOS);
+        scheduler.runFor(lastEffectNanos + SECOND - scheduler.getNowNanos());
         awaitAllOutcomes(node);
         return accounts;
     }

@@ -28,7 +28,7 @@ public final class RecordingClient {
     private final Trace trace;
     private final List<Operation> operations = new ArrayList<>();
     private long logicalTime;
-private long lastUnknownOutcomeNanos;
+    private long lastUnknownOutcomeNanos;
 
     public RecordingClient(SimulatedCluster cluster) {
         scheduler = cluster.getScheduler();
@@ -46,9 +46,9 @@ private long lastUnknownOutcomeNanos;
             process.submitRequest(principal, request, response -> {
                 operation.recordResponse(response, ++logicalTime);
                 if (operation.hasError(ErrorCode.OUTCOME_UNKNOWN)) {
-lastUnknownOutcomeNanos = scheduler.getNowNanos();
-}
-trace.recordEvent(classifyResponse(operation), operation);
+                    lastUnknownOutcomeNanos = scheduler.getNowNanos();
+                }
+                trace.recordEvent(classifyResponse(operation), operation);
                 scheduler.scheduleTask(0, () -> onResponse.accept(operation));
             });
         }
@@ -56,10 +56,10 @@ trace.recordEvent(classifyResponse(operation), operation);
     }
 
     long getLastUnknownOutcomeNanos() {
-return lastUnknownOutcomeNanos;
-}
+        return lastUnknownOutcomeNanos;
+    }
 
-/** Starts one attempt as the operator. */
+    /** Starts one attempt as the operator. */
     public Operation submitRequest(SimulatedNode node, Request request) {
         return submitRequest(node, Principal.OPERATOR, request, _ -> {});
     }
