@@ -113,3 +113,18 @@ No node logged a lost shard with 550,000/s offered either; that run ended in an 
 | `zombie` at 500/s on one busy host | Refused after 589 ms; owned after 743 and 796 ms |
 
 The storm's other two targets need less work per inherited saga, not a shorter timeout.
+
+## A longer route
+
+A run on 5 x 3 machines on `24d7f1d` set the `wan` delays after the connections existed. With 0.1% loss it began to refuse requests after
+20 s, and with 1% its goodput fell to an eighth, without an owner change. The same code had no miss when the delays were set first, and
+neither had the commit before the change in [carrier-skew.md](carrier-skew.md), which was the first suspect.
+
+The sender took the added 20 to 40 ms for a queue. That is below the 50 ms at which it reacts, but above the 10 ms from which a loss counts
+as an overflow, so every random loss shrank the window. The escape for longer routes needed consecutive rounds with a loss.
+
+| Change | The four simulated cases |
+|---|---|
+| None | All fail; two deliver half of the load |
+| Accept the least delay of 10 s while the link is not full, and let the escape span rounds without a loss | Three fail. The link counted as full, and the base round trip stayed too low to correct the clocks' drift. |
+| Accept a delay that varies by less than 10 ms for 3 s, with its round trip, and the same escape (chosen) | All pass |

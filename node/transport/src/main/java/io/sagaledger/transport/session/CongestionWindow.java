@@ -54,7 +54,8 @@ final class CongestionWindow {
     }
 
     private final QueueDelayEstimator delays = new QueueDelayEstimator();
-    private double windowBytes = INITIAL_BYTES;
+    private final RouteDelayDetector routeDelays = new RouteDelayDetector(delays);
+private double windowBytes = INITIAL_BYTES;
     private double peakBytesPerNano;
     private Round round;
     private Round previousRound;
@@ -108,7 +109,8 @@ final class CongestionWindow {
         round.queueDelayNanos = Math.min(round.queueDelayNanos, delays.recordSample(rttNanos, transitNanos));
         if (nowNanos - round.startNanos >= Math.max(delays.getBaseRttNanos(), MIN_ROUND_NANOS)) {
             adjustWindow(nowNanos);
-            previousRound = round;
+routeDelays.recordRound(round.queueDelayNanos, round.rttNanos, nowNanos);
+previousRound = round;
             round = new Round(nowNanos);
         }
     }
@@ -122,10 +124,11 @@ final class CongestionWindow {
         boolean clear = !lossExcessive && round.queueDelayNanos < OVERFLOW_QUEUE_DELAY_NANOS / 2;
         clearRoundCount = clear ? Math.min(clearRoundCount + 1, SLOW_GROWTH_ROUNDS) : 0;
         if (queueDelayNanos > (round.hasLoss ? OVERFLOW_QUEUE_DELAY_NANOS : MAX_QUEUE_DELAY_NANOS)) {
-            drainQueue(queueDelayNanos, bytesPerNano, nowNanos);
-            return;
-        }
-        queueStartBytesPerNano = 0;
+            drainQueue(queueDelayNanos, bytesPerNano, nowNanos); return; }
+// A round without a loss does not show that a short queue has drained.
+if (queueDelayNanos <= OVERFLOW_QUEUE_DELAY_NANOS) {
+queueStartBytesPerNano = 0;
+}
         if (lossExcessive) {
             reduceLoss(bytesPerNano, nowNanos);
         } else {
@@ -141,7 +144,7 @@ final class CongestionWindow {
             queueStartBytesPerNano = bytesPerNano;
         } else if (bytesPerNano < queueStartBytesPerNano / 2 || getBytes() == MIN_BYTES) {
             // A delay that outlasts half of the rate is a longer route, or the queue of other traffic.
-            delays.acceptDelay(queueDelayNanos);
+            delays.acceptDelay(queueDelayNanos, round.rttNanos);
             round.queueDelayNanos = 0;
             restoreWindow(queueStartBytesPerNano, nowNanos);
             return;

@@ -23,9 +23,9 @@ final class QueueDelayEstimator {
         return delayNanos;
     }
 
-    /** Counts {@code delayNanos} as part of the route from now on. */
-    void acceptDelay(long delayNanos) {
-        baseRttNanos += delayNanos;
+    /** Counts {@code delayNanos} as part of the route from now on, whose round trip is {@code rttNanos}. */
+    void acceptDelay(long delayNanos, long rttNanos) {
+baseRttNanos = rttNanos;
         baseTransitNanos += delayNanos;
     }
 
