@@ -55,7 +55,7 @@ final class CongestionWindow {
 
     private final QueueDelayEstimator delays = new QueueDelayEstimator();
     private final RouteDelayDetector routeDelays = new RouteDelayDetector(delays);
-private double windowBytes = INITIAL_BYTES;
+    private double windowBytes = INITIAL_BYTES;
     private double peakBytesPerNano;
     private Round round;
     private Round previousRound;
@@ -109,8 +109,8 @@ private double windowBytes = INITIAL_BYTES;
         round.queueDelayNanos = Math.min(round.queueDelayNanos, delays.recordSample(rttNanos, transitNanos));
         if (nowNanos - round.startNanos >= Math.max(delays.getBaseRttNanos(), MIN_ROUND_NANOS)) {
             adjustWindow(nowNanos);
-routeDelays.recordRound(round.queueDelayNanos, round.rttNanos, nowNanos);
-previousRound = round;
+            routeDelays.recordRound(round.queueDelayNanos, round.rttNanos, nowNanos);
+            previousRound = round;
             round = new Round(nowNanos);
         }
     }
@@ -124,11 +124,13 @@ previousRound = round;
         boolean clear = !lossExcessive && round.queueDelayNanos < OVERFLOW_QUEUE_DELAY_NANOS / 2;
         clearRoundCount = clear ? Math.min(clearRoundCount + 1, SLOW_GROWTH_ROUNDS) : 0;
         if (queueDelayNanos > (round.hasLoss ? OVERFLOW_QUEUE_DELAY_NANOS : MAX_QUEUE_DELAY_NANOS)) {
-            drainQueue(queueDelayNanos, bytesPerNano, nowNanos); return; }
-// A round without a loss does not show that a short queue has drained.
-if (queueDelayNanos <= OVERFLOW_QUEUE_DELAY_NANOS) {
-queueStartBytesPerNano = 0;
-}
+            drainQueue(queueDelayNanos, bytesPerNano, nowNanos);
+            return;
+        }
+        // A round without a loss does not show that a short queue has drained.
+        if (queueDelayNanos <= OVERFLOW_QUEUE_DELAY_NANOS) {
+            queueStartBytesPerNano = 0;
+        }
         if (lossExcessive) {
             reduceLoss(bytesPerNano, nowNanos);
         } else {

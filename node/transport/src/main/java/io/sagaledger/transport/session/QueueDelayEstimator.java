@@ -25,7 +25,7 @@ final class QueueDelayEstimator {
 
     /** Counts {@code delayNanos} as part of the route from now on, whose round trip is {@code rttNanos}. */
     void acceptDelay(long delayNanos, long rttNanos) {
-baseRttNanos = rttNanos;
+        baseRttNanos = rttNanos;
         baseTransitNanos += delayNanos;
     }
 

@@ -166,23 +166,25 @@ class SessionTest {
     }
 
     @ParameterizedTest
-@CsvSource({"20, 0.001, 25000, 0", "40, 0.01, 25000, 0", "20, 0.001, 0, 25000", "40, 0.01, 0, 25000"})
-void carriesWholeLoadThroughLossAfterRouteBecomesSlightlyLonger(long extraMillis, double lossProbability, long cleanMillis, long unmeasuredMillis) {
-session.oneWayNanos = 20 * MILLISECOND;
-runLoad(2_000);
-session.oneWayNanos += extraMillis * MILLISECOND;
-runLoad(cleanMillis);
-session.lossProbability = lossProbability;
-runLoad(unmeasuredMillis);
-session.deliveries.clear();
+    @CsvSource({"20, 0.001, 25000, 0", "40, 0.01, 25000, 0", "20, 0.001, 0, 25000", "40, 0.01, 0, 25000"})
+    void carriesWholeLoadThroughLossAfterRouteBecomesSlightlyLonger(
+            long extraMillis, double lossProbability, long cleanMillis, long unmeasuredMillis) {
+        session.oneWayNanos = 20 * MILLISECOND;
+        runLoad(2_000);
+        session.oneWayNanos += extraMillis * MILLISECOND;
+        runLoad(cleanMillis);
+        session.lossProbability = lossProbability;
+        runLoad(unmeasuredMillis);
+        session.deliveries.clear();
 
-runLoad(20_000);
+        runLoad(20_000);
 
-assertThat(getLatencies(DATA_LANE)).hasSize((int) (20 * FRAMES_PER_SECOND));
-assertThat(getLatencyMillis(DATA_LANE, 0.9)).isLessThan(20 + extraMillis + 20);
-}
+        assertThat(getLatencies(DATA_LANE)).hasSize((int) (20 * FRAMES_PER_SECOND));
+        assertThat(getLatencyMillis(DATA_LANE, 0.9)).isLessThan(20 + extraMillis + 20);
+    }
 
-@Test void keepsFullRateWhileAcknowledgementsWaitInQueue() {
+    @Test
+    void keepsFullRateWhileAcknowledgementsWaitInQueue() {
         runLoad(5_000);
         session.extraReturnNanos = 80 * MILLISECOND;
 
