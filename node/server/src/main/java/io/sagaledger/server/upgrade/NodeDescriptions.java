@@ -6,6 +6,7 @@ import io.sagaledger.transport.PeerTransport;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
@@ -20,6 +21,7 @@ public final class NodeDescriptions {
     private final ActiveFeatureLevel activeLevel;
     private final Membership membership;
     private final PeerTransport transport;
+private final AtomicInteger finalizedLevel = new AtomicInteger();
 
     public NodeDescriptions(
             int localNode, ActiveFeatureLevel activeLevel, Membership membership, PeerTransport transport) {
@@ -40,8 +42,12 @@ public final class NodeDescriptions {
 
     /** Returns the highest level that this node, or a peer when this node connected to it, knew the cluster to use. */
     public int getHighestActiveLevel() {
-        return streamPeers().mapToInt(NodeDescription::activeLevel).reduce(activeLevel.getLevel(), Math::max);
-    }
+        return streamPeers().mapToInt(NodeDescription::activeLevel).reduce(Math.max(activeLevel.getLevel(), finalizedLevel.get()), Math::max); }
+
+/** Records a finalization through this node at once, because the stored level follows only periodically. */
+void recordFinalizedLevel(int level) {
+finalizedLevel.accumulateAndGet(level, Math::max);
+}
 
     /** Blocks until some peer has described itself, or for a short time if none does. */
     public void awaitFirstPeer() {

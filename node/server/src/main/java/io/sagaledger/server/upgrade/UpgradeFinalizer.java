@@ -34,7 +34,8 @@ public record UpgradeFinalizer(
             if (response instanceof Response.Problem problem) {
                 throw new PlacementException(problem.code(), problem.detail());
             }
-            return listPendingShards(level).thenApply(shards -> new Result(level, shards));
+            nodes.recordFinalizedLevel(level);
+return listPendingShards(level).thenApply(shards -> new Result(level, shards));
         });
     }
 
