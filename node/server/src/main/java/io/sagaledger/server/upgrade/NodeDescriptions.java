@@ -21,7 +21,7 @@ public final class NodeDescriptions {
     private final ActiveFeatureLevel activeLevel;
     private final Membership membership;
     private final PeerTransport transport;
-private final AtomicInteger finalizedLevel = new AtomicInteger();
+    private final AtomicInteger finalizedLevel = new AtomicInteger();
 
     public NodeDescriptions(
             int localNode, ActiveFeatureLevel activeLevel, Membership membership, PeerTransport transport) {
@@ -42,12 +42,15 @@ private final AtomicInteger finalizedLevel = new AtomicInteger();
 
     /** Returns the highest level that this node, or a peer when this node connected to it, knew the cluster to use. */
     public int getHighestActiveLevel() {
-        return streamPeers().mapToInt(NodeDescription::activeLevel).reduce(Math.max(activeLevel.getLevel(), finalizedLevel.get()), Math::max); }
+        return streamPeers()
+                .mapToInt(NodeDescription::activeLevel)
+                .reduce(Math.max(activeLevel.getLevel(), finalizedLevel.get()), Math::max);
+    }
 
-/** Records a finalization through this node at once, because the stored level follows only periodically. */
-void recordFinalizedLevel(int level) {
-finalizedLevel.accumulateAndGet(level, Math::max);
-}
+    /** Records a finalization through this node at once, because the stored level follows only periodically. */
+    void recordFinalizedLevel(int level) {
+        finalizedLevel.accumulateAndGet(level, Math::max);
+    }
 
     /** Blocks until some peer has described itself, or for a short time if none does. */
     public void awaitFirstPeer() {

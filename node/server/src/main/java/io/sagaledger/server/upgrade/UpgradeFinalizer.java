@@ -35,7 +35,7 @@ public record UpgradeFinalizer(
                 throw new PlacementException(problem.code(), problem.detail());
             }
             nodes.recordFinalizedLevel(level);
-return listPendingShards(level).thenApply(shards -> new Result(level, shards));
+            return listPendingShards(level).thenApply(shards -> new Result(level, shards));
         });
     }
 
