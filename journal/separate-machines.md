@@ -180,3 +180,13 @@ A replica without a majority answers local reads, and this one had not yet repla
 may reject a token. A scenario test gives the same 401 without the fix.
 
 With the fix, `bbc04b4`, all 20 seeds pass. `simulate` passes seeds 1,000,000 to 1,099,999 on both commits.
+
+## Builds behind the figures in the manual
+
+| Figures | Commit |
+|---|---|
+| `peak` and `storm` on 5 x 3 | `61bcad8` |
+| A day's keys with 8 cores; with 4 cores | `23ee575`; `09e09ab` |
+| Scale-out | Half of the runs, the CPU row and 5 x 10 on `28090c3`; the others on a build shortly before it |
+| Power loss of three 5 x 1 clusters | `b8df04d` |
+| The roofline on one host | `f2b5b41` |

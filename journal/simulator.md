@@ -90,3 +90,5 @@ On `432dc4c`, 2 of the seeds from 2,000,000 failed, and 1 of 2,000 on `d21c8d8`.
 | 2023843 | A payee that had seen its credit got 404 for a verdict until the transfer settled. | The verdict waits for the payee, as reads and accepts do. |
 | 2068516 | The check was wrong. A rolled-back disk held an entry whose WAL position a later process had reused, so its sync at startup was not counted. | The check remembers every unsynced payload of a position. |
 | 1030320 | The check was wrong. A write that had been answered with `outcome_unknown` took effect between the final reads of two sites. | The final reads start 9 s after the last such answer. |
+
+With those changes, the seeds 2,000,000 to 2,099,999 passed on `1ceaefe`. `verify` passed the seeds 1 to 20 on it.
