@@ -128,3 +128,8 @@ as an overflow, so every random loss shrank the window. The escape for longer ro
 | None | All fail; two deliver half of the load |
 | Accept the least delay of 10 s while the link is not full, and let the escape span rounds without a loss | Three fail. The link counted as full, and the base round trip stayed too low to correct the clocks' drift. |
 | Accept a delay that varies by less than 10 ms for 3 s, with its round trip, and the same escape (chosen) | All pass |
+
+The same run on `f675cb7`, with 40 M accounts, had no miss. The generators' median p99 per second was 382 to 442 ms without loss, 395 to 450 ms
+at 0.1% and 477 to 543 ms at 1%. Site s2 was then killed: no miss, 12 owner changes, a slowest transfer of 1.57 s, and 544 to 603 ms afterwards.
+After a power loss of the other twelve machines, the audit answered 29.4 s after their restart, with cold page caches. The first restart
+failed because the configuration had been copied without a sync.
