@@ -16,6 +16,7 @@ import io.sagaledger.replica.machine.FeatureLevel;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.ConnectException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -108,7 +109,7 @@ class ClusterCommandTest {
         cluster.getFaults().wipeNodes(lostNodes);
         cluster.getFaults().restartNodes(lostNodes);
         for (String node : lostNodes) {
-            waitUntil(() -> Files.readString(cluster.getLogFile(node)).contains("is blocked"));
+            waitUntil(() -> Files.readString(cluster.getLogFile(node)).contains("is blocked") && isListening(node));
         }
 
         assertThat(runCommand("status")).isEqualTo(3);
@@ -118,8 +119,16 @@ class ClusterCommandTest {
         assertThat(runCommand("force-recovery", "s3n1", "--accept-data-loss")).isZero();
     }
 
-    @Test
-    void finalizesTheLevelOfTheRunningRelease() throws Exception {
+    /** On a slow host a node reports a blocked recovery before its API has started. */
+private static boolean isListening(String node) throws Exception {
+try {
+return sendRequest(node, "GET", "/v1/cluster/local", "").statusCode() == 200;
+} catch (ConnectException _) {
+return false;
+}
+}
+
+@Test void finalizesTheLevelOfTheRunningRelease() throws Exception {
         assertThat(runCommand("finalize-upgrade")).isZero();
 
         assertThat(sendRequest("s1n1", "GET", "/v1/status", "").body())
