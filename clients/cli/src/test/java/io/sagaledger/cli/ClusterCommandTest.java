@@ -14,9 +14,9 @@ import io.sagaledger.devcluster.NetworkProfile;
 import io.sagaledger.gateway.BuildVersion;
 import io.sagaledger.replica.machine.FeatureLevel;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
-import java.net.ConnectException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
@@ -120,15 +120,16 @@ class ClusterCommandTest {
     }
 
     /** On a slow host a node reports a blocked recovery before its API has started. */
-private static boolean isListening(String node) throws Exception {
-try {
-return sendRequest(node, "GET", "/v1/cluster/local", "").statusCode() == 200;
-} catch (ConnectException _) {
-return false;
-}
-}
+    private static boolean isListening(String node) throws Exception {
+        try {
+            return sendRequest(node, "GET", "/v1/cluster/local", "").statusCode() == 200;
+        } catch (ConnectException _) {
+            return false;
+        }
+    }
 
-@Test void finalizesTheLevelOfTheRunningRelease() throws Exception {
+    @Test
+    void finalizesTheLevelOfTheRunningRelease() throws Exception {
         assertThat(runCommand("finalize-upgrade")).isZero();
 
         assertThat(sendRequest("s1n1", "GET", "/v1/status", "").body())
