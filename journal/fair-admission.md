@@ -48,3 +48,15 @@ and lose its limit. The operator no longer counts as another participant, since 
 | `peak --rate 600000,200000 --participants 16`, 12 s each | 2 M | 0.2 | Goodput 271,000/s, 429 p99 111 ms, no owner change. Refusals ended 8 s into the 12 s warm-up of the second rate, which then had 357 / 496 / 553 ms |
 
 The time to the first 429 and the capacity of that last configuration were not measured.
+
+## Floods of decisions
+
+Decisions bypassed the write window and every limit. In `FairAdmissionTest`, one bank that sent decisions at three times the capacity caused
+895,068 refusals of another bank in 120 s. Decisions now have their own queue per participant, and are refused above both the participant's
+limit and its usual rate. The other bank then has no refusal. `bench --flood decisions` exists, but has not been run on a real cluster.
+
+## A flood on full links
+
+The runaway limit saw only the workers' delay. It now sees the links' backlog too, which passes its unit test but did not fix the real case:
+with 1 Mbit/s links and 3,500 large holds per second from one bank, a quiet bank still had a p50 of 15.6 s and 515 refusals in 559 transfers.
+The limit's floor of 1,000 requests per second is about the capacity of such a link, and quorum was lost 2 s after the flood began. This is open.
