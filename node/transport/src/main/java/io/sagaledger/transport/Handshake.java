@@ -20,7 +20,7 @@ record Handshake(
         int destinationNode,
         int sessionId,
         byte[] datagramKey) {
-    static final int PROTOCOL_VERSION = 2;
+    static final int PROTOCOL_VERSION = 3;
 
     private static final SecureRandom RANDOM = new SecureRandom();
 

@@ -36,7 +36,7 @@ public final class StateHashComparator {
         LogPosition position = state.getPosition();
         // At level 1 a hash depends on whether the first release or this one applied each entry.
         if (position.timeMillis() / INTERVAL_MILLIS == previous.timeMillis() / INTERVAL_MILLIS
-                || state.getMachine().getFeatureLevel() < FeatureLevel.LEVEL_2) {
+                || state.getMachine().getFeatureLevel() < FeatureLevel.OLDEST_WRITTEN) {
             return;
         }
         long hash = state.computeHash();

@@ -2,12 +2,18 @@ package io.sagaledger.replica.machine;
 
 /** The versions of the replicated formats and rules. A shard's level is replicated state, and only increases. */
 public final class FeatureLevel {
-    /** The first release. It is only read: an owner activates a later level before it logs any other command. */
+    /** The level of release 0.1.0. */
     public static final int LEVEL_1 = 1;
 
+    /** The level of release 0.2.0. */
     public static final int LEVEL_2 = 2;
 
-    public static final int LATEST = LEVEL_2;
+    public static final int LEVEL_3 = 3;
+
+    /** Earlier levels are only replayed: an owner activates at least this one before it logs any other command. */
+    public static final int OLDEST_WRITTEN = LEVEL_3;
+
+    public static final int LATEST = LEVEL_3;
 
     private FeatureLevel() {}
 }

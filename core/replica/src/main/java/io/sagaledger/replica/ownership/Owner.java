@@ -139,7 +139,7 @@ final class Owner implements CallOwner {
     private void activateRequiredFeatureLevel() {
         ReplicatedStateMachine machine = ports.getMachine();
         int initialLevel = Math.max(
-                FeatureLevel.LEVEL_2, context.getConfig().featureLevels().initialLevel());
+                FeatureLevel.OLDEST_WRITTEN, context.getConfig().featureLevels().initialLevel());
         int requiredLevel = Math.max(initialLevel, machine.getFinalizedFeatureLevel());
         if (requiredLevel > Math.max(machine.getFeatureLevel(), proposedFeatureLevel)) {
             proposedFeatureLevel = requiredLevel;
