@@ -72,7 +72,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
         if (context.beginEntry(timeMillis, ownerSite, epoch)) {
             state.sagas.onNewEpoch();
         }
-        if (!context.isLevel1() && getShrinkPeriod(context.getTimeMillis()) != previousShrinkPeriod) {
+        if (context.getRules().shrinksTables() && getShrinkPeriod(context.getTimeMillis()) != previousShrinkPeriod) {
             state.sagas.shrinkTables();
             state.refunds.evictIdleCounters(history, MAX_EVICTIONS_PER_SHRINK);
         }

@@ -105,7 +105,7 @@ public final class CapacityGuard {
 
     /** Counts a transfer that passed {@link #checkHistory}, with texts of {@code detailBytes}. */
     public void recordTransfer(int participantId, int detailBytes) {
-        if (!state.context.isLevel1()) {
+        if (state.context.getRules().countsRecentHistory()) {
             recentHistory.addBytes(participantId, HISTORY_BYTES + detailBytes);
         }
     }

@@ -148,7 +148,7 @@ final class AccountOperations {
             boolean locked = principal.isOperator() && status != AccountStatus.OPEN;
             account.setStatus(status, locked);
             context.getStateHash().add(request.account(), 2L * status.getCode() + (locked ? 1 : 0));
-            if (locked && account.getHeld() > 0 && !context.isLevel1()) {
+            if (locked && account.getHeld() > 0 && context.getRules().endsApprovalsOnFreeze()) {
                 endApprovingSagas(
                         request.account(), status == AccountStatus.FROZEN ? Reason.PAYER_FROZEN : Reason.PAYER_CLOSED);
             }
@@ -184,7 +184,7 @@ final class AccountOperations {
 
     /** A checkpoint of level 1 does not tell who set a limit, so all of that level count as the operator's. */
     private boolean setsOperatorLimits(Principal principal) {
-        return principal.isOperator() || context.isLevel1();
+        return principal.isOperator() || !context.getRules().recordsLimitAuthor();
     }
 
     private void hashLimits(Account account, Limits limits) {

@@ -46,7 +46,7 @@ public final class KeyLookup {
 
     /** Returns the key that a new transfer stores. */
     String getStoredKey(Request.ForKey request) {
-        return state.context.isLevel1() ? request.key() : IdempotencyKeys.parseSpelling(request.key());
+        return state.context.getRules().normalizesKeys() ? IdempotencyKeys.parseSpelling(request.key()) : request.key();
     }
 
     /** Returns the same hash for every spelling of a key. */
@@ -56,7 +56,7 @@ public final class KeyLookup {
 
     /** Refuses an unused key that two routes could see as two keys. */
     Response.@Nullable Problem validateNewKey(Request.KeyedWrite write) {
-        if (state.context.isLevel1() || IdempotencyKeys.isPortable(getStoredKey(write))) {
+        if (!state.context.getRules().normalizesKeys() || IdempotencyKeys.isPortable(getStoredKey(write))) {
             return null;
         }
         return Response.Problem.ofInvalidField(

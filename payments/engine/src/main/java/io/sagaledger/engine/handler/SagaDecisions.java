@@ -85,8 +85,7 @@ final class SagaDecisions {
     }
 
     private ApplyResult decideHold(Caller caller, TransferId id, Validator decisionValidator, Consumer<Saga> decision) {
-        // At level 1 the gateway authorized the payee's participant before it submitted the request.
-        Principal principal = context.isLevel1() ? Principal.OPERATOR : caller.principal();
+        Principal principal = context.getRules().authorizesHoldDecisions() ? caller.principal() : Principal.OPERATOR;
         Validator validator = transfer -> {
             Response.Problem problem = validateHoldDecision(principal, transfer);
             return problem == null ? decisionValidator.findProblem(transfer) : problem;

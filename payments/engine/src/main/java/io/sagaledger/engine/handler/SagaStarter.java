@@ -117,7 +117,9 @@ final class SagaStarter {
     }
 
     private SagaDefinition selectDefinition(SagaDefinition current) {
-        return state.context.isLevel1() ? Level1Definitions.getDefinition(current.getKind()) : current;
+        return state.context.getRules().usesLevel1Definitions()
+                ? Level1Definitions.getDefinition(current.getKind())
+                : current;
     }
 
     private Saga createSaga(

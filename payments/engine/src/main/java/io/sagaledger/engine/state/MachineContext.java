@@ -42,6 +42,11 @@ public final class MachineContext {
         return featureLevel;
     }
 
+    /** Returns the rules of the level at which the entry that is being applied was written. */
+    public LevelRules getRules() {
+        return LevelRules.forLevel(featureLevel);
+    }
+
     /** Returns whether the log that is being applied was written by the released code of level 1, whose rules it must follow. */
     public boolean isLevel1() {
         return featureLevel == 1;

@@ -1,0 +1,72 @@
+package io.sagaledger.engine.state;
+
+import io.sagaledger.replica.machine.FeatureLevel;
+
+/**
+ * The rules that differ between feature levels. A log entry is applied under the rules of the level at which it was written, so
+ * the result of a method never changes for a released level.
+ */
+public enum LevelRules {
+    LEVEL_1,
+    LEVEL_2,
+    LEVEL_3;
+
+    static LevelRules forLevel(int featureLevel) {
+        return switch (featureLevel) {
+            case FeatureLevel.LEVEL_1 -> LEVEL_1;
+            case FeatureLevel.LEVEL_2 -> LEVEL_2;
+            default -> LEVEL_3;
+        };
+    }
+
+    private boolean isAtLeast(LevelRules level) {
+        return compareTo(level) >= 0;
+    }
+
+    // Accounts
+
+    /** Returns whether a limit records who set it. Otherwise each counts as the operator's. */
+    public boolean recordsLimitAuthor() {
+        return isAtLeast(LEVEL_2);
+    }
+
+    /** Returns whether the operator's freeze or closure compensates the account's sagas that are still approving. */
+    public boolean endsApprovalsOnFreeze() {
+        return isAtLeast(LEVEL_2);
+    }
+
+    // Idempotency keys
+
+    /** Returns whether the spellings of a key are one key, and a key that a header cannot carry is refused. */
+    public boolean normalizesKeys() {
+        return isAtLeast(LEVEL_2);
+    }
+
+    // Sagas
+
+    /** Returns whether new holds and refunds have the definitions of level 1. */
+    public boolean usesLevel1Definitions() {
+        return this == LEVEL_1;
+    }
+
+    /** Returns whether the payer's shard authorizes an accept or a reject. Otherwise the gateway did so before it submitted it. */
+    public boolean authorizesHoldDecisions() {
+        return isAtLeast(LEVEL_2);
+    }
+
+    // Refunds
+
+    // Recovery
+
+    // Capacity
+
+    /** Returns whether tables shrink periodically in log time. */
+    public boolean shrinksTables() {
+        return isAtLeast(LEVEL_2);
+    }
+
+    /** Returns whether the bytes of each participant's recent history are counted. */
+    public boolean countsRecentHistory() {
+        return isAtLeast(LEVEL_2);
+    }
+}
