@@ -3,8 +3,7 @@ package io.sagaledger.gateway;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
-import io.sagaledger.model.AccountStatus;
-import io.sagaledger.model.Limits;
+import io.sagaledger.model.AccountControls;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.ResponseCodec;
@@ -34,7 +33,7 @@ final class WarmUpBackend implements Backend {
 
     private static Response createSample(Request request) {
         if (request instanceof GetAccount) {
-            return new Response.Account(1_234_567, "EUR", 1, AccountStatus.OPEN, 10_000, 0, 1, Limits.NONE);
+            return new Response.Account(1_234_567, "EUR", 1, 10_000, 0, 1, AccountControls.NONE, AccountControls.NONE);
         }
         long nowMillis = System.currentTimeMillis();
         return new Response.Transfer(

@@ -3,6 +3,7 @@ package io.sagaledger.gateway;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.sagaledger.memory.MemoryBudget;
+import io.sagaledger.model.AccountControls;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;
@@ -196,7 +197,15 @@ class FakeBackend implements Backend {
     }
 
     static Response.Account createAccount(long id) {
-        return new Response.Account(id, "EUR", (int) id, AccountStatus.OPEN, 90, 10, 2, new Limits(1_000, 0));
+        return new Response.Account(
+                id,
+                "EUR",
+                (int) id,
+                90,
+                10,
+                2,
+                new AccountControls(AccountStatus.OPEN, new Limits(2_000, 0)),
+                new AccountControls(AccountStatus.OPEN, new Limits(1_000, 0)));
     }
 
     private static ShardStatus createShardStatus(int shard, int ownerSite) {

@@ -6,6 +6,7 @@ import io.sagaledger.consensus.Generations;
 import io.sagaledger.engine.handler.Caller;
 import io.sagaledger.engine.handler.KeyLookup;
 import io.sagaledger.engine.handler.OperationHandlers;
+import io.sagaledger.engine.handler.UpdateKeys;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.issuance.IssuanceClaim;
 import io.sagaledger.engine.level1.Level1Migration;
@@ -21,6 +22,7 @@ import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.ChannelReconciler;
 import io.sagaledger.replica.machine.CutRequest;
@@ -48,6 +50,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     private final HistoryAppender history;
     private final SagaEngine engine;
     private final KeyLookup keys;
+    private final UpdateKeys updateKeys;
     private final OperationHandlers handlers;
     private final Prefetcher prefetcher;
     private final PaymentReconciler reconciler;
@@ -58,6 +61,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
         history = new HistoryAppender(context, historyWriter);
         engine = new SagaEngine(state, history);
         keys = new KeyLookup(state, history);
+        updateKeys = new UpdateKeys(state);
         handlers = new OperationHandlers(state, history, engine, keys);
         prefetcher = new Prefetcher(state);
         reconciler = new PaymentReconciler(state, engine);
@@ -100,9 +104,13 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     @Override
     public void activateFeatureLevel(int level) {
         boolean leavesLevel1 = context.isLevel1();
+        boolean enforcedLevel1Freezes = context.getRules().enforcesLevel1Freezes();
         context.setFeatureLevel(level);
         if (leavesLevel1) {
             Level1Migration.migrateState(state, engine, history.getNextOffset());
+        }
+        if (!enforcedLevel1Freezes && context.getRules().enforcesLevel1Freezes()) {
+            Level1Migration.endBlockedApprovals(state, engine);
         }
     }
 
@@ -172,17 +180,23 @@ public final class PaymentMachine implements ReplicatedStateMachine {
 
     @Override
     public long hashKey(MachineRequest write) {
-        return keys.hashKey((Request.KeyedWrite) write);
+        return write instanceof FencedWrite fenced
+                ? updateKeys.hashKey(fenced)
+                : keys.hashKey((Request.KeyedWrite) write);
     }
 
     @Override
     public KeyUsage checkKey(long keyHash, MachineRequest write, LongPredicate mightContain) {
-        return keys.checkKey(keyHash, (Request.KeyedWrite) write, mightContain);
+        return write instanceof FencedWrite fenced
+                ? updateKeys.checkKey(keyHash, fenced, mightContain)
+                : keys.checkKey(keyHash, (Request.KeyedWrite) write, mightContain);
     }
 
     @Override
     public ApplyResult resolveRetry(Principal principal, MachineRequest write) {
-        return handlers.resolveRetry(principal, (Request.KeyedWrite) write);
+        return write instanceof FencedWrite fenced
+                ? handlers.resolveRetry(principal, fenced)
+                : handlers.resolveRetry(principal, (Request.KeyedWrite) write);
     }
 
     @Override

@@ -18,6 +18,7 @@ import io.sagaledger.model.operation.settings.PutRetention;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.RejectHold;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Principal;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,7 +41,7 @@ class KeyTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void treatsQuotedAndBareFormsAsOneKey(boolean quotedFirst) {
-        cluster.activateLevel2();
+        cluster.activateLevel(FeatureLevel.LATEST);
 
         Response.Transfer original = pay(quotedFirst ? "\"order \\\"1\"" : "order \"1");
 
@@ -53,7 +54,7 @@ class KeyTest {
     @ValueSource(strings = {"order ", " order", "order\t", "a\nb", "\"order\"", "\"\""})
     void refusesNewKeyThatAHeaderWouldChangeButMatchesAStoredOne(String key) {
         Response.Transfer stored = pay(key);
-        cluster.activateLevel2();
+        cluster.activateLevel(FeatureLevel.LATEST);
 
         assertThat(pay(IdempotencyKeys.spellKey(key))).isEqualTo(stored);
         assertProblem(
@@ -67,7 +68,7 @@ class KeyTest {
         Response.Transfer quoted = pay("\"both\"");
         Response.Transfer onlyQuoted = pay("\"quoted\"");
         Response.Transfer onlyBare = pay("bare");
-        cluster.activateLevel2();
+        cluster.activateLevel(FeatureLevel.LATEST);
 
         assertThat(pay("both")).isEqualTo(bare).isNotEqualTo(quoted);
         assertThat(pay("\"both\"")).isEqualTo(quoted);
@@ -83,7 +84,7 @@ class KeyTest {
         Response.Transfer finished = pay(finishedSpelling);
         var holdRequest = createRequest(heldSpelling, PAYEE, 2, true);
         TransferId holdId = cluster.runSaga(holdRequest).id();
-        cluster.activateLevel2();
+        cluster.activateLevel(FeatureLevel.LATEST);
 
         assertThat(cluster.submitRequest(new FindTransfer(PAYER, finishedSpelling, true)))
                 .isEqualTo(finished);
@@ -94,7 +95,7 @@ class KeyTest {
     @Test
     void waitsForSagaOfLevel1ThatIsRetriedInItsOtherSpelling() {
         TransferId id = ((Response.Transfer) cluster.submitRequest(createRequest("\"key\"", PAYEE, 1, false))).id();
-        cluster.activateLevel2();
+        cluster.activateLevel(FeatureLevel.LATEST);
 
         // The first answer may be null, which stands for a resubmission.
         Response first = cluster.awaitResponse(Principal.OPERATOR, createRequest("key", PAYEE, 1, false));
@@ -108,7 +109,7 @@ class KeyTest {
     void matchesQuotedKeyOfAHoldThatEndsLongAfterTheUpgrade() {
         var request = new CreateTransfer(PAYER, "\"hold\"", PAYEE, 1, 90 * DAY_MILLIS, null, true, true);
         TransferId id = cluster.runSaga(request).id();
-        cluster.activateLevel2();
+        cluster.activateLevel(FeatureLevel.LATEST);
         cluster.deliverAllMessages();
 
         advanceLogTime(30 * DAY_MILLIS);
@@ -120,7 +121,7 @@ class KeyTest {
 
     @Test
     void expiresOnlyTheKeyByDefault() {
-        cluster.activateLevel2();
+        cluster.activateLevel(FeatureLevel.LATEST);
         Response.Transfer original = pay("key");
 
         advanceLogTime(DAY_MILLIS);
@@ -136,7 +137,7 @@ class KeyTest {
 
     @Test
     void appliesTheOperatorsRetentionOnEveryShard() {
-        cluster.activateLevel2();
+        cluster.activateLevel(FeatureLevel.LATEST);
         assertProblem(cluster.submitRequest(new PutRetention(72, 0, Patch.of(48))), ErrorCode.INVALID_REQUEST);
         cluster.changeSettings(new PutRetention(72, 0, Patch.of(96)));
         assertProblem(cluster.submitRequest(new AdoptRetention(720)), ErrorCode.CONFLICT);
@@ -154,7 +155,7 @@ class KeyTest {
 
     @Test
     void adoptsTheLongestConfiguredRetention() {
-        cluster.activateLevel2();
+        cluster.activateLevel(FeatureLevel.LATEST);
         cluster.changeSettings(new AdoptRetention(48));
 
         assertThat(cluster.changeSettings(new AdoptRetention(720)).retention()).isEqualTo(Retention.createDefault(720));

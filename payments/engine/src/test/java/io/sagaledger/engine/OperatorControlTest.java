@@ -59,6 +59,50 @@ class OperatorControlTest {
     }
 
     @Test
+    void keepsTheParticipantsLimitsWhenTheOperatorChangesItsOwn() {
+        cluster.createAccount(PAYER, "bank", 10_000);
+        setLimits(Principal.OPERATOR, new Limits(5_000, 9_000));
+        setLimits(bank, new Limits(500, 9_000));
+
+        setLimits(Principal.OPERATOR, new Limits(4_000, 8_000));
+
+        assertThat(cluster.getAccount(PAYER).limits()).isEqualTo(new Limits(500, 8_000));
+        assertThat(cluster.runSaga(createRequest("key", PAYEE, 3_000, false)).reason())
+                .isEqualTo(Reason.LIMIT_EXCEEDED);
+        setLimits(Principal.OPERATOR, Limits.NONE);
+        assertThat(cluster.getAccount(PAYER).limits()).isEqualTo(new Limits(500, 9_000));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "FROZEN,FROZEN,FROZEN",
+        "FROZEN,CLOSED,CLOSED",
+        "CLOSED,FROZEN,CLOSED",
+        "CLOSED,CLOSED,CLOSED",
+        "OPEN,FROZEN,FROZEN"
+    })
+    void keepsTheParticipantsStatusWhenTheOperatorReopens(
+            AccountStatus participantStatus, AccountStatus operatorStatus, AccountStatus expected) {
+        cluster.createAccount(PAYER, "bank", 0);
+        setStatus(bank, participantStatus);
+
+        assertThat(setStatus(Principal.OPERATOR, operatorStatus)).isEqualTo(expected);
+        assertProblem(
+                cluster.submitRequest(bank, new UpdateAccount(PAYER, AccountStatus.OPEN, null)), ErrorCode.FORBIDDEN);
+        assertThat(setStatus(Principal.OPERATOR, AccountStatus.OPEN)).isEqualTo(participantStatus);
+        assertThat(setStatus(bank, AccountStatus.OPEN)).isEqualTo(AccountStatus.OPEN);
+    }
+
+    @Test
+    void recordsTheParticipantsFreezeDuringTheOperators() {
+        cluster.createAccount(PAYER, "bank", 0);
+        setStatus(Principal.OPERATOR, AccountStatus.FROZEN);
+        setStatus(bank, AccountStatus.FROZEN);
+
+        assertThat(setStatus(Principal.OPERATOR, AccountStatus.OPEN)).isEqualTo(AccountStatus.FROZEN);
+    }
+
+    @Test
     void changesApprovalUrlOnlyIfTheRequestHasIt() {
         assertThat(putApprovalUrl(Patch.ofAbsent())).isEqualTo(URL);
         assertThat(putApprovalUrl(Patch.of(null))).isNull();
@@ -93,6 +137,10 @@ class OperatorControlTest {
         assertThat(cluster.getTransfer(unrelated).state()).isEqualTo(TransferState.APPROVING);
         assertThat(cluster.runSaga(new AcceptHold(held, 0)).state()).isEqualTo(TransferState.COMPLETED);
         cluster.assertBalances(PAYER, 900, 0);
+    }
+
+    private AccountStatus setStatus(Principal principal, AccountStatus status) {
+        return ((Response.Account) cluster.submitRequest(principal, new UpdateAccount(PAYER, status, null))).status();
     }
 
     private Response setLimits(Principal principal, Limits limits) {

@@ -19,6 +19,7 @@ import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.FindRefundPayer;
 import io.sagaledger.model.operation.transfer.ListEvents;
+import io.sagaledger.replica.machine.FeatureLevel;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -38,7 +39,7 @@ class RefundTotalTest {
 
     @Test
     void keepsMemoryFlatAndEveryTotalExactOverManyRefunds() {
-        cluster.activateLevel2();
+        cluster.activateLevel(FeatureLevel.LATEST);
         List<Response.Transfer> payments = Stream.generate(this::pay).limit(200).toList();
         long initialBytes = cluster.getOwner(1).machine.estimateTableBytes();
 
@@ -58,7 +59,7 @@ class RefundTotalTest {
 
     @Test
     void refusesARefundWhoseTotalWasReadBeforeAnotherRefundThatHasLeftMemory() {
-        cluster.activateLevel2();
+        cluster.activateLevel(FeatureLevel.LATEST);
         Response.Transfer payment = pay();
         CreateRefund delayed = cluster.createRefund("delayed", payment, 100);
         cluster.runSaga(cluster.createRefund("first", payment, 100));
@@ -76,7 +77,7 @@ class RefundTotalTest {
 
     @Test
     void restoresTheAmountOfARefundThatIsCompensatedAfterALongOutage() {
-        cluster.activateLevel2();
+        cluster.activateLevel(FeatureLevel.LATEST);
         Response.Transfer payment = pay();
         Response.Transfer other = pay();
         cluster.submitRequest(cluster.createRefund("stalled", payment, 100));
@@ -96,7 +97,7 @@ class RefundTotalTest {
     void movesTheCountersOfLevel1ToTheHistory() {
         Response.Transfer payment = pay();
         cluster.runSaga(cluster.createRefund("level-1", payment, 70));
-        cluster.activateLevel2();
+        cluster.activateLevel(FeatureLevel.LATEST);
 
         evictIdleCounters();
 
@@ -109,7 +110,7 @@ class RefundTotalTest {
 
     @Test
     void reportsNoTotalOnceTheHistoryThatCouldHoldItIsDeleted() {
-        cluster.activateLevel2();
+        cluster.activateLevel(FeatureLevel.LATEST);
         Response.Transfer old = pay();
         cluster.runSaga(cluster.createRefund("first", old, 100));
         evictIdleCounters();
@@ -125,7 +126,7 @@ class RefundTotalTest {
 
     @Test
     void fillsAPageOfEventsThatSpansRefundTotals() {
-        cluster.activateLevel2();
+        cluster.activateLevel(FeatureLevel.LATEST);
         for (int count = 0; count < 10; count++) {
             evictIdleCounters();
         }

@@ -24,6 +24,8 @@ import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.GetRefundTotal;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.FeatureLevel;
+import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.KeyUsage;
 import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
@@ -60,23 +62,27 @@ final class TestCluster {
     }
 
     TestCluster(int entriesPerRestart) {
-        this(entriesPerRestart, true);
+        this(entriesPerRestart, FeatureLevel.LATEST);
     }
 
-    private TestCluster(int entriesPerRestart, boolean upgraded) {
+    private TestCluster(int entriesPerRestart, int level) {
         this.entriesPerRestart = entriesPerRestart;
-        if (upgraded) {
-            activateLevel2();
+        if (level > FeatureLevel.LEVEL_1) {
+            activateLevel(level);
         }
     }
 
     static TestCluster createAtLevel1() {
-        return new TestCluster(1, false);
+        return createAtLevel(FeatureLevel.LEVEL_1);
     }
 
-    void activateLevel2() {
+    static TestCluster createAtLevel(int level) {
+        return new TestCluster(1, level);
+    }
+
+    void activateLevel(int level) {
         IntStream.range(0, owners.size())
-                .forEach(shard -> applyEntry(shard, replica -> replica.machine.activateFeatureLevel(2)));
+                .forEach(shard -> applyEntry(shard, replica -> replica.machine.activateFeatureLevel(level)));
     }
 
     static long findAccountId(int shard, long minimumId) {
@@ -181,8 +187,8 @@ final class TestCluster {
         }
         // At level 1 the test stands for the released owner, to which each spelling was another key.
         boolean retry = owner.machine.getFeatureLevel() > 1
-                && request instanceof Request.KeyedWrite write
-                && isKeyUsed(owner, write);
+                && request.getIdempotency() == Idempotency.KEYED
+                && isKeyUsed(owner, request);
         return owner.resolveResult(
                 retry ? owner.machine.resolveRetry(principal, request) : applyWrite(shard, principal, request));
     }
@@ -294,7 +300,7 @@ final class TestCluster {
         return answers.getFirst();
     }
 
-    private static boolean isKeyUsed(TestReplica owner, Request.KeyedWrite write) {
+    private static boolean isKeyUsed(TestReplica owner, Request write) {
         KeyUsage usage = owner.machine.checkKey(owner.machine.hashKey(write), write, _ -> true);
         return usage instanceof KeyUsage.Unknown unknown
                 ? unknown.isUsed().test(owner.history)

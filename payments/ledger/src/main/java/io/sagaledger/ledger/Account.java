@@ -2,8 +2,8 @@ package io.sagaledger.ledger;
 
 import io.sagaledger.ledger.table.Row;
 import io.sagaledger.ledger.table.RowMap;
+import io.sagaledger.model.AccountControls;
 import io.sagaledger.model.AccountStatus;
-import io.sagaledger.model.Limits;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import org.jspecify.annotations.Nullable;
@@ -87,11 +87,17 @@ public final class Account {
         return row.get(LAST_ENTRY_OFFSET);
     }
 
+    /** Returns the stricter of the operator's and the participant's status. */
     public AccountStatus getStatus() {
+        return AccountStatus.selectStricter(getRowStatus(), profile.lockedParticipantStatus());
+    }
+
+    /** Returns the operator's status if {@link #isLockedByOperator}, and otherwise the participant's. */
+    private AccountStatus getRowStatus() {
         return AccountStatus.CODES.get((int) ((row.get(ATTRIBUTES) & STATUS_MASK) >>> STATUS_SHIFT));
     }
 
-    /** Returns whether the operator froze or closed the account, so that only the operator may change its status. */
+    /** Returns whether the operator froze or closed the account. */
     public boolean isLockedByOperator() {
         return (row.get(ATTRIBUTES) & OPERATOR_LOCK) != 0;
     }
@@ -100,20 +106,27 @@ public final class Account {
         return row.get(ATTRIBUTES) >>> TERMS_SHIFT;
     }
 
-    public void setStatus(AccountStatus status, boolean lockedByOperator) {
-        setAttributes(
-                STATUS_MASK | OPERATOR_LOCK,
-                ((long) status.getCode() << STATUS_SHIFT) | (lockedByOperator ? OPERATOR_LOCK : 0));
+    public AccountControls getOperatorControls() {
+        return new AccountControls(
+                isLockedByOperator() ? getRowStatus() : AccountStatus.OPEN, profile.operatorLimits());
     }
 
-    public Limits getOperatorLimits() {
-        return profile.operatorLimits();
+    public AccountControls getParticipantControls() {
+        return new AccountControls(
+                isLockedByOperator() ? profile.lockedParticipantStatus() : getRowStatus(), profile.participantLimits());
     }
 
-    public void setLimits(Limits limits, boolean byOperator) {
+    public void setControls(AccountControls operator, AccountControls participant) {
+        boolean locked = operator.status() != AccountStatus.OPEN;
+        long statusBits = (long) (locked ? operator : participant).status().getCode() << STATUS_SHIFT;
+        setAttributes(STATUS_MASK | OPERATOR_LOCK, statusBits | (locked ? OPERATOR_LOCK : 0));
         profiles.releaseIndex(getProfileIndex(row));
         profile = new AccountProfile(
-                profile.currency(), profile.participantId(), limits, byOperator ? limits : profile.operatorLimits());
+                profile.currency(),
+                profile.participantId(),
+                operator.limits(),
+                participant.limits(),
+                locked ? participant.status() : AccountStatus.OPEN);
         setAttributes(PROFILE_MASK, profiles.acquireIndex(profile));
     }
 
@@ -143,9 +156,9 @@ public final class Account {
     }
 
     public boolean exceedsLimits(long amount, long timeMillis) {
-        Limits limits = profile.limits();
-        return (limits.perTransfer() != Limits.UNLIMITED && amount > limits.perTransfer())
-                || (limits.daily() != Limits.UNLIMITED && getDailyUsage(timeMillis) + amount > limits.daily());
+        long dailyUsage = getDailyUsage(timeMillis);
+        return !profile.operatorLimits().permitsDebit(amount, dailyUsage)
+                || !profile.participantLimits().permitsDebit(amount, dailyUsage);
     }
 
     public void addDailyUsage(long amount, long timeMillis) {
@@ -193,11 +206,11 @@ public final class Account {
                 getId(),
                 getCurrency(),
                 getParticipantId(),
-                getStatus(),
                 getBalance(),
                 getHeld(),
                 getSequence(),
-                profile.limits());
+                getOperatorControls(),
+                getParticipantControls());
     }
 
     private void addBalance(long delta) {

@@ -2,27 +2,42 @@ package io.sagaledger.ledger;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.Limits;
 import java.util.List;
 
 /**
  * The attributes that many accounts have in common, stored once.
  *
- * @param operatorLimits the limits that the operator last set, which the participant can only tighten
+ * @param lockedParticipantStatus the participant's status while the row holds the operator's, and otherwise {@code OPEN}
  */
-record AccountProfile(CurrencyTotals currency, int participantId, Limits limits, Limits operatorLimits) {
+record AccountProfile(
+        CurrencyTotals currency,
+        int participantId,
+        Limits operatorLimits,
+        Limits participantLimits,
+        AccountStatus lockedParticipantStatus) {
     void writeTo(ByteWriter writer) {
         writer.writeVarLong(currency.index);
         writer.writeVarLong(participantId);
-        limits.writeTo(writer);
+        participantLimits.writeTo(writer);
         operatorLimits.writeTo(writer);
+        writer.writeCode(lockedParticipantStatus);
     }
 
-    static AccountProfile readFrom(
-            ByteReader reader, List<CurrencyTotals> currencies, Ledger.OperatorLimitsReader operatorLimitsReader) {
+    static AccountProfile readFrom(ByteReader reader, List<CurrencyTotals> currencies, Ledger.ProfileFormat format) {
         CurrencyTotals currency = currencies.get(reader.readVarInt());
         int participantId = reader.readVarInt();
         Limits limits = Limits.readFrom(reader);
-        return new AccountProfile(currency, participantId, limits, operatorLimitsReader.readLimits(reader, limits));
+        Limits operatorLimits = format == Ledger.ProfileFormat.LIMITS ? limits : Limits.readFrom(reader);
+        return format == Ledger.ProfileFormat.SEPARATE_CONTROLS
+                ? new AccountProfile(
+                        currency, participantId, operatorLimits, limits, reader.readCode(AccountStatus.CODES))
+                : new AccountProfile(
+                        currency,
+                        participantId,
+                        operatorLimits,
+                        limits.withoutLimitsOf(operatorLimits),
+                        AccountStatus.OPEN);
     }
 }

@@ -7,6 +7,7 @@ import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.SnapshotPart;
 import io.sagaledger.ledger.table.Row;
 import io.sagaledger.ledger.table.RowMap;
+import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.Limits;
 import io.sagaledger.model.Response;
 import java.util.ArrayList;
@@ -27,12 +28,13 @@ public final class Ledger {
     private final List<CurrencyTotals> currencies = new ArrayList<>();
     private final Map<String, CurrencyTotals> currenciesByCode = new HashMap<>();
 
-    /** Reads the operator's limits that follow the {@code limits} of a stored account. */
-    @FunctionalInterface
-    public interface OperatorLimitsReader {
-        OperatorLimitsReader CURRENT = (reader, _) -> Limits.readFrom(reader);
-
-        Limits readLimits(ByteReader reader, Limits limits);
+    /** What a snapshot stores of the controls in an account profile. */
+    public enum ProfileFormat {
+        /** The limits that apply, which count as the operator's. */
+        LIMITS,
+        /** The limits that apply, and the operator's. Those that differ count as the participant's. */
+        LIMITS_AND_CEILING,
+        SEPARATE_CONTROLS
     }
 
     public int getAccountCount() {
@@ -82,8 +84,12 @@ public final class Ledger {
     /** Creates an open, empty account with an unused {@code id}. The caller deposits {@code openingBalance}. */
     public Account createAccount(
             long id, String currency, int participantId, Limits limits, boolean limitsByOperator, long openingBalance) {
-        AccountProfile profile =
-                new AccountProfile(getTotals(currency), participantId, limits, limitsByOperator ? limits : Limits.NONE);
+        AccountProfile profile = new AccountProfile(
+                getTotals(currency),
+                participantId,
+                limitsByOperator ? limits : Limits.NONE,
+                limitsByOperator ? Limits.NONE : limits,
+                AccountStatus.OPEN);
         return Account.initializeRow(
                 accounts.findOrInsert(id), profiles, profile, creationTerms.createHandle(openingBalance, limits));
     }
@@ -140,12 +146,12 @@ public final class Ledger {
     }
 
     /** Loads a snapshot into this empty ledger. */
-    public void restore(ChunkReader chunks, OperatorLimitsReader operatorLimitsReader) {
+    public void restore(ChunkReader chunks, ProfileFormat profileFormat) {
         ByteReader reader = chunks.beginItem();
         for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
             getTotals(reader.readString()).readAmounts(reader);
         }
-        profiles.restore(chunks, currencies, operatorLimitsReader);
+        profiles.restore(chunks, currencies, profileFormat);
         creationTerms.restore(chunks);
         accounts.restore(chunks);
     }

@@ -11,7 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Interns account profiles with reference counts, so that a row stores one index instead of 24 bytes. */
+/** Interns account profiles with reference counts, so that a row stores one index instead of their fields. */
 final class ProfilePool {
     /** An unreferenced element keeps its last profile until its index is reused. */
     private final List<AccountProfile> profiles = new ArrayList<>();
@@ -73,12 +73,11 @@ final class ProfilePool {
         };
     }
 
-    void restore(
-            ChunkReader chunks, List<CurrencyTotals> currencies, Ledger.OperatorLimitsReader operatorLimitsReader) {
+    void restore(ChunkReader chunks, List<CurrencyTotals> currencies, Ledger.ProfileFormat format) {
         int profileCount = chunks.beginItem().readVarInt();
         for (int index = 0; index < profileCount; index++) {
             ByteReader reader = chunks.beginItem();
-            profiles.add(AccountProfile.readFrom(reader, currencies, operatorLimitsReader));
+            profiles.add(AccountProfile.readFrom(reader, currencies, format));
             referenceCounts.add(0);
             addReferences(index, reader.readVarInt());
             if (referenceCounts.get(index) == 0) {

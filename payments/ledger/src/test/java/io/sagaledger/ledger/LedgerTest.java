@@ -3,6 +3,7 @@ package io.sagaledger.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sagaledger.model.AccountControls;
 import io.sagaledger.model.Limits;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
@@ -54,15 +55,15 @@ class LedgerTest {
         for (int count = 0; count < 1_500; count++) {
             account.addDailyUsage(Money.MAX_AMOUNT, MIDNIGHT_MILLIS);
         }
-        account.setLimits(new Limits(0, Money.MAX_AMOUNT), false);
+        setLimits(account, new Limits(0, Money.MAX_AMOUNT));
         assertThat(account.exceedsLimits(1, MIDNIGHT_MILLIS)).isTrue();
     }
 
     @Test
     void changesLimitsOfOnlyOneAccountWithSharedProfile() {
         ledger.createAccount(1, "EUR", 0, new Limits(5, 0), false, 0);
-        ledger.createAccount(2, "EUR", 0, new Limits(5, 0), false, 0).setLimits(new Limits(6, 0), false);
-        ledger.getAccount(2).setLimits(new Limits(7, 0), false);
+        setLimits(ledger.createAccount(2, "EUR", 0, new Limits(5, 0), false, 0), new Limits(6, 0));
+        setLimits(ledger.getAccount(2), new Limits(7, 0));
         ledger.createAccount(3, "EUR", 0, new Limits(6, 0), false, 0);
         assertThat(LongStream.of(1, 2, 3)
                         .map(id -> ledger.getAccount(id).toResponse().limits().perTransfer()))
@@ -85,5 +86,9 @@ class LedgerTest {
     void throwsInsteadOfOverdrawing() {
         Account account = ledger.createAccount(1, "EUR", 0, Limits.NONE, false, 0);
         assertThatThrownBy(() -> account.holdFunds(1)).isInstanceOf(IllegalStateException.class);
+    }
+
+    private static void setLimits(Account account, Limits limits) {
+        account.setControls(AccountControls.NONE, AccountControls.NONE.withChanges(null, limits));
     }
 }

@@ -21,4 +21,8 @@ public enum AccountStatus implements Coded {
     public int getCode() {
         return code;
     }
+
+    public static AccountStatus selectStricter(AccountStatus first, AccountStatus second) {
+        return first.code >= second.code ? first : second;
+    }
 }

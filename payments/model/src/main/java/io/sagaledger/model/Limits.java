@@ -17,6 +17,24 @@ public record Limits(long perTransfer, long daily) {
         return ceiling == UNLIMITED || (limit != UNLIMITED && limit <= ceiling);
     }
 
+    /** Returns the stricter of each limit. */
+    public Limits intersectWith(Limits other) {
+        return new Limits(
+                isWithin(perTransfer, other.perTransfer) ? perTransfer : other.perTransfer,
+                isWithin(daily, other.daily) ? daily : other.daily);
+    }
+
+    /** Returns only the limits that differ from those of {@code other}. */
+    public Limits withoutLimitsOf(Limits other) {
+        return new Limits(
+                perTransfer == other.perTransfer ? UNLIMITED : perTransfer, daily == other.daily ? UNLIMITED : daily);
+    }
+
+    public boolean permitsDebit(long amount, long dailyUsage) {
+        return (perTransfer == UNLIMITED || amount <= perTransfer)
+                && (daily == UNLIMITED || dailyUsage + amount <= daily);
+    }
+
     public void writeTo(ByteWriter writer) {
         writer.writeVarLong(perTransfer);
         writer.writeVarLong(daily);

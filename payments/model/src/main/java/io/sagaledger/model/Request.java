@@ -100,6 +100,14 @@ public interface Request extends MachineRequest {
         Settings selectExcerpt(Settings settings);
     }
 
+    /** A write that could undo a later one if it were applied late. A gateway submits it inside a {@code FencedWrite}. */
+    interface Fenceable extends Request {
+        /** Returns a write that is equal for all attempts of one client request. */
+        default Request withoutGeneratedFields() {
+            return this;
+        }
+    }
+
     /** Executes on several shards at one consistent cut. */
     interface CutQuery extends Request, CutRequest {
         @Override

@@ -37,12 +37,22 @@ public sealed interface Response extends MachineResponse, View {
             long id,
             String currency,
             int participantId,
-            AccountStatus status,
             long balance,
             long held,
             long sequence,
-            Limits limits)
-            implements Response {}
+            AccountControls operatorControls,
+            AccountControls participantControls)
+            implements Response {
+        /** Returns the status that applies. */
+        public AccountStatus status() {
+            return AccountStatus.selectStricter(operatorControls.status(), participantControls.status());
+        }
+
+        /** Returns the limits that apply. */
+        public Limits limits() {
+            return operatorControls.limits().intersectWith(participantControls.limits());
+        }
+    }
 
     /**
      * A saga, a deposit or fee sweep ({@code payer} 0), or withdrawal ({@code payee} 0).
@@ -69,6 +79,11 @@ public sealed interface Response extends MachineResponse, View {
             List<Step> steps)
             implements Response {
         public static final int UNKNOWN_PARTICIPANT = -1;
+
+        /** Only the operator sends deposits, withdrawals and fee sweeps, so their keys are its own. */
+        public boolean isKeyVisibleTo(Principal principal) {
+            return principal.isOperator() || (payer != 0 && payee != 0 && principal.canAccess(payerParticipantId));
+        }
 
         public boolean isVisibleTo(Principal principal) {
             return principal.isOperator()

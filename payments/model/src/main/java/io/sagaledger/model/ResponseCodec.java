@@ -128,11 +128,11 @@ public final class ResponseCodec {
         writer.writeVarLong(account.id());
         writer.writeString(account.currency());
         writer.writeVarLong(account.participantId());
-        writer.writeCode(account.status());
         writer.writeVarLong(account.balance());
         writer.writeVarLong(account.held());
         writer.writeVarLong(account.sequence());
-        account.limits().writeTo(writer);
+        account.operatorControls().writeTo(writer);
+        account.participantControls().writeTo(writer);
     }
 
     private static Response.Account readAccount(ByteReader reader) {
@@ -140,11 +140,11 @@ public final class ResponseCodec {
                 reader.readVarLong(),
                 reader.readString(),
                 reader.readVarInt(),
-                reader.readCode(AccountStatus.CODES),
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),
-                Limits.readFrom(reader));
+                AccountControls.readFrom(reader),
+                AccountControls.readFrom(reader));
     }
 
     private static void writeTransfer(Response.Transfer transfer, ByteWriter writer) {

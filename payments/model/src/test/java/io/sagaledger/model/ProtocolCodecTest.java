@@ -105,9 +105,11 @@ class ProtocolCodecTest {
         if (type == MachineStatistics.class) {
             return generateInstance(SagaStatistics.class, random);
         }
-        if (type == Request.class) {
-            return generateInstance(
-                    Operations.ALL.get(random.nextInt(Operations.ALL.size())).type(), random);
+        if (type.isInterface() && Request.class.isAssignableFrom(type)) {
+            var specs = Operations.ALL.stream()
+                    .filter(spec -> type.isAssignableFrom(spec.type()))
+                    .toList();
+            return generateInstance(specs.get(random.nextInt(specs.size())).type(), random);
         }
         if (type.isSealed()) {
             return generateInstance(

@@ -37,8 +37,13 @@ public enum SampleGenerator {
     /** Every optional value is absent, every collection is empty, and every boolean is the inverse of that in {@link #FULL}. */
     MINIMAL;
 
-    private static final Map<Class<?>, Class<?>> IMPLEMENTATIONS =
-            Map.of(MachineStatistics.class, SagaStatistics.class, Request.SettingsWrite.class, PutFee.class);
+    private static final Map<Class<?>, Class<?>> IMPLEMENTATIONS = Map.of(
+            MachineStatistics.class,
+            SagaStatistics.class,
+            Request.SettingsWrite.class,
+            PutFee.class,
+            Request.Fenceable.class,
+            PutFee.class);
 
     public <T> T createSample(Class<T> type) {
         return type.cast(createValue(type, ""));

@@ -10,6 +10,7 @@ import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.Ledger;
 import io.sagaledger.ledger.Money;
+import io.sagaledger.model.AccountControls;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;
@@ -138,15 +139,16 @@ final class AccountOperations {
         if (problem != null) {
             return new ApplyResult.Ready(problem);
         }
-        Limits limits = request.limits();
-        if (limits != null) {
-            account.setLimits(limits, setsOperatorLimits(principal));
-            hashLimits(account, limits);
+        boolean separate = context.getRules().separatesControls();
+        AccountStatus status =
+                separate || principal.isOperator() || !account.isLockedByOperator() ? request.status() : null;
+        if (request.limits() != null) {
+            changeControls(account, setsOperatorLimits(principal), null, request.limits());
+            hashLimits(account, request.limits());
         }
-        AccountStatus status = request.status();
-        if (status != null && (principal.isOperator() || !account.isLockedByOperator())) {
+        if (status != null) {
             boolean locked = principal.isOperator() && status != AccountStatus.OPEN;
-            account.setStatus(status, locked);
+            changeControls(account, principal.isOperator(), status, null);
             context.getStateHash().add(request.account(), 2L * status.getCode() + (locked ? 1 : 0));
             if (locked && account.getHeld() > 0 && context.getRules().endsApprovalsOnFreeze()) {
                 endApprovingSagas(
@@ -156,15 +158,32 @@ final class AccountOperations {
         return new ApplyResult.Ready(account.toResponse());
     }
 
+    private void changeControls(
+            Account account, boolean byOperator, @Nullable AccountStatus status, @Nullable Limits limits) {
+        AccountControls operator = account.getOperatorControls();
+        AccountControls participant = account.getParticipantControls();
+        boolean separate = context.getRules().separatesControls();
+        if (byOperator) {
+            AccountControls erased = participant.withChanges(
+                    status == null ? null : AccountStatus.OPEN, limits == null ? null : Limits.NONE);
+            account.setControls(operator.withChanges(status, limits), separate ? participant : erased);
+        } else {
+            // A checkpoint without separate controls tells only which of the participant's limits differ.
+            Limits ownLimits = separate || limits == null ? limits : limits.withoutLimitsOf(operator.limits());
+            account.setControls(operator, participant.withChanges(status, ownLimits));
+        }
+    }
+
     private Response.@Nullable Problem authorizeUpdate(Principal principal, Account account, UpdateAccount request) {
         if (request.status() != null
                 && request.status() != account.getStatus()
+                && request.status() != account.getOperatorControls().status()
                 && account.isLockedByOperator()
                 && !principal.isOperator()) {
             return Problems.createOperatorRequired(
                     "changing the status that the operator set on account id=" + request.account());
         }
-        Limits ceiling = account.getOperatorLimits();
+        Limits ceiling = account.getOperatorControls().limits();
         if (request.limits() != null
                 && !setsOperatorLimits(principal)
                 && !request.limits().isWithin(ceiling)) {
@@ -191,8 +210,8 @@ final class AccountOperations {
         context.getStateHash().add(limits.perTransfer(), limits.daily());
         context.getStateHash()
                 .add(
-                        account.getOperatorLimits().perTransfer(),
-                        account.getOperatorLimits().daily());
+                        account.getOperatorControls().limits().perTransfer(),
+                        account.getOperatorControls().limits().daily());
     }
 
     private void endApprovingSagas(long account, Reason reason) {

@@ -56,7 +56,11 @@ public final class KeyLookup {
 
     /** Refuses an unused key that two routes could see as two keys. */
     Response.@Nullable Problem validateNewKey(Request.KeyedWrite write) {
-        if (!state.context.getRules().normalizesKeys() || IdempotencyKeys.isPortable(getStoredKey(write))) {
+        return state.context.getRules().normalizesKeys() ? checkPortable(getStoredKey(write)) : null;
+    }
+
+    static Response.@Nullable Problem checkPortable(String key) {
+        if (IdempotencyKeys.isPortable(key)) {
             return null;
         }
         return Response.Problem.ofInvalidField(

@@ -16,6 +16,7 @@ import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.account.Withdraw;
+import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.cluster.SetCapacity;
 import io.sagaledger.model.operation.fee.GetAccruedFees;
@@ -52,11 +53,13 @@ public final class OperationHandlers {
 
     private final Authorizer authorizer;
     private final KeyLookup keys;
+    private final FencedWrites fencedWrites;
     private final @Nullable Handler<?>[] handlersByCode = new Handler<?>[CODE_COUNT];
 
     public OperationHandlers(MachineState state, HistoryAppender history, SagaEngine engine, KeyLookup keys) {
         authorizer = new Authorizer(state);
         this.keys = keys;
+        fencedWrites = new FencedWrites(state, history, this::executeRequest);
         var starter = new SagaStarter(state, history, engine, keys);
         var decisions = new SagaDecisions(state, engine);
         var accounts = new AccountOperations(state, history, engine);
@@ -89,6 +92,7 @@ public final class OperationHandlers {
         addHandler(GetAccounts.SPEC, cuts::captureAccounts);
         addHandler(GetAudit.SPEC, cuts::captureAudit);
         addHandler(GetAccruedFees.SPEC, cuts::captureAccruedFees);
+        addHandler(FencedWrite.SPEC, fencedWrites::applyWrite);
         addHandler(SetCapacity.SPEC, settings::setCapacity);
         addHandler(GetSettings.SPEC, settings::getSettings);
         addHandler(ListFees.SPEC, settings::listFees);
@@ -121,6 +125,11 @@ public final class OperationHandlers {
             problem = keys.validateNewKey(write);
         }
         return problem == null ? handler.handleRequest(caller, request) : new ApplyResult.Ready(problem);
+    }
+
+    public ApplyResult resolveRetry(Principal principal, FencedWrite fenced) {
+        Response.Problem problem = authorizer.checkAccess(principal, fenced.write());
+        return problem == null ? fencedWrites.resolveRetry(principal, fenced) : new ApplyResult.Ready(problem);
     }
 
     /** Answers a write whose key was in use with the original transfer, if it is a retry of that. */

@@ -63,7 +63,7 @@ public final class CreditWindow {
             HistoryReader history, Sharding sharding, int shard, int payeeShard, long startMillis, long endMillis) {
         var window = new CreditWindow(history, startMillis, endMillis);
         history.visitRecords(window.findOffsetBefore(startMillis - TIME_MARGIN_MILLIS), (indexed, keyHash, content) -> {
-            if (indexed && !RefundTotalRecord.isRefundTotal(content)) {
+            if (indexed && TransferRecords.isTransfer(content)) {
                 TransferRecord transfer =
                         TransferRecords.readTransfer(shard, new HistoryReader.IndexedRecord(keyHash, content));
                 Stamp credit = transfer.findStep(Step.Name.CREDIT);

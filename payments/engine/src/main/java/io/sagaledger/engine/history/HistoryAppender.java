@@ -52,6 +52,12 @@ public final class HistoryAppender {
                 .add(history.appendIndexed(RefundTotalRecord.hashKey(context, total.key()), record), record);
     }
 
+    public void appendUpdateKey(long keyHash, UpdateKeyRecord update) {
+        record.clear();
+        update.writeTo(record);
+        context.getStateHash().add(history.appendIndexed(keyHash, record), record);
+    }
+
     /** Records the settlement, which {@code account} already reflects, of the transfer at {@code transferOffset}. */
     public void appendSettleEntry(Account account, long amount, long transferOffset) {
         beginEntry(account, AccountEntry.Type.SETTLE, amount);

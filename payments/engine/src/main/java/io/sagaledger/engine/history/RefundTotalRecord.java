@@ -21,11 +21,6 @@ public record RefundTotalRecord(long key, long payer, long amount) {
         return context.hashKey(-key, "");
     }
 
-    /** Returns whether {@code record}, which is indexed, is a refund total and not a transfer. Does not advance the reader. */
-    static boolean isRefundTotal(ByteReader record) {
-        return record.duplicate().readByte() == TYPE_CODE;
-    }
-
     public static @Nullable RefundTotalRecord findNewest(HistoryReader history, long keyHash, long key) {
         return history.findNewest(keyHash, record -> {
             ByteReader reader = record.content();

@@ -24,7 +24,7 @@ public final class TransferRecords {
     /** Set in the type code of a transfer record, whose other bits are the kind, and clear in that of an entry. */
     private static final int TRANSFER_FLAG = 0x80;
 
-    /** Bounds the work of one page within a long run of refund totals. */
+    /** Bounds the work of one page within a long run of other indexed records. */
     private static final int MAX_SCANS_PER_PAGE = 256;
 
     private static final Step.Name[] STEP_NAMES = Step.Name.values();
@@ -49,6 +49,11 @@ public final class TransferRecords {
         writer.writeVarLong(transfer.deadlineMillis - transfer.getFirstStep().timeMillis());
     }
 
+    /** Returns whether the indexed {@code record} is a transfer. Does not advance the reader. */
+    static boolean isTransfer(ByteReader record) {
+        return (record.duplicate().readByte() & TRANSFER_FLAG) != 0;
+    }
+
     static TransferRecord readTransfer(int shard, HistoryReader.IndexedRecord record) {
         ByteReader reader = record.content();
         TransferKind kind = TransferKind.CODES.get(reader.readByte() ^ TRANSFER_FLAG);
@@ -71,8 +76,7 @@ public final class TransferRecords {
     public static @Nullable TransferRecord findFirstMatch(
             List<HistoryReader.IndexedRecord> records, int shard, Predicate<TransferRecord> filter) {
         for (HistoryReader.IndexedRecord record : records) {
-            TransferRecord transfer =
-                    RefundTotalRecord.isRefundTotal(record.content()) ? null : readTransfer(shard, record);
+            TransferRecord transfer = isTransfer(record.content()) ? readTransfer(shard, record) : null;
             if (transfer != null && filter.test(transfer)) {
                 return transfer;
             }
@@ -86,7 +90,7 @@ public final class TransferRecords {
                 record -> findFirstMatch(List.of(record), id.shard(), transfer -> transfer.id.equals(id)));
     }
 
-    /** Scans on past refund totals, because an event stream pauses after a page that is not full. */
+    /** Scans on past other indexed records, because an event stream pauses after a page that is not full. */
     public static Response listEvents(HistoryReader history, ListEvents request) {
         try {
             List<Response.Transfer> transfers = new ArrayList<>();
@@ -98,7 +102,7 @@ public final class TransferRecords {
                     return Problems.createCursorExpired(request.offset());
                 }
                 scan.records().stream()
-                        .filter(record -> !RefundTotalRecord.isRefundTotal(record.content()))
+                        .filter(record -> isTransfer(record.content()))
                         .forEach(record -> transfers.add(
                                 readTransfer(request.shard(), record).toResponse()));
                 offset = scan.nextOffset();

@@ -8,6 +8,7 @@ import io.sagaledger.engine.step.SagaDefinitions;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferState;
+import java.util.Objects;
 
 /** Changes a shard's state when it leaves level 1. Every replica runs it at the same log index. */
 public final class Level1Migration {
@@ -24,6 +25,22 @@ public final class Level1Migration {
                 migrateHold(saga, state, engine);
             }
         }
+    }
+
+    /** Compensates the sagas of level 1 that are still approving although the operator has frozen or closed their payer. */
+    public static void endBlockedApprovals(MachineState state, SagaEngine engine) {
+        state.sagas.forEachActiveSaga(
+                (step, payer) -> step.waitingState() == TransferState.APPROVING
+                        && state.ledger.getAccount(payer).isLockedByOperator(),
+                saga -> {
+                    // A later saga is the operator's own refund from the frozen account.
+                    if (state.level1Keys.containsSequence(saga.id.sequence())) {
+                        engine.compensateSaga(
+                                saga,
+                                Objects.requireNonNull(
+                                        state.ledger.getAccount(saga.payer).checkDebit(0, false)));
+                    }
+                });
     }
 
     /** The hash of level 1 omitted the settings. The new one starts from them and from a summary of everything else. */

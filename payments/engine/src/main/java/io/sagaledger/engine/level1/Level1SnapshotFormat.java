@@ -66,10 +66,9 @@ public final class Level1SnapshotFormat implements SnapshotFormat {
                 .withProperties(reader.readMap(ByteReader::readString));
     }
 
-    /** Level 1 did not record who set a limit, so each counts as the operator's. */
     @Override
-    public Ledger.OperatorLimitsReader getOperatorLimitsReader() {
-        return (_, limits) -> limits;
+    public Ledger.ProfileFormat getProfileFormat() {
+        return Ledger.ProfileFormat.LIMITS;
     }
 
     @Override

@@ -66,11 +66,11 @@ public final class CutCombiner {
                                 account.id(),
                                 account.currency(),
                                 account.participantId(),
-                                account.status(),
                                 account.balance(),
                                 held,
                                 account.sequence(),
-                                account.limits()));
+                                account.operatorControls(),
+                                account.participantControls()));
             }
         }
         return new Response.Accounts(Arrays.stream(accountIds)

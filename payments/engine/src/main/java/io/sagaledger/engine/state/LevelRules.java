@@ -35,6 +35,16 @@ public enum LevelRules {
         return isAtLeast(LEVEL_2);
     }
 
+    /** Returns whether each party keeps its own status and limits. Otherwise the operator's change replaces the participant's. */
+    public boolean separatesControls() {
+        return isAtLeast(LEVEL_3);
+    }
+
+    /** Returns whether a freeze or closure of level 1 has ended the account's approving sagas too. */
+    public boolean enforcesLevel1Freezes() {
+        return isAtLeast(LEVEL_3);
+    }
+
     // Idempotency keys
 
     /** Returns whether the spellings of a key are one key, and a key that a header cannot carry is refused. */

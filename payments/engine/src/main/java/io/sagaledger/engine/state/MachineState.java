@@ -32,7 +32,7 @@ import java.util.function.Consumer;
 
 /** All replicated state of one shard, and the order of its parts in a snapshot. */
 public final class MachineState {
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
 
     public final MachineContext context;
     public final Ledger ledger = new Ledger();
@@ -144,7 +144,7 @@ public final class MachineState {
         poolsByCurrency.putAll(header.readMap(source -> IssuancePool.readFrom(context, source)));
         format.readHeaderTail(header, this);
         settings.restore(chunks, format::readSettings);
-        ledger.restore(chunks, format.getOperatorLimitsReader());
+        ledger.restore(chunks, format.getProfileFormat());
         sagas.restore(chunks, format);
         refunds.restore(chunks);
         cancelNotices.restore(chunks);
@@ -153,6 +153,7 @@ public final class MachineState {
     private static SnapshotFormat selectFormat(int formatVersion) {
         return switch (formatVersion) {
             case 1 -> new Level1SnapshotFormat();
+            case 2 -> new Level2Format();
             case FORMAT_VERSION -> new CurrentFormat();
             default ->
                 throw new MalformedDataException(
@@ -160,7 +161,14 @@ public final class MachineState {
         };
     }
 
-    private static final class CurrentFormat implements SnapshotFormat {
+    private static final class CurrentFormat extends Level2Format {
+        @Override
+        public Ledger.ProfileFormat getProfileFormat() {
+            return Ledger.ProfileFormat.SEPARATE_CONTROLS;
+        }
+    }
+
+    private static class Level2Format implements SnapshotFormat {
         @Override
         public void readHeaderTail(ByteReader reader, MachineState state) {
             state.context.restoreFeatureLevel(reader.readVarInt());
@@ -182,8 +190,8 @@ public final class MachineState {
         }
 
         @Override
-        public Ledger.OperatorLimitsReader getOperatorLimitsReader() {
-            return Ledger.OperatorLimitsReader.CURRENT;
+        public Ledger.ProfileFormat getProfileFormat() {
+            return Ledger.ProfileFormat.LIMITS_AND_CEILING;
         }
 
         @Override

@@ -13,7 +13,7 @@ public interface SnapshotFormat {
 
     Settings readSettings(ByteReader reader);
 
-    Ledger.OperatorLimitsReader getOperatorLimitsReader();
+    Ledger.ProfileFormat getProfileFormat();
 
     void restoreSagaRows(ChunkReader chunks, SlotTable rows);
 }

@@ -10,6 +10,7 @@ import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.account.Withdraw;
+import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.cluster.FinalizeFeatureLevel;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.cluster.GetStatus;
@@ -78,6 +79,7 @@ public final class Operations {
             AdoptRetention.SPEC,
             FinalizeFeatureLevel.SPEC,
             SetCapacity.SPEC,
+            FencedWrite.SPEC,
             ReleaseHolds.SPEC,
             GetRefundTotal.SPEC);
 

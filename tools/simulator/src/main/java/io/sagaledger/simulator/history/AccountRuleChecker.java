@@ -11,12 +11,14 @@ import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.simulator.runtime.Invariant;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Checks that the existence, currency, status and limits of accounts decide the outcomes, and that the operator's settings prevail. */
+/** Checks that the existence, currency, status and limits of accounts decide the outcomes, and that the stricter of the two parties' controls applies. */
 final class AccountRuleChecker {
     private final ChangeLog changes;
     private final Observations observations;
@@ -95,11 +97,12 @@ final class AccountRuleChecker {
 
     private void checkPayerLimits(Response.Transfer transfer) {
         boolean limited = transfer.kind() == TransferKind.TRANSFER || transfer.kind() == TransferKind.HOLD;
-        List<Limits> candidates = changes.listPossibleValues(
+        List<Limits> candidates = listEffectiveValues(
                 writes.getStartTime(transfer),
                 writes.getCreationDeadline(transfer),
                 Limits.NONE,
-                change -> getLimits(change, transfer.payer()));
+                change -> getLimits(change, transfer.payer()),
+                AccountRuleChecker::selectStricterLimits);
         Predicate<Limits> permitsAmount = limits -> isWithin(transfer.amount(), limits.perTransfer());
         if (transfer.reason() == Reason.LIMIT_EXCEEDED) {
             boolean possible = candidates.stream()
@@ -148,19 +151,24 @@ final class AccountRuleChecker {
                 || (isWithin(limits.perTransfer(), ceiling.perTransfer()) && isWithin(limits.daily(), ceiling.daily()));
         Predicate<AccountStatus> permitsStatus =
                 lock -> update.status() == null || lock == AccountStatus.OPEN || lock == update.status();
+        boolean mayRepeatOwnClosure = update.status() == AccountStatus.CLOSED
+                && listPartyValues(
+                                false,
+                                operation.getStartTime(),
+                                operation.getEndTime(),
+                                AccountStatus.OPEN,
+                                change -> change.equals(operation) ? null : getStatus(change, account))
+                        .contains(AccountStatus.CLOSED);
         boolean possible = refused
                 ? !ceilings.stream().allMatch(permitsLimits) || !locks.stream().allMatch(permitsStatus)
-                : ceilings.stream().anyMatch(permitsLimits) && locks.stream().anyMatch(permitsStatus);
+                : ceilings.stream().anyMatch(permitsLimits)
+                        && (mayRepeatOwnClosure || locks.stream().anyMatch(permitsStatus));
         Invariant.SETTINGS_ENFORCED.checkCondition(
                 possible, "%s contradicts the operator's limits %s and status %s", operation, ceilings, locks);
     }
 
     private <T> List<T> listOperatorValues(Operation during, T initial, Function<Operation, @Nullable T> mapper) {
-        return changes.listPossibleValues(
-                during.getStartTime(),
-                during.getEndTime(),
-                initial,
-                change -> change.getPrincipal().isOperator() ? mapper.apply(change) : null);
+        return listPartyValues(true, during.getStartTime(), during.getEndTime(), initial, mapper);
     }
 
     private List<Operation> listOperatorLocks(long account, long startedBeforeTime) {
@@ -172,7 +180,41 @@ final class AccountRuleChecker {
     }
 
     private List<AccountStatus> listStatuses(long account, long startTime, long endTime) {
-        return changes.listPossibleValues(startTime, endTime, AccountStatus.OPEN, change -> getStatus(change, account));
+        return listEffectiveValues(
+                startTime,
+                endTime,
+                AccountStatus.OPEN,
+                change -> getStatus(change, account),
+                BinaryOperator.maxBy(Comparator.naturalOrder()));
+    }
+
+    /** Combines each value that the operator may have had with each that the participant may have had. */
+    private <T> List<T> listEffectiveValues(
+            long startTime,
+            long endTime,
+            T initial,
+            Function<Operation, @Nullable T> mapper,
+            BinaryOperator<T> stricter) {
+        List<T> participantValues = listPartyValues(false, startTime, endTime, initial, mapper);
+        return listPartyValues(true, startTime, endTime, initial, mapper).stream()
+                .flatMap(operatorValue -> participantValues.stream().map(value -> stricter.apply(operatorValue, value)))
+                .distinct()
+                .toList();
+    }
+
+    private <T> List<T> listPartyValues(
+            boolean operator, long startTime, long endTime, T initial, Function<Operation, @Nullable T> mapper) {
+        return changes.listPossibleValues(
+                startTime,
+                endTime,
+                initial,
+                change -> change.getPrincipal().isOperator() == operator ? mapper.apply(change) : null);
+    }
+
+    private static Limits selectStricterLimits(Limits first, Limits second) {
+        return new Limits(
+                isWithin(first.perTransfer(), second.perTransfer()) ? first.perTransfer() : second.perTransfer(),
+                isWithin(first.daily(), second.daily()) ? first.daily() : second.daily());
     }
 
     private static @Nullable AccountStatus getStatus(Operation change, long account) {

@@ -3,7 +3,7 @@ package io.sagaledger.simulator.history;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.AccountControls;
 import io.sagaledger.model.Limits;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.account.CreateAccount;
@@ -57,7 +57,8 @@ class ResponseCheckerTest {
 
     private static void checkCut(long held) {
         var read = new Operation(Principal.OPERATOR, new GetAccounts(new long[] {PAYER}), node, 1);
-        var account = new Response.Account(PAYER, "EUR", 0, AccountStatus.OPEN, 70, held, HOLD_SEQUENCE, Limits.NONE);
+        var account = new Response.Account(
+                PAYER, "EUR", 0, 70, held, HOLD_SEQUENCE, AccountControls.NONE, AccountControls.NONE);
         read.recordResponse(new Response.Accounts(List.of(account)), 2);
         checker.checkResponse(read);
     }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public record UpdateAccount(
         long account,
         @Nullable AccountStatus status,
-        @Nullable Limits limits) implements Request.ForAccount {
+        @Nullable Limits limits) implements Request.ForAccount, Request.Fenceable {
     public static final OperationSpec<UpdateAccount> SPEC = new OperationSpec<>(
             6,
             UpdateAccount.class,

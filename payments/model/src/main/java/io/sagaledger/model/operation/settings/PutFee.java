@@ -20,7 +20,8 @@ import java.util.List;
 import java.util.Map;
 
 /** Sets the fee of the sagas in {@code currency} that start afterwards. */
-public record PutFee(String currency, Settings.FeeSchedule schedule) implements Request.SettingsWrite {
+public record PutFee(String currency, Settings.FeeSchedule schedule)
+        implements Request.SettingsWrite, Request.Fenceable {
     public static final OperationSpec<PutFee> SPEC = new OperationSpec<>(
             13,
             PutFee.class,

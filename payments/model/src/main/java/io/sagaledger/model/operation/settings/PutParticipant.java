@@ -26,7 +26,7 @@ import java.util.Objects;
 
 /** Creates or updates a participant. An existing participant keeps its signing secret. */
 public record PutParticipant(String name, Patch<String> approvalUrl, Patch<Quotas> quotas, String signingSecret)
-        implements Request.SettingsWrite {
+        implements Request.SettingsWrite, Request.Fenceable {
     public static final OperationSpec<PutParticipant> SPEC = new OperationSpec<>(
             10,
             PutParticipant.class,
@@ -83,6 +83,11 @@ public record PutParticipant(String name, Patch<String> approvalUrl, Patch<Quota
         } catch (URISyntaxException exception) {
             return false;
         }
+    }
+
+    @Override
+    public Request withoutGeneratedFields() {
+        return new PutParticipant(name, approvalUrl, quotas, "");
     }
 
     @Override

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param unsetRetention supplies the periods that this write leaves, if no retention is replicated yet
  */
 public record PutRetention(int keyHours, int localHistoryHours, Patch<Integer> historyHours, Retention unsetRetention)
-        implements Request.SettingsWrite {
+        implements Request.SettingsWrite, Request.Fenceable {
     public static final OperationSpec<PutRetention> SPEC = new OperationSpec<>(
             31,
             PutRetention.class,
@@ -93,6 +93,11 @@ public record PutRetention(int keyHours, int localHistoryHours, Patch<Integer> h
                         Field.KEY_HOURS.getName(),
                         "key_hours=%d exceeds the %d hours that local_history_hours and history_days keep a transfer"
                                 .formatted(merged.keyHours(), shortestHours));
+    }
+
+    @Override
+    public Request withoutGeneratedFields() {
+        return withUnsetRetention(Retention.DEFAULT);
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Executes a refund request: reads the original on its shard, and starts the refund on the shard of the original's payee. */
 final class RefundCall {
+    private static final Response.Problem REFUND_OF_REFUND =
+            new Response.Problem(ErrorCode.INVALID_STATE, "a transfer with kind=refund cannot be refunded");
+
     private final RouteCall call;
     private final String key;
     private final long amount;
@@ -57,6 +61,11 @@ final class RefundCall {
             call.sendView(problem);
             return;
         }
+        if (original.kind() == TransferKind.REFUND) {
+            // Feature levels 1 and 2 allowed it, and a retry of such a refund gets its original result.
+            findEarlierRefund(original.payee(), REFUND_OF_REFUND);
+            return;
+        }
         call.submitRequest(call.getPrincipal(), GetRefundTotal.of(original), response -> {
             if (response instanceof Response.RefundTotal total) {
                 long finishedAtMillis = original.steps().getLast().timeMillis();
@@ -70,7 +79,7 @@ final class RefundCall {
                         finishedAtMillis,
                         total));
             } else if (Problems.isTransferNotFound(response)) {
-                findEarlierRefund(original.payee());
+                findEarlierRefund(original.payee(), Problems.TRANSFER_NOT_FOUND);
             } else {
                 call.sendView(response);
             }
@@ -112,7 +121,7 @@ final class RefundCall {
         }
         if (response instanceof Response.RefundTotal total) {
             remainingShardCount = 0;
-            findEarlierRefund(total.payer());
+            findEarlierRefund(total.payer(), Problems.TRANSFER_NOT_FOUND);
             return;
         }
         // A shard that did not answer may have the refund, so its error takes precedence over "not found".
@@ -124,8 +133,8 @@ final class RefundCall {
         }
     }
 
-    /** Answers only a retry. Another participant's account is refused like a transfer that does not exist. */
-    private void findEarlierRefund(long payer) {
+    /** Answers a retry with its refund. A new key, and another participant's account, get {@code refusal}. */
+    private void findEarlierRefund(long payer, Response.Problem refusal) {
         call.submitRequest(call.getPrincipal(), new FindTransfer(payer, key, true), response -> {
             if (response instanceof Response.Transfer stored) {
                 // The shard compares the retry and waits for the outcome. If the key expires first, no second
@@ -134,7 +143,7 @@ final class RefundCall {
             } else {
                 boolean hidden = Problems.isTransferNotFound(response)
                         || ((Response.Problem) response).code() == ErrorCode.FORBIDDEN;
-                call.sendView(hidden ? Problems.TRANSFER_NOT_FOUND : response);
+                call.sendView(hidden ? refusal : response);
             }
         });
     }

@@ -20,7 +20,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Rejects a batch of the undecided holds on {@code shard} whose payer belongs to {@code participant}, from {@code firstSlot}. */
-public record ReleaseHolds(int shard, String participant, int firstSlot) implements Request.ForShard {
+public record ReleaseHolds(int shard, String participant, int firstSlot)
+        implements Request.ForShard, Request.Fenceable {
     public static final OperationSpec<ReleaseHolds> SPEC = new OperationSpec<>(
             41,
             ReleaseHolds.class,

@@ -1,0 +1,97 @@
+package io.sagaledger.engine.handler;
+
+import io.sagaledger.engine.history.HistoryAppender;
+import io.sagaledger.engine.history.UpdateKeyRecord;
+import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.operation.cluster.FencedWrite;
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.HistoryReader;
+import io.sagaledger.replica.machine.Principal;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Applies a {@link FencedWrite} before its deadline, records its key, and answers its retries. */
+final class FencedWrites {
+    private static final Response.Problem EXPIRED = new Response.Problem(
+            ErrorCode.NO_QUORUM,
+            "The write was not logged within %d ms. The request had no effect.".formatted(FencedWrite.TIMEOUT_MILLIS));
+
+    private final MachineState state;
+    private final HistoryAppender history;
+    private final UpdateKeys keys;
+    private final BiFunction<Caller, Request, ApplyResult> executor;
+
+    /** {@code executor} authorizes and executes the write inside a {@link FencedWrite}. */
+    FencedWrites(MachineState state, HistoryAppender history, BiFunction<Caller, Request, ApplyResult> executor) {
+        this.state = state;
+        this.history = history;
+        this.keys = new UpdateKeys(state);
+        this.executor = executor;
+    }
+
+    ApplyResult applyWrite(Caller caller, FencedWrite fenced) {
+        if (state.context.getTimeMillis() >= fenced.deadlineMillis()) {
+            return new ApplyResult.Ready(EXPIRED);
+        }
+        return fenced.key() == null ? executor.apply(caller, fenced.write()) : applyKeyedWrite(caller, fenced);
+    }
+
+    /** A refused write leaves its key unused. */
+    private ApplyResult applyKeyedWrite(Caller caller, FencedWrite fenced) {
+        Principal principal = caller.principal();
+        String key = UpdateKeys.getKey(fenced);
+        Response.Problem problem = KeyLookup.checkPortable(key);
+        // The operator must be able to shorten the retention of a full disk.
+        if (problem == null && !principal.isOperator()) {
+            problem = state.capacity.checkHistory(principal, principal.participantId());
+        }
+        if (problem != null) {
+            return new ApplyResult.Ready(problem);
+        }
+        ApplyResult result = executor.apply(caller, fenced.write());
+        if (!(result instanceof ApplyResult.Ready(Response.Problem _))) {
+            history.appendUpdateKey(keys.hashKey(fenced), keys.createRecord(principal, fenced));
+            state.capacity.recordTransfer(principal.participantId(), key.length());
+        }
+        return result;
+    }
+
+    /** Answers an authorized write whose key was in use with the present state of what it changed. */
+    ApplyResult resolveRetry(Principal principal, FencedWrite fenced) {
+        Function<HistoryReader, @Nullable UpdateKeyRecord> lookup = keys.createLookup(fenced);
+        Supplier<Response> response = captureResponse(fenced.write());
+        long enforcedVersion =
+                fenced.write() instanceof Request.SettingsWrite ? state.settings.getEnforcedVersion() : Long.MAX_VALUE;
+        return new ApplyResult.Deferred(reader -> {
+            UpdateKeyRecord original = lookup.apply(reader);
+            if (original == null) {
+                return new ApplyResult.Resubmit(false);
+            }
+            if (original.requestHash() != UpdateKeys.hashRequest(principal, fenced)) {
+                return new ApplyResult.Ready(new Response.Problem(
+                        ErrorCode.IDEMPOTENCY_KEY_REUSED,
+                        "key=%s was used with a different operation, body or caller".formatted(original.key())));
+            }
+            return original.settingsVersion() > enforcedVersion
+                    ? new ApplyResult.Resubmit(true)
+                    : new ApplyResult.Ready(response.get());
+        });
+    }
+
+    /** The excerpt is selected later, because only a true retry names a participant that is known to exist. */
+    private Supplier<Response> captureResponse(Request write) {
+        if (write instanceof Request.SettingsWrite settingsWrite) {
+            Settings settings = state.settings.getSettings();
+            return () -> new Response.SettingsExcerpt(settingsWrite.selectExcerpt(settings));
+        }
+        Response account =
+                state.ledger.getAccount(((Request.ForAccount) write).account()).toResponse();
+        return () -> account;
+    }
+}

@@ -1,0 +1,69 @@
+package io.sagaledger.engine.handler;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.engine.history.UpdateKeyRecord;
+import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.model.IdempotencyKeys;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.operation.cluster.FencedWrite;
+import io.sagaledger.replica.machine.HistoryReader;
+import io.sagaledger.replica.machine.KeyUsage;
+import io.sagaledger.replica.machine.Principal;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Looks up the idempotency keys of fenced writes. Their scope is the account, or the settings, and separate from that of transfers. */
+public final class UpdateKeys {
+    private final MachineState state;
+
+    public UpdateKeys(MachineState state) {
+        this.state = state;
+    }
+
+    public long hashKey(FencedWrite fenced) {
+        // No account is negative, so the complement separates these hashes from those of transfers.
+        return state.context.hashKey(~getAccount(fenced), getKey(fenced));
+    }
+
+    public KeyUsage checkKey(long keyHash, FencedWrite fenced, LongPredicate mightContain) {
+        Function<HistoryReader, @Nullable UpdateKeyRecord> lookup = createLookup(fenced);
+        return mightContain.test(keyHash)
+                ? new KeyUsage.Unknown(reader -> lookup.apply(reader) != null)
+                : KeyUsage.Known.UNUSED;
+    }
+
+    /** Returns a lookup that is safe on any thread. */
+    Function<HistoryReader, @Nullable UpdateKeyRecord> createLookup(FencedWrite fenced) {
+        long keyHash = hashKey(fenced);
+        long cutoffMillis = state.getKeyCutoffMillis();
+        return reader -> UpdateKeyRecord.findNewest(reader, keyHash, getAccount(fenced), getKey(fenced), cutoffMillis);
+    }
+
+    UpdateKeyRecord createRecord(Principal principal, FencedWrite fenced) {
+        return new UpdateKeyRecord(
+                getAccount(fenced),
+                getKey(fenced),
+                hashRequest(principal, fenced),
+                state.context.getTimeMillis(),
+                state.settings.getSettings().version());
+    }
+
+    /** Includes the party, because the same body changes the controls of whoever sends it. */
+    static long hashRequest(Principal principal, FencedWrite fenced) {
+        ByteWriter writer = new ByteWriter();
+        writer.writeVarLong(principal.participantId());
+        fenced.write().withoutGeneratedFields().writeTo(writer);
+        return Hashing.komihash5_0().hashBytesToLong(writer.getArray(), 0, writer.size());
+    }
+
+    static String getKey(FencedWrite fenced) {
+        return IdempotencyKeys.parseSpelling(Objects.requireNonNull(fenced.key()));
+    }
+
+    private static long getAccount(FencedWrite fenced) {
+        return fenced.write() instanceof Request.ForAccount write ? write.account() : 0;
+    }
+}

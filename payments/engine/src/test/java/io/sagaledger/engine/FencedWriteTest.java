@@ -1,0 +1,100 @@
+package io.sagaledger.engine;
+
+import static io.sagaledger.engine.TestCluster.PAYEE;
+import static io.sagaledger.engine.TestCluster.PAYER;
+import static io.sagaledger.engine.TestCluster.assertProblem;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Patch;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.operation.account.UpdateAccount;
+import io.sagaledger.model.operation.cluster.FencedWrite;
+import io.sagaledger.model.operation.settings.PutParticipant;
+import io.sagaledger.model.operation.transfer.ListEvents;
+import io.sagaledger.replica.machine.Principal;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class FencedWriteTest {
+    private static final UpdateAccount FREEZE = new UpdateAccount(PAYER, AccountStatus.FROZEN, null);
+    private static final UpdateAccount REOPEN = new UpdateAccount(PAYER, AccountStatus.OPEN, null);
+
+    private final TestCluster cluster = new TestCluster();
+    private final Principal bank = cluster.createParticipant("bank", null);
+
+    @BeforeEach
+    void createAccounts() {
+        cluster.createAccount(PAYER, "bank", 100);
+        cluster.createAccount(PAYEE, null, 0);
+    }
+
+    @Test
+    void refusesWriteAtItsDeadline() {
+        FencedWrite delayed = fenceWrite(REOPEN, null);
+        FencedWrite freeze = fenceWrite(FREEZE, null);
+        cluster.advanceTime(FencedWrite.TIMEOUT_MILLIS - 1);
+        cluster.submitRequest(freeze);
+        cluster.advanceTime(1);
+
+        assertProblem(cluster.submitRequest(delayed), ErrorCode.NO_QUORUM);
+        assertThat(cluster.getAccount(PAYER).status()).isEqualTo(AccountStatus.FROZEN);
+    }
+
+    @Test
+    void answersRetryWithThePresentAccountUntilTheKeyExpires() {
+        cluster.submitRequest(fenceWrite(REOPEN, "key"));
+        Response frozen = cluster.submitRequest(fenceWrite(FREEZE, "other"));
+
+        assertThat(cluster.submitRequest(fenceWrite(REOPEN, "\"key\""))).isEqualTo(frozen);
+
+        cluster.advanceTime(Duration.ofHours(25).toMillis());
+        cluster.expireSagas();
+        cluster.submitRequest(fenceWrite(REOPEN, "key"));
+        assertThat(cluster.getAccount(PAYER).status()).isEqualTo(AccountStatus.OPEN);
+    }
+
+    @Test
+    void refusesKeyOfAnotherBodyOrCaller() {
+        Principal stranger = cluster.createParticipant("stranger", null);
+        assertProblem(cluster.submitRequest(stranger, fenceWrite(REOPEN, "key")), ErrorCode.FORBIDDEN);
+        assertThat(cluster.submitRequest(bank, fenceWrite(FREEZE, "key"))).isInstanceOf(Response.Account.class);
+
+        assertProblem(cluster.submitRequest(bank, fenceWrite(REOPEN, "key")), ErrorCode.IDEMPOTENCY_KEY_REUSED);
+        assertProblem(cluster.submitRequest(fenceWrite(FREEZE, "key")), ErrorCode.IDEMPOTENCY_KEY_REUSED);
+        assertProblem(cluster.submitRequest(stranger, fenceWrite(FREEZE, "key")), ErrorCode.FORBIDDEN);
+    }
+
+    @Test
+    void keepsKeysOfUpdatesApartFromTransfersAndEvents() {
+        cluster.submitRequest(fenceWrite(REOPEN, "key"));
+
+        Response.Transfer transfer = cluster.runSaga(TestCluster.createRequest("key", PAYEE, 10, false));
+
+        assertThat(((Response.EventPage) cluster.submitRequest(new ListEvents(0, 0, 10, true))).transfers())
+                .containsExactly(transfer);
+    }
+
+    @Test
+    void answersRetryOfSettingsWriteOnceEveryShardEnforcesIt() {
+        var first = cluster.startRequest(
+                Principal.OPERATOR, fenceWrite(new PutParticipant("north", Patch.ofAbsent(), "first secret"), "key"));
+        FencedWrite retry = fenceWrite(new PutParticipant("north", Patch.ofAbsent(), "second secret"), "key");
+        assertThat(cluster.submitRequest(retry)).as("submitted again").isNull();
+
+        cluster.deliverAllMessages();
+
+        assertThat(first).isCompletedWithValue(cluster.submitRequest(retry));
+        assertProblem(cluster.submitRequest(bank, retry), ErrorCode.FORBIDDEN);
+        assertProblem(
+                cluster.submitRequest(fenceWrite(new PutParticipant("south", Patch.ofAbsent(), "secret"), "key")),
+                ErrorCode.IDEMPOTENCY_KEY_REUSED);
+    }
+
+    private FencedWrite fenceWrite(Request.Fenceable write, String key) {
+        return new FencedWrite(write, cluster.getTimeMillis() + FencedWrite.TIMEOUT_MILLIS, key);
+    }
+}

@@ -1,0 +1,75 @@
+package io.sagaledger.model.operation.cluster;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.model.KeyCodec;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.api.Authorization;
+import io.sagaledger.model.api.OperationSpec;
+import io.sagaledger.model.api.Operations;
+import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.Idempotency;
+import io.sagaledger.replica.machine.Sharding;
+import io.sagaledger.replica.machine.WorkClass;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes {@code write} only before the log time {@code deadlineMillis}, and at most once per {@code key}. It is routed, admitted
+ * and authorized as {@code write} is.
+ *
+ * @param key in the syntax of the header
+ */
+public record FencedWrite(
+        Request.Fenceable write,
+        long deadlineMillis,
+        @Nullable String key) implements Request {
+    public static final OperationSpec<FencedWrite> SPEC = new OperationSpec<>(
+            50,
+            FencedWrite.class,
+            Authorization.ANY_CALLER,
+            WorkClass.CONTROL_WRITE,
+            ShardKey.CONTROL,
+            Idempotency.NONE,
+            FencedWrite::readFields,
+            List.of());
+
+    /** The time from a gateway's submission to the deadline. It covers a takeover. */
+    public static final long TIMEOUT_MILLIS = 4_000;
+
+    @Override
+    public WorkClass getWorkClass() {
+        return write.getWorkClass();
+    }
+
+    @Override
+    public Idempotency getIdempotency() {
+        return key == null ? write.getIdempotency() : Idempotency.KEYED;
+    }
+
+    @Override
+    public int getShard(Sharding sharding) {
+        return write.getShard(sharding);
+    }
+
+    @Override
+    public OperationSpec<?> getSpec() {
+        return SPEC;
+    }
+
+    @Override
+    public void writeFields(ByteWriter writer) {
+        write.writeTo(writer);
+        writer.writeVarLong(deadlineMillis);
+        writer.writeNullable(key, KeyCodec::writeKey);
+    }
+
+    private static FencedWrite readFields(ByteReader reader) {
+        Request request = Operations.readRequest(reader);
+        if (request instanceof Request.Fenceable write) {
+            return new FencedWrite(write, reader.readVarLong(), reader.readNullable(KeyCodec::readKey));
+        }
+        throw new MalformedDataException("operation=%s cannot be fenced".formatted(request.getSpec()));
+    }
+}
