@@ -1,7 +1,7 @@
 openapi: 3.0.3
 info:
   title: sagaledger
-  version: 0.2.0
+  version: 0.3.0
   description: >-
     Accounts and multi-step transfers, replicated over five sites. Every node serves the whole API over HTTP/1.1
     and HTTP/2. A participant's token reaches its own accounts and their transfers; the operator's token reaches
@@ -328,6 +328,7 @@ paths:
                 properties:
                   cluster_id: {type: string}
                   key_hash_seed: {type: string}
+                  format_version: {type: integer, description: The format version of the backup.}
                   shard_count: {type: integer}
                   heap_bytes: {type: integer, format: int64, description: The node's maximum heap.}
                   configuration: {type: object, additionalProperties: true, description: The keys of the node's configuration file that a backup records.}
@@ -1355,7 +1356,7 @@ components:
       properties:
         node: {type: string}
         site: {type: string}
-        version: {type: string, description: The build version of the answering node., example: 0.2.0+1a2b3c4d5e}
+        version: {type: string, description: The build version of the answering node., example: 0.3.0+1a2b3c4d5e}
         feature_level: {type: integer, nullable: true, description: The lowest feature level of `shards`; null if there are none.}
         has_quorum: {type: boolean}
         sites: {type: array, items: {$ref: '#/components/schemas/SiteStatus'}}

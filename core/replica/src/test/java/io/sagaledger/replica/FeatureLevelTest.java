@@ -23,41 +23,41 @@ class FeatureLevelTest {
     private int finalizedLevel;
 
     @Test
-    void activatesLevel2OnceOnIdleShard() {
-        ShardHost host = startOwner(FeatureLevelConfig.DEFAULT);
+    void activatesLevel3OnceOnIdleShard() {
+        ShardHost host = startOwner(new FeatureLevelConfig(1, 3, 2));
         applyEntry(host, "");
-        applyEntry(host, "100102");
+        applyEntry(host, "100103");
 
-        assertThat(proposals).containsExactly("100102");
-        assertThat(host.getReplicaStatuses().getFirst().featureLevel()).isEqualTo(2);
+        assertThat(proposals).containsExactly("100103");
+        assertThat(host.getReplicaStatuses().getFirst().featureLevel()).isEqualTo(3);
     }
 
     @Test
     void activatesInitialLevelOfNewCluster() {
-        startOwner(new FeatureLevelConfig(1, 3, 3));
+        startOwner(new FeatureLevelConfig(1, 4, 4));
 
-        assertThat(proposals).containsExactly("100103");
+        assertThat(proposals).containsExactly("100104");
     }
 
     @Test
     void activatesSupportedLevelOnlyOnceItIsFinalized() {
-        ShardHost host = startOwner(new FeatureLevelConfig(1, 3, 2));
-        applyEntry(host, "100102");
-        assertThat(proposals).containsExactly("100102");
+        ShardHost host = startOwner(new FeatureLevelConfig(1, 4, 3));
+        applyEntry(host, "100103");
+        assertThat(proposals).containsExactly("100103");
 
-        finalizedLevel = 3;
+        finalizedLevel = 4;
         applyEntry(host, "");
 
-        assertThat(proposals).containsExactly("100102", "100103");
+        assertThat(proposals).containsExactly("100103", "100104");
     }
 
     @Test
     void stopsAtUnsupportedLevelInLogBeforeDecodingItsCommands() {
         ShardHost host = startReplica(FeatureLevelConfig.DEFAULT);
 
-        assertThatThrownBy(() -> applyEntry(host, "100103" + "7f00"))
+        assertThatThrownBy(() -> applyEntry(host, "100104" + "7f00"))
                 .isInstanceOf(UnsupportedFeatureLevelException.class)
-                .hasMessageContaining("log of shard=0 has featureLevel=3, but this node supports levels 1 to 2");
+                .hasMessageContaining("log of shard=0 has featureLevel=4, but this node supports levels 1 to 3");
     }
 
     @Test
@@ -69,9 +69,9 @@ class FeatureLevelTest {
 
     @Test
     void stopsAtUnsupportedLevelInCheckpoint() {
-        assertThatThrownBy(() -> restoreChunks("000003"))
+        assertThatThrownBy(() -> restoreChunks("000004"))
                 .isInstanceOf(UnsupportedFeatureLevelException.class)
-                .hasMessageContaining("checkpoint of shard=0 has featureLevel=3");
+                .hasMessageContaining("checkpoint of shard=0 has featureLevel=4");
     }
 
     @Test
@@ -92,12 +92,12 @@ class FeatureLevelTest {
     }
 
     @Test
-    void sendsStateHashesOnlyFromLevel2() {
+    void sendsStateHashesOnlyFromLevel3() {
         ShardHost host = startReplica(FeatureLevelConfig.DEFAULT);
-        applyEntry(host, "");
+        applyEntry(host, "100102");
         assertThat(frames).isEmpty();
 
-        applyEntry(host, "100102");
+        applyEntry(host, "100103");
 
         assertThat(frames).hasSize(NodeIds.SITE_COUNT - 1);
     }

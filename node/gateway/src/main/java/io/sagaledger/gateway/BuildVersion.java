@@ -13,7 +13,7 @@ public final class BuildVersion {
     private BuildVersion() {}
 
     /**
-     * Returns a semantic version such as {@code 0.2.0+1a2b3c4d5e}. The commit ends in {@code .dirty} if tracked files
+     * Returns a semantic version such as {@code 0.3.0+1a2b3c4d5e}. The commit ends in {@code .dirty} if tracked files
      * had uncommitted changes, and is absent if the sources were not a Git checkout.
      */
     public static String getVersion() {

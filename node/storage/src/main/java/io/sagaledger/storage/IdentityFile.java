@@ -10,7 +10,7 @@ import java.io.IOException;
 /** The file that names the format version, cluster and node of a data directory. Every version keeps its first field and checksum. */
 final class IdentityFile {
     static final String FILE_NAME = "identity";
-    static final int FORMAT_VERSION = 2;
+    static final int FORMAT_VERSION = 3;
     static final int OLDEST_FORMAT_VERSION = 1;
 
     private static final int MAX_FILE_BYTES = 4096;

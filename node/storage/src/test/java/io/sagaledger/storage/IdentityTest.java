@@ -9,6 +9,8 @@ import io.sagaledger.storage.file.Checksums;
 import java.io.IOException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IdentityTest {
     private TestNode node;
@@ -28,17 +30,18 @@ class IdentityTest {
     void refusesNewerFormat() {
         setFormatVersion(IdentityFile.FORMAT_VERSION + 1);
 
-        assertThatThrownBy(node::restartProcess).hasMessageContaining("format version=3");
+        assertThatThrownBy(node::restartProcess).hasMessageContaining("format version=4");
     }
 
-    @Test
-    void raisesFormatVersionOfLevel1Directory() throws IOException {
-        setFormatVersion(1);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void raisesFormatVersionOfOlderDirectory(int version) throws IOException {
+        setFormatVersion(version);
 
         node.restartProcess();
 
         assertThat(node.diskState).isEqualTo(DiskState.INTACT);
-        assertThat(getFormatVersion()).isEqualTo(2);
+        assertThat(getFormatVersion()).isEqualTo(3);
     }
 
     @Test

@@ -26,7 +26,7 @@ class HandshakeTest {
     void hasPinnedEncoding() {
         assertThat(new Handshake("c", "s", 1, 2, 3, new byte[] {4}).encode())
                 .asHexString()
-                .isEqualTo("02000000016301730102030000000104");
+                .isEqualTo("03000000016301730102030000000104");
         assertThat(Lane.values())
                 .extracting(lane -> lane + "=" + lane.getCode())
                 .containsExactly("CONSENSUS=0", "SHARD=1", "CONSOLE=2", "STORAGE=3", "HEARTBEAT=4");

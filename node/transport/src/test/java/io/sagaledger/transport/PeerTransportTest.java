@@ -108,7 +108,7 @@ class PeerTransportTest {
 
         try (Socket socket = new Socket(LOOPBACK, startAcceptor(null).getPort())) {
             assertThat(exchangeHandshake(socket, handshake.toByteArray()))
-                    .contains("the dialer has peer protocol version=1 and the acceptor has version=2");
+                    .contains("the dialer has peer protocol version=1 and the acceptor has version=3");
         }
         assertThat(deliveries).isEmpty();
     }

@@ -12,14 +12,15 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FeatureLevelScenarioTest {
-    private static final FeatureLevelConfig LEVEL_3_CLUSTER = new FeatureLevelConfig(1, 3, 3);
+    private static final int NEXT_LEVEL = FeatureLevel.LATEST + 1;
+    private static final FeatureLevelConfig NEXT_LEVEL_CLUSTER = new FeatureLevelConfig(1, NEXT_LEVEL, NEXT_LEVEL);
 
     @Test
-    void activatesLevel2OnEveryIdleShard() {
+    void activatesLatestLevelOnEveryIdleShard() {
         try (Scenario scenario = new Scenario(1)) {
             scenario.runFor(SECOND);
 
-            assertThat(listFeatureLevels(scenario)).containsOnly(FeatureLevel.LEVEL_2);
+            assertThat(listFeatureLevels(scenario)).containsOnly(FeatureLevel.LATEST);
         }
     }
 
@@ -28,13 +29,13 @@ class FeatureLevelScenarioTest {
         try (Scenario scenario = new Scenario(2)) {
             long payer = scenario.createAccount(0);
             long payee = scenario.createAccount(1);
-            activateLevel3AndWriteCheckpoints(scenario);
+            activateNextLevelAndWriteCheckpoints(scenario);
 
             scenario.getNode("s2n1").wipeDisk();
             scenario.healCluster();
             scenario.executeTransfer("s2n1", scenario.createTransfer(payer, payee, 30));
 
-            assertThat(listFeatureLevels(scenario)).containsOnly(3);
+            assertThat(listFeatureLevels(scenario)).containsOnly(NEXT_LEVEL);
             assertThat(scenario.getBalance("s2n1", payee)).isEqualTo(Scenario.OPENING_BALANCE + 30);
         }
     }
@@ -42,21 +43,23 @@ class FeatureLevelScenarioTest {
     @Test
     void stopsDowngradedNodeAndLeavesItsDataIntact() {
         try (Scenario scenario = new Scenario(3)) {
-            activateLevel3AndWriteCheckpoints(scenario);
+            activateNextLevelAndWriteCheckpoints(scenario);
             SimulatedNode node = scenario.getNode("s2n1");
 
             restartNode(node, FeatureLevelConfig.DEFAULT);
 
             assertThatThrownBy(() -> scenario.runFor(SECOND))
                     .hasStackTraceContaining("checkpoint of shard=")
-                    .hasStackTraceContaining("has featureLevel=3, but this node supports levels 1 to 2");
+                    .hasStackTraceContaining(
+                            "has featureLevel=%d, but this node supports levels 1 to %d",
+                            NEXT_LEVEL, FeatureLevel.LATEST);
             // The simulator fails a start that finds an undamaged disk anything but intact.
-            restartNode(node, LEVEL_3_CLUSTER);
+            restartNode(node, NEXT_LEVEL_CLUSTER);
         }
     }
 
-    private static void activateLevel3AndWriteCheckpoints(Scenario scenario) {
-        scenario.cluster.getNodes().forEach(node -> restartNode(node, LEVEL_3_CLUSTER));
+    private static void activateNextLevelAndWriteCheckpoints(Scenario scenario) {
+        scenario.cluster.getNodes().forEach(node -> restartNode(node, NEXT_LEVEL_CLUSTER));
         scenario.healCluster();
         scenario.runFor(30 * SECOND);
     }

@@ -79,10 +79,11 @@ final class BackupAttempt implements AutoCloseable {
                     TimeUnit.SECONDS);
             runOnAllShards(download -> files.putAll(download.copyFiles(outputDirectory, clusterId, limiter)), true);
         }
-        // A node of format 1 reports no configuration, and its own release must be able to restore the backup.
         ObjectNode configuration = cluster.get("configuration") instanceof ObjectNode reported ? reported : null;
+        // The node's release must be able to restore the backup. Formats 1 and 2 report no format_version.
+        int formatVersion = cluster.path("format_version").asInt(configuration == null ? 1 : 2);
         return new BackupManifest(
-                configuration == null ? BackupManifest.OLDEST_FORMAT_VERSION : BackupManifest.FORMAT_VERSION,
+                formatVersion,
                 clusterId,
                 cluster.path("key_hash_seed").asText(),
                 cluster.path("shard_count").asInt(),

@@ -44,7 +44,7 @@ public record BackupManifest(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable ObjectNode configuration,
         @JsonProperty(required = true) Map<String, FileSummary> files) {
     public static final String FILE_NAME = "manifest.json";
-    public static final int FORMAT_VERSION = 2;
+    public static final int FORMAT_VERSION = 3;
     public static final int OLDEST_FORMAT_VERSION = 1;
 
     private static final String CHECKSUM_FIELD = "manifest_sha256";

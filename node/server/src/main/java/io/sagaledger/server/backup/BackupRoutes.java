@@ -69,6 +69,7 @@ public final class BackupRoutes {
         ObjectNode body = JsonNodeFactory.instance
                 .objectNode()
                 .put("cluster_id", cluster.id())
+                .put("format_version", BackupManifest.FORMAT_VERSION)
                 .put("key_hash_seed", HexFormat.of().toHexDigits(cluster.keyHashSeed()))
                 .put("shard_count", cluster.shardCount())
                 .put("heap_bytes", Runtime.getRuntime().maxMemory());
