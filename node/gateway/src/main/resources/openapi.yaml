@@ -271,7 +271,8 @@ paths:
       description: >-
         Starts when the body is complete if it has a Content-Length or passed a proxy; otherwise, or with the header
         `Incremental: ?1`, it is full duplex. The schemas describe one line. Lines run concurrently and succeed or fail separately. If the
-        response ends early, a line without a result has an unknown outcome.
+        response ends early, a line without a result has an unknown outcome. With the header `Sagaledger-Keep-Alive: ?1`,
+        the response has a blank line every 200 ms.
       parameters:
         - {name: steps, in: query, description: Include the steps of transfers., schema: {type: boolean, default: false}}
       requestBody:
@@ -289,7 +290,8 @@ paths:
       tags: [streams]
       summary: Stream the terminal transfers that the caller may see
       description: >-
-        The schema describes one line. A cursor covers all lines before it and is valid at any site.
+        The schema describes one line. A cursor covers all lines before it and is valid at any site. With the header
+        `Sagaledger-Keep-Alive: ?1`, the response has a blank line every 200 ms.
       parameters:
         - $ref: '#/components/parameters/EventCursor'
         - $ref: '#/components/parameters/Follow'

@@ -10,7 +10,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Flow;
-import java.util.function.BiConsumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,25 +18,30 @@ import org.jspecify.annotations.Nullable;
  * which it does once it is connected. Until then they can be cancelled.
  */
 final class Batch {
-    private final BiConsumer<Operation<?>, SagaledgerException> onFailure;
+    /** Sends an operation again, after a delay in milliseconds. */
+    private final ObjLongConsumer<Operation<?>> resend;
+
+    private final NodeConnection node;
     private final int bodyLength;
     private final BitSet answered = new BitSet();
+    private final BitSet superseded = new BitSet();
 
     /** Once the body is written, only the operations in it, in the order of its lines. */
     private List<Operation<?>> operations;
 
     private byte @Nullable [] body;
 
-    Batch(List<Operation<?>> operations, BiConsumer<Operation<?>, SagaledgerException> onFailure) {
+    Batch(NodeConnection node, List<Operation<?>> operations, ObjLongConsumer<Operation<?>> resend) {
+        this.node = node;
         this.operations = operations;
-        this.onFailure = onFailure;
+        this.resend = resend;
         bodyLength = operations.stream()
                 .mapToInt(operation -> operation.getJson().length + 1)
                 .sum();
     }
 
-    /** Blocks until every operation has a result or has been passed to {@code onFailure}. */
-    void sendTo(NodeConnection node) {
+    /** Blocks until the attempt of every operation has ended. */
+    void sendOperations() {
         Flow.Publisher<ByteBuffer> lazyBody =
                 subscriber -> BodyPublishers.ofByteArray(getOrWriteBody()).subscribe(subscriber);
         var request = new NodeConnection.Request(
@@ -44,16 +49,52 @@ final class Batch {
                 "/v1/batch?steps=true",
                 "application/x-ndjson",
                 BodyPublishers.fromPublisher(lazyBody, bodyLength));
+        int failoverCount =
+                operations.stream().mapToInt(Operation::getFailoverCount).min().orElseThrow();
         try {
-            node.sendRequest(request, this::readResults);
+            node.sendRequest(request, new Failover(failoverCount, exchange -> supersedeAttempts()), this::readResults);
         } catch (SagaledgerException failure) {
-            List<Operation<?>> attempted = sealBody();
-            for (int index = 0; index < attempted.size(); index++) {
-                if (!answered.get(index)) {
-                    onFailure.accept(attempted.get(index), failure);
-                }
+            int operationCount = sealBody().size();
+            for (int index = 0; index < operationCount; index++) {
+                failAttempt(index, failure);
             }
         }
+    }
+
+    /** Sends the unanswered operations again. This request stays open, because it may only be slow. */
+    private synchronized void supersedeAttempts() {
+        if (body == null) {
+            operations.removeIf(this::resendConcurrently);
+            return;
+        }
+        for (int index = 0; index < operations.size(); index++) {
+            superseded.set(index, !answered.get(index) && resendConcurrently(operations.get(index)));
+        }
+    }
+
+    private boolean resendConcurrently(Operation<?> operation) {
+        boolean allowed = operation.supersedeAttempt();
+        if (allowed) {
+            resend.accept(operation, 0);
+        }
+        return allowed;
+    }
+
+    private synchronized void failAttempt(int index, SagaledgerException failure) {
+        if (answered.get(index)) {
+            return;
+        }
+        answered.set(index);
+        Operation<?> operation = operations.get(index);
+        if (superseded.get(index)) {
+            operation.endSupersededAttempt(failure);
+        } else {
+            operation.retryOrFail(failure, delayMillis -> resend.accept(operation, delayMillis));
+        }
+    }
+
+    private synchronized void markAnswered(int index) {
+        answered.set(index);
     }
 
     private synchronized byte[] getOrWriteBody() {
@@ -112,11 +153,12 @@ final class Batch {
                     }
                     if (status == 200) {
                         sent.get(index).readResult(parser);
+                        markAnswered(index);
                     } else {
-                        onFailure.accept(
-                                sent.get(index), SagaledgerException.fromProblem(status, parser.readValueAsTree()));
+                        var problem = SagaledgerException.fromProblem(status, parser.readValueAsTree());
+                        node.recordProblem(problem);
+                        failAttempt(index, problem);
                     }
-                    answered.set(index);
                 }
                 default -> parser.skipChildren();
             }

@@ -1,8 +1,6 @@
 package io.sagaledger.client;
 
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -13,35 +11,49 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Sends operations in batches to the first ready node, each batch on its own virtual thread, and retries them. */
 final class Dispatcher implements AutoCloseable {
     private static final int MAX_BATCH_LINES = 1000;
     private static final long BATCH_DELAY_MILLIS = 5;
-    private static final long PROBE_INTERVAL_MILLIS = 500;
-    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
 
     private final ClientConfig config;
-    private final HttpClient http;
     private final List<NodeConnection> nodes;
     private final Semaphore permits;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("sagaledger-client").factory());
     private final Set<Operation<?>> outstanding = ConcurrentHashMap.newKeySet();
+    private final Set<EventReader> eventReaders = ConcurrentHashMap.newKeySet();
     private List<Operation<?>> nextBatch = new ArrayList<>();
 
     Dispatcher(ClientConfig config) {
         this.config = config;
-        http = config.createHttpClientBuilder().connectTimeout(CONNECT_TIMEOUT).build();
         nodes = config.nodes().stream()
-                .map(url -> new NodeConnection(http, url, config.token()))
+                .map(url -> new NodeConnection(config, url))
                 .toList();
         permits = new Semaphore(config.maxOutstanding());
         var unused = timer.scheduleWithFixedDelay(
-                () -> nodes.forEach(NodeConnection::probeReadiness),
-                PROBE_INTERVAL_MILLIS,
-                PROBE_INTERVAL_MILLIS,
+                () -> nodes.forEach(node -> node.checkHealth(this::isAnyNodeReady)),
+                NodeConnection.TICK_MILLIS,
+                NodeConnection.TICK_MILLIS,
                 TimeUnit.MILLISECONDS);
+    }
+
+    synchronized EventReader openEventReader(@Nullable String cursor) {
+        if (timer.isShutdown()) {
+            throw new IllegalStateException("The client is closed.");
+        }
+        var reader = new EventReader(this, config.retryTimeout(), cursor);
+        eventReaders.add(reader);
+        reader.startReading();
+        return reader;
+    }
+
+    void removeEventReader(EventReader reader) {
+        eventReaders.remove(reader);
     }
 
     <T> CompletableFuture<T> submitLine(byte[] json, Operation.Kind kind, Operation.ResultReader<T> reader) {
@@ -106,26 +118,47 @@ final class Dispatcher implements AutoCloseable {
     private void sendBatch(List<Operation<?>> operations) {
         operations.removeIf(Operation::isFinished);
         if (!operations.isEmpty()) {
-            new Batch(operations, this::retryLine).sendTo(selectNode());
+            new Batch(selectNode(), operations, this::resendLine).sendOperations();
         }
     }
 
-    private void retryLine(Operation<?> operation, SagaledgerException failure) {
-        operation.retryOrFail(failure, delayMillis -> scheduleTask(delayMillis, () -> enqueueOperation(operation)));
+    private void resendLine(Operation<?> operation, long delayMillis) {
+        if (delayMillis == 0) {
+            enqueueOperation(operation);
+        } else {
+            scheduleTask(delayMillis, () -> enqueueOperation(operation));
+        }
     }
 
     private void sendRequest(NodeConnection.Request request, Operation<?> operation) {
+        LongConsumer resend = delayMillis -> scheduleTask(delayMillis, () -> sendRequest(request, operation));
+        var superseded = new AtomicBoolean();
+        var failover = new Failover(operation.getFailoverCount(), exchange -> {
+            if (operation.supersedeAttempt()) {
+                superseded.set(true);
+                resend.accept(0);
+            }
+        });
         try {
             if (operation.beginAttempt()) {
-                selectNode().sendRequest(request, operation::readResult);
+                selectNode()
+                        .sendRequest(
+                                request, operation.allowsConcurrentAttempts() ? failover : null, operation::readResult);
             }
         } catch (SagaledgerException failure) {
-            operation.retryOrFail(
-                    failure, delayMillis -> scheduleTask(delayMillis, () -> sendRequest(request, operation)));
+            if (superseded.get()) {
+                operation.endSupersededAttempt(failure);
+            } else {
+                operation.retryOrFail(failure, resend);
+            }
         }
     }
 
-    private NodeConnection selectNode() {
+    private boolean isAnyNodeReady() {
+        return nodes.stream().anyMatch(NodeConnection::isReady);
+    }
+
+    NodeConnection selectNode() {
         return nodes.stream()
                 .filter(NodeConnection::isReady)
                 .findFirst()
@@ -147,7 +180,8 @@ final class Dispatcher implements AutoCloseable {
                 SagaledgerException.createOutcomeUnknown("The client was closed before the operation finished.", null);
         List<Operation<?>> unfinished = List.copyOf(outstanding);
         unfinished.forEach(operation -> operation.failOperation(failure));
-        http.shutdownNow();
+        eventReaders.forEach(EventReader::close);
+        nodes.forEach(NodeConnection::close);
         // The newest dependent stage runs first, so this does not wait for the caller's continuations.
         unfinished.forEach(operation ->
                 operation.getResult().handle((result, thrown) -> true).join());

@@ -19,7 +19,7 @@ public record EventPage(List<Transfer> transfers, String cursor) {
         List<Transfer> transfers = new ArrayList<>();
         String cursor = null;
         int coveredCount = 0;
-        while (coveredCount < targetCount && parser.nextToken() != null) {
+        while ((cursor == null || coveredCount < targetCount) && parser.nextToken() != null) {
             Line line = parser.readValueAs(Line.class);
             if (line.error() != null) {
                 throw SagaledgerException.fromProblem(

@@ -10,16 +10,30 @@ import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLHandshakeException;
+import org.jspecify.annotations.Nullable;
 
-/** The HTTP requests to one node. Probes the node while requests wait, because a dead site resets no connection. */
-final class NodeConnection {
+/**
+ * The HTTP requests to one node. A dead site or a firewall resets no connection, so this watches each open request for
+ * keep-alive lines, and probes the node's readiness.
+ */
+final class NodeConnection implements AutoCloseable {
+    static final long TICK_MILLIS = 50;
+
+    private static final int PROBE_INTERVAL_TICKS = 4;
     private static final int MAX_PROBLEM_BYTES = 64 * 1024;
+    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration PROBE_TIMEOUT = Duration.ofMillis(1500);
     /** Exceeds the longest time for which a node waits for a saga. */
-    private static final Duration EXCHANGE_TIMEOUT = Duration.ofSeconds(75);
+    private static final long IDLE_TIMEOUT_MILLIS = 75_000;
+    /** After a failover, a late response can still show that the first attempt had no effect. */
+    private static final long FAILED_OVER_IDLE_TIMEOUT_MILLIS = 5_000;
 
     record Request(String method, String path, String contentType, HttpRequest.BodyPublisher body) {}
 
@@ -28,36 +42,45 @@ final class NodeConnection {
         void readBody(JsonParser parser) throws IOException;
     }
 
-    private final HttpClient http;
+    private final ClientConfig config;
     private final URI baseUrl;
-    private final String authorization;
-    /** The threads in {@link #sendRequest}, with their start times. */
-    private final Map<Thread, Long> openExchanges = new ConcurrentHashMap<>();
+    private final Set<Exchange> openExchanges = ConcurrentHashMap.newKeySet();
+    /** An {@link HttpClient} cannot drop its pooled connections, so it is replaced, and closed after its last exchange. */
+    private final List<HttpClient> httpClients = new ArrayList<>();
 
+    private @Nullable HttpClient currentHttpClient;
+    private boolean closed;
+    private long tickCount;
     private volatile boolean ready = true;
+    private volatile boolean probing;
 
-    NodeConnection(HttpClient http, URI baseUrl, String token) {
-        this.http = http;
+    NodeConnection(ClientConfig config, URI baseUrl) {
+        this.config = config;
         this.baseUrl = baseUrl;
-        this.authorization = "Bearer " + token;
     }
 
     boolean isReady() {
         return ready;
     }
 
-    /** Sends a request and blocks until {@code reader} has consumed the response. */
-    void sendRequest(Request content, BodyReader reader) {
+    /**
+     * Sends a request and blocks until {@code reader} has consumed the response.
+     *
+     * @param failover if null, the request gets a new connection, because a pooled one may be dead
+     */
+    void sendRequest(Request content, @Nullable Failover failover, BodyReader reader) {
         HttpRequest.Builder request = createRequest(content.path())
-                .header("Authorization", authorization)
+                .header("Authorization", "Bearer " + config.token())
+                .header("Sagaledger-Keep-Alive", "?1")
                 .method(content.method(), content.body());
         if (content.body().contentLength() > 0) {
             request.header("Content-Type", content.contentType());
         }
-        openExchanges.put(Thread.currentThread(), System.nanoTime());
+        Exchange exchange = openExchange(failover);
         try {
-            HttpResponse<InputStream> response = http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
-            try (InputStream body = response.body()) {
+            HttpResponse<InputStream> response =
+                    exchange.getHttpClient().send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
+            try (InputStream body = exchange.monitorBody(response.body())) {
                 if (response.statusCode() != 200) {
                     throw readProblem(response.statusCode(), body);
                 }
@@ -75,13 +98,53 @@ final class NodeConnection {
             throw SagaledgerException.createNotSent(
                     "unreachable", "Cannot connect to %s: %s".formatted(baseUrl, exception), exception);
         } catch (SagaledgerException problem) {
+            recordProblem(problem);
             throw problem;
         } catch (IOException | InterruptedException | RuntimeException exception) {
             ready = false;
             throw SagaledgerException.createOutcomeUnknown(
                     "No response from %s: %s".formatted(baseUrl, exception), exception);
         } finally {
-            openExchanges.remove(Thread.currentThread());
+            exchange.endExchange();
+            openExchanges.remove(exchange);
+        }
+    }
+
+    /** After {@code no_quorum}, requests go to other nodes until a probe succeeds. */
+    void recordProblem(SagaledgerException problem) {
+        if (problem.getCode().equals("no_quorum")) {
+            ready = false;
+        }
+    }
+
+    private synchronized Exchange openExchange(@Nullable Failover failover) {
+        if (closed) {
+            throw SagaledgerException.createOutcomeUnknown("The client is closed.", null);
+        }
+        var exchange = new Exchange(failover == null ? createHttpClient() : getOrCreateHttpClient(), failover);
+        openExchanges.add(exchange);
+        return exchange;
+    }
+
+    private synchronized HttpClient getOrCreateHttpClient() {
+        if (currentHttpClient == null) {
+            currentHttpClient = createHttpClient();
+        }
+        return currentHttpClient;
+    }
+
+    private synchronized HttpClient createHttpClient() {
+        HttpClient http =
+                config.createHttpClientBuilder().connectTimeout(CONNECT_TIMEOUT).build();
+        httpClients.add(http);
+        return http;
+    }
+
+    /** The cause of one dead connection, such as a firewall's restart, usually affects the whole pool. */
+    private synchronized void retireHttpClient(HttpClient http) {
+        if (http.equals(currentHttpClient)) {
+            currentHttpClient = null;
+            ready = false;
         }
     }
 
@@ -100,27 +163,66 @@ final class NodeConnection {
                 .version(ApiUrls.usesTls(baseUrl) ? HttpClient.Version.HTTP_2 : HttpClient.Version.HTTP_1_1);
     }
 
-    void probeReadiness() {
-        if (ready && openExchanges.isEmpty()) {
-            return;
+    /** Must be called every {@link #TICK_MILLIS}, by one thread. */
+    void checkHealth(BooleanSupplier isAnyNodeReady) {
+        for (Exchange exchange : openExchanges) {
+            long idleMillis = exchange.addIdleTime(TICK_MILLIS);
+            if (exchange.isFailoverDue()) {
+                retireHttpClient(exchange.getHttpClient());
+                exchange.startFailover();
+            } else if (idleMillis
+                    > (exchange.hasFailedOver() ? FAILED_OVER_IDLE_TIMEOUT_MILLIS : IDLE_TIMEOUT_MILLIS)) {
+                exchange.abortExchange();
+            }
         }
-        long probeNanos = System.nanoTime();
-        abortExchanges(probeNanos - EXCHANGE_TIMEOUT.toNanos());
-        HttpRequest request = createRequest("/readyz").timeout(PROBE_TIMEOUT).build();
-        var unused = http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
-                .whenComplete((response, failure) -> {
-                    ready = failure == null && response.statusCode() == 200;
-                    if (failure != null) {
-                        abortExchanges(probeNanos);
-                    }
-                });
+        closeUnusedHttpClients();
+        if (++tickCount % PROBE_INTERVAL_TICKS == 0 && !probing && !(ready && openExchanges.isEmpty())) {
+            probeReadiness(isAnyNodeReady);
+        }
     }
 
-    private void abortExchanges(long startedBeforeNanos) {
-        openExchanges.forEach((thread, startNanos) -> {
-            if (startNanos - startedBeforeNanos < 0) {
-                thread.interrupt();
+    private synchronized void closeUnusedHttpClients() {
+        for (HttpClient http : List.copyOf(httpClients)) {
+            if (!http.equals(currentHttpClient)
+                    && openExchanges.stream().map(Exchange::getHttpClient).noneMatch(http::equals)) {
+                http.shutdownNow();
+                httpClients.remove(http);
             }
-        });
+        }
+    }
+
+    private synchronized void probeReadiness(BooleanSupplier isAnyNodeReady) {
+        if (closed) {
+            return;
+        }
+        probing = true;
+        HttpClient http = getOrCreateHttpClient();
+        List<Exchange> earlierExchanges = List.copyOf(openExchanges);
+        HttpRequest request = createRequest("/readyz").timeout(PROBE_TIMEOUT).build();
+        var unused = http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                // The request's timeout ends at the response head.
+                .orTimeout(2 * PROBE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .whenCompleteAsync(
+                        (response, failure) -> {
+                            ready = failure == null && response.statusCode() == 200;
+                            if (failure != null) {
+                                if (!(failure.getCause() instanceof ConnectException)) {
+                                    retireHttpClient(http);
+                                }
+                                earlierExchanges.stream()
+                                        .filter(Exchange::lacksFailover)
+                                        .forEach(Exchange::abortExchange);
+                            } else if (response.statusCode() == 503 && isAnyNodeReady.getAsBoolean()) {
+                                earlierExchanges.forEach(Exchange::startFailover);
+                            }
+                            probing = false;
+                        },
+                        Thread::startVirtualThread);
+    }
+
+    @Override
+    public synchronized void close() {
+        closed = true;
+        httpClients.forEach(HttpClient::shutdownNow);
     }
 }

@@ -6,21 +6,29 @@ import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** One batch line or request body across its attempts. Thread-safe; no code of the caller runs under its lock. */
 final class Operation<T> implements CancellableWork {
-    private static final long MIN_BACKOFF_MILLIS = 50;
-    private static final long MAX_BACKOFF_MILLIS = 2000;
-
     enum Kind {
         READ,
         IDEMPOTENT_WRITE,
+        /** Long and without keep-alive lines, so silence does not start a second attempt. */
+        LONG_READ,
+        LONG_IDEMPOTENT_WRITE,
         /** A repetition could apply twice or undo another client's write, so it is retried only after a definite refusal. */
-        NON_IDEMPOTENT_WRITE
+        NON_IDEMPOTENT_WRITE;
+
+        boolean isWrite() {
+            return this != READ && this != LONG_READ;
+        }
+
+        boolean allowsConcurrentAttempts() {
+            return this == READ || this == IDEMPOTENT_WRITE;
+        }
     }
 
     @FunctionalInterface
@@ -29,7 +37,7 @@ final class Operation<T> implements CancellableWork {
     }
 
     private enum Phase {
-        /** No node has an attempt that is still unanswered. */
+        /** The current attempt has not been sent. */
         WAITING,
         SENT,
         /** Sent, and then cancelled too late: the answer to this attempt ends the operation. */
@@ -65,7 +73,13 @@ final class Operation<T> implements CancellableWork {
     private final Consumer<Operation<?>> onFinished;
     private final CompletableFuture<T> result = new ResultFuture();
     private Phase phase = Phase.WAITING;
-    private long backoffMillis = MIN_BACKOFF_MILLIS;
+    private int retryCount;
+    private int failoverCount;
+    /** The writes that were sent before a failover, and are still unanswered. */
+    private int supersededWriteCount;
+    /** The final failure, while it waits for the superseded writes to show whether the outcome is known. */
+    private @Nullable SagaledgerException deferredFailure;
+
     private boolean mayHaveApplied;
 
     /** Calls {@code onFinished} once, before the future completes. */
@@ -122,22 +136,61 @@ final class Operation<T> implements CancellableWork {
             phase = Phase.WAITING;
             if (lastAttempt
                     || !failure.isRetryable()
-                    || System.nanoTime() - startNanos > retryTimeoutNanos
+                    || isRetryTimeoutOver()
                     || (mayHaveApplied && kind == Kind.NON_IDEMPOTENT_WRITE)) {
-                // A later refusal does not resolve an earlier attempt whose outcome is unknown.
-                failOperation(
-                        mayHaveApplied
-                                ? SagaledgerException.createOutcomeUnknown(
-                                        "An attempt may have taken effect. The last one ended with "
-                                                + failure.getMessage(),
-                                        failure)
-                                : failure);
+                deferredFailure = failure;
+                failIfResolved();
                 return;
             }
-            delayMillis = ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis);
-            backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
+            delayMillis = Backoff.drawDelayMillis(retryCount++);
         }
         retry.accept(delayMillis);
+    }
+
+    boolean allowsConcurrentAttempts() {
+        return kind.allowsConcurrentAttempts();
+    }
+
+    synchronized int getFailoverCount() {
+        return failoverCount;
+    }
+
+    /**
+     * Returns whether the caller must start another attempt beside the current one. The superseded attempt can still
+     * deliver the result, and reports a failure to {@link #endSupersededAttempt}.
+     */
+    synchronized boolean supersedeAttempt() {
+        if (isFinished() || phase == Phase.SENT_LAST_ATTEMPT || !allowsConcurrentAttempts() || isRetryTimeoutOver()) {
+            return false;
+        }
+        supersededWriteCount += isWriteInFlight() ? 1 : 0;
+        failoverCount++;
+        phase = Phase.WAITING;
+        return true;
+    }
+
+    /** Records the failure of an attempt that was sent and then superseded. */
+    synchronized void endSupersededAttempt(SagaledgerException failure) {
+        if (kind.isWrite()) {
+            supersededWriteCount--;
+            mayHaveApplied |= failure.isOutcomeUnknown();
+            failIfResolved();
+        }
+    }
+
+    private void failIfResolved() {
+        SagaledgerException failure = deferredFailure;
+        if (failure != null && mayHaveApplied) {
+            // A later refusal does not resolve an earlier attempt whose outcome is unknown.
+            failOperation(SagaledgerException.createOutcomeUnknown(
+                    "An attempt may have taken effect. The last one ended with " + failure.getMessage(), failure));
+        } else if (failure != null && supersededWriteCount == 0) {
+            failOperation(failure);
+        }
+    }
+
+    private boolean isRetryTimeoutOver() {
+        return System.nanoTime() - startNanos > retryTimeoutNanos;
     }
 
     /** Completes the future on its own virtual thread, so that a continuation that blocks delays no other operation. */
@@ -154,7 +207,7 @@ final class Operation<T> implements CancellableWork {
             phase = Phase.SENT_LAST_ATTEMPT;
             return false;
         }
-        if (mayHaveApplied) {
+        if (mayHaveApplied || supersededWriteCount > 0) {
             failOperation(SagaledgerException.createOutcomeUnknown(
                     "The operation was cancelled after an attempt that may have taken effect.", null));
             return false;
@@ -174,7 +227,7 @@ final class Operation<T> implements CancellableWork {
     }
 
     private boolean isWriteInFlight() {
-        return kind != Kind.READ && (phase == Phase.SENT || phase == Phase.SENT_LAST_ATTEMPT);
+        return kind.isWrite() && (phase == Phase.SENT || phase == Phase.SENT_LAST_ATTEMPT);
     }
 
     /** Returns false if the operation had already finished. */
@@ -182,7 +235,7 @@ final class Operation<T> implements CancellableWork {
         if (isFinished()) {
             return false;
         }
-        mayHaveApplied |= isWriteInFlight();
+        mayHaveApplied |= isWriteInFlight() || supersededWriteCount > 0;
         phase = finalPhase;
         onFinished.accept(this);
         return true;

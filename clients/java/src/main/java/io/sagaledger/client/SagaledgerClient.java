@@ -158,9 +158,23 @@ public final class SagaledgerClient implements AutoCloseable {
                 "GET", path, NO_BODY, Operation.Kind.READ, parser -> EventPage.readPage(parser, targetCount));
     }
 
+    /**
+     * Follows the event stream until the reader is closed.
+     *
+     * @param cursor that of the last processed page, {@code now}, or null for the oldest retained transfer
+     */
+    public EventReader openEventReader(@Nullable String cursor) {
+        return dispatcher.openEventReader(cursor);
+    }
+
     /** Sums all currencies at one consistent cut; if {@code deep}, from the account and hold records themselves. */
     public CompletableFuture<Audit> getAudit(boolean deep) {
-        return submitGet("/v1/audit?deep=" + deep, Audit.class);
+        return submitRequest(
+                "GET",
+                "/v1/audit?deep=" + deep,
+                NO_BODY,
+                deep ? Operation.Kind.LONG_READ : Operation.Kind.READ,
+                Audit.class);
     }
 
     public CompletableFuture<ClusterStatus> getStatus() {
@@ -190,7 +204,7 @@ public final class SagaledgerClient implements AutoCloseable {
                 "POST",
                 getParticipantPath(participant) + "/holds/release",
                 NO_BODY,
-                Operation.Kind.IDEMPOTENT_WRITE,
+                Operation.Kind.LONG_IDEMPOTENT_WRITE,
                 Participant.ReleasedHolds.class);
     }
 

@@ -11,9 +11,11 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 
 /** An HTTP server on the loopback interface. It records each batch line or other request, except for readiness probes. */
 public final class MockNode implements AutoCloseable {
@@ -36,6 +38,7 @@ public final class MockNode implements AutoCloseable {
             Executors.newCachedThreadPool(Thread.ofPlatform().name(THREAD_NAME).factory());
     private final HttpServer server;
     private final Handler handler;
+    private volatile boolean ready = true;
 
     public MockNode(Handler handler) throws IOException {
         this(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), handler);
@@ -61,6 +64,10 @@ public final class MockNode implements AutoCloseable {
         return requests;
     }
 
+    void setReady(boolean ready) {
+        this.ready = ready;
+    }
+
     List<String> getKeys() {
         return requests.stream()
                 .map(request -> request.body().path("key").asText())
@@ -78,23 +85,60 @@ public final class MockNode implements AutoCloseable {
     }
 
     private void serveExchange(HttpExchange exchange) throws IOException {
-        try (exchange) {
+        try {
             String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
             String path = exchange.getRequestURI().getPath();
-            Response response;
-            if (path.endsWith("/readyz")) {
-                response = new Response(200, "{}");
-            } else {
-                response = path.endsWith("/v1/batch") ? serveBatch(exchange, body) : serveRequest(exchange, body);
+            if (path.endsWith("/v1/batch")) {
+                streamBatch(exchange, body);
+                return;
             }
+            Response response =
+                    path.endsWith("/readyz") ? new Response(ready ? 200 : 503, "{}") : serveRequest(exchange, body);
             exchange.sendResponseHeaders(response.status(), 0);
-            exchange.getResponseBody().write(response.body().getBytes(UTF_8));
+            sendText(exchange, response.body());
+            if (path.endsWith("/v1/events")
+                    && response.status() == 200
+                    && !exchange.getRequestURI().toString().contains("follow=false")) {
+                sendKeepAliveLines(exchange, new CountDownLatch(1));
+            }
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
+        } finally {
+            closeExchange(exchange);
         }
     }
 
-    private Response serveBatch(HttpExchange exchange, String body) throws IOException, InterruptedException {
+    private void streamBatch(HttpExchange exchange, String body) throws IOException, InterruptedException {
+        exchange.sendResponseHeaders(200, 0);
+        var finished = new CountDownLatch(1);
+        var unused = executor.submit(() -> {
+            sendKeepAliveLines(exchange, finished);
+            return true;
+        });
+        try {
+            sendText(exchange, serveBatch(exchange, body));
+        } finally {
+            finished.countDown();
+        }
+    }
+
+    private void sendKeepAliveLines(HttpExchange exchange, CountDownLatch finished)
+            throws IOException, InterruptedException {
+        while (!finished.await(100, TimeUnit.MILLISECONDS)) {
+            sendText(exchange, "\n");
+        }
+    }
+
+    private synchronized void sendText(HttpExchange exchange, String text) throws IOException {
+        exchange.getResponseBody().write(text.getBytes(UTF_8));
+        exchange.getResponseBody().flush();
+    }
+
+    private synchronized void closeExchange(HttpExchange exchange) {
+        exchange.close();
+    }
+
+    private String serveBatch(HttpExchange exchange, String body) throws IOException, InterruptedException {
         List<String> lines = body.lines().filter(line -> !line.isBlank()).toList();
         StringBuilder results = new StringBuilder();
         for (int index = 0; index < lines.size(); index++) {
@@ -102,7 +146,7 @@ public final class MockNode implements AutoCloseable {
             results.append(
                     "{\"index\":%s,\"status\":%s,\"body\":%s}\n".formatted(index, response.status(), response.body()));
         }
-        return new Response(200, results.toString());
+        return results.toString();
     }
 
     private Response serveRequest(HttpExchange exchange, String json) throws IOException, InterruptedException {

@@ -9,9 +9,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
@@ -32,13 +32,12 @@ class NodeConnectionTest {
             exchange.close();
         });
         server.start();
-        try (HttpClient http = HttpClient.newHttpClient()) {
-            var node = new NodeConnection(
-                    http, URI.create("http://127.0.0.1:" + server.getAddress().getPort()), "token");
+        URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+        try (var node = new NodeConnection(new ClientConfig(List.of(url), "token"), url)) {
             var request = new NodeConnection.Request("GET", "/v1/status", "", HttpRequest.BodyPublishers.noBody());
 
             for (int index = 0; index < 3; index++) {
-                node.sendRequest(request, JsonParser::readValueAsTree);
+                node.sendRequest(request, new Failover(5, Exchange::abortExchange), JsonParser::readValueAsTree);
             }
         } finally {
             server.stop(0);

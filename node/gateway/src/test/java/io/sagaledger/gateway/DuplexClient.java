@@ -117,6 +117,10 @@ final class DuplexClient extends SimpleChannelInboundHandler<HttpObject> {
         return value;
     }
 
+    String readRawLine() throws InterruptedException {
+        return lines.take();
+    }
+
     List<JsonNode> readRemainingLines() throws InterruptedException, IOException {
         List<JsonNode> values = new ArrayList<>();
         for (JsonNode value = readLine(); value != null; value = readLine()) {

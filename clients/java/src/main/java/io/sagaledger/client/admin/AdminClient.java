@@ -11,8 +11,12 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
@@ -49,10 +53,31 @@ public final class AdminClient implements AutoCloseable {
 
     /** Sends an idempotent request to one node after another, until one gives a final answer or the retry timeout ends. */
     public <T> T callAnyNode(AdminRequest request, Class<T> resultType) throws IOException, InterruptedException {
+        preferReadyNode();
         return retryAcrossNodes(node -> callNode(node, request, resultType));
     }
 
-    /** Like {@link #callAnyNode}, but probes each node first, so that a paused one does not use up a long timeout. */
+    /** A paused or isolated node would use up a request's whole timeout. Keeps the preference if no node is ready. */
+    private void preferReadyNode() throws InterruptedException {
+        int nodeCount = config.nodes().size();
+        List<Callable<Integer>> probes = new ArrayList<>();
+        for (int rank = 0; rank < nodeCount; rank++) {
+            int nodeIndex = (preferredNodeIndex + rank) % nodeCount;
+            Duration delay = PROBE_TIMEOUT.multipliedBy(rank).dividedBy(2L * nodeCount);
+            probes.add(() -> {
+                Thread.sleep(delay);
+                requestBytes(config.nodes().get(nodeIndex), createProbe());
+                return nodeIndex;
+            });
+        }
+        try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            preferredNodeIndex = executor.invokeAny(probes);
+        } catch (ExecutionException ignored) {
+            // Some routes work on a node that is not ready.
+        }
+    }
+
+    /** Like {@link #callAnyNode}, but sends the request only to nodes that are ready. */
     public <T> T callReadyNode(AdminRequest request, Class<T> resultType) throws IOException, InterruptedException {
         return retryAcrossNodes(node -> {
             requestBytes(node, createProbe());

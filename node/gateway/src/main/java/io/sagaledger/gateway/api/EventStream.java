@@ -35,7 +35,7 @@ final class EventStream implements ExchangeListener {
     private static final int MAX_POLL_INTERVAL_TICKS = 5;
 
     private static final int HEARTBEAT_TICKS = 100;
-    /** After a shard has failed or the quorum has been missing for this long, the stream ends so that the client changes site. */
+    /** After a shard has failed for this long, the stream ends so that the client changes site. */
     private static final int FAILURE_TIMEOUT_TICKS = 50;
     /** A replica keeps an expired file for a minute after a read of it, so a stream that waits for its client reads this often. */
     private static final int LEASE_RENEWAL_TICKS = 50;
@@ -55,7 +55,6 @@ final class EventStream implements ExchangeListener {
     private boolean waitingForMemory;
     private long tick;
     private long lastCursorTick;
-    private long lastQuorumTick;
 
     EventStream(
             LoopContext context,
@@ -102,9 +101,7 @@ final class EventStream implements ExchangeListener {
 
     private void onTick() {
         tick++;
-        if (context.gateway().backend().getClusterView().hasQuorum()) {
-            lastQuorumTick = tick;
-        } else if (tick - lastQuorumTick > FAILURE_TIMEOUT_TICKS) {
+        if (!context.gateway().backend().getClusterView().hasQuorum()) {
             endWithError(ApiException.of(
                     ErrorCode.NO_QUORUM, "this node cannot reach a majority of sites; resume at another site"));
         }

@@ -20,6 +20,8 @@ public abstract class Exchange {
     /** The objects of one write that awaits the socket. */
     private static final int WRITE_OVERHEAD_BYTES = 512;
 
+    private static final long KEEP_ALIVE_INTERVAL_MILLIS = 200;
+
     final Connection connection;
     private final RequestHead head;
     private final RequestMemory memory;
@@ -30,6 +32,7 @@ public abstract class Exchange {
 
     private @Nullable ExchangeListener listener;
     private @Nullable Future<?> discardTimer;
+    private @Nullable Future<?> keepAliveTimer;
     private long unsentBytes;
     private long reservedInputBytes;
     private boolean awaitingContinue;
@@ -182,10 +185,26 @@ public abstract class Exchange {
         if (responseHead != null && !closed) {
             responseStarted = true;
             writeStreamHead(responseHead);
+            if (head.keepAliveLines() && !closed) {
+                keepAliveTimer = connection
+                        .getChannel()
+                        .eventLoop()
+                        .scheduleWithFixedDelay(
+                                this::sendKeepAliveLine,
+                                KEEP_ALIVE_INTERVAL_MILLIS,
+                                KEEP_ALIVE_INTERVAL_MILLIS,
+                                TimeUnit.MILLISECONDS);
+            }
         }
     }
 
-    /** Sends a part of a streamed response, and takes ownership of {@code content}. */
+    private void sendKeepAliveLine() {
+        if (unsentBytes == 0) {
+            sendContent(allocateBuffer(1).writeByte('\n'));
+        }
+    }
+
+    /** Sends whole lines of a streamed response, and takes ownership of {@code content}. */
     public final void sendContent(ByteBuf content) {
         if (closed) {
             content.release();
@@ -294,6 +313,9 @@ public abstract class Exchange {
             return;
         }
         closed = true;
+        if (keepAliveTimer != null) {
+            keepAliveTimer.cancel(false);
+        }
         if (idleTimeoutSuspended) {
             connection.addWaitingExchanges(-1);
         }

@@ -14,33 +14,29 @@ final class HeaderReader {
     /** Other charsets are read as UTF-8, because common clients label ASCII text as ISO-8859-1. */
     private static final Pattern WIDE_CHARSET = Pattern.compile("(?i);\\s*+charset=\"?(utf-?16|utf-?32|ucs-?[24])");
 
-    private static final Map<AsciiString, BiConsumer<HeaderReader, CharSequence>> FIELD_READERS = Map.of(
-            HttpHeaderNames.AUTHORIZATION,
-            HeaderReader::readAuthorization,
-            AsciiString.cached("idempotency-key"),
-            HeaderReader::readIdempotencyKey,
-            HttpHeaderNames.EXPECT,
-            HeaderReader::readExpectation,
-            HttpHeaderNames.CONTENT_TYPE,
-            HeaderReader::readContentType,
-            HttpHeaderNames.CONTENT_ENCODING,
-            HeaderReader::readContentEncoding,
-            HttpHeaderNames.TRANSFER_ENCODING,
-            HeaderReader::readTransferEncoding,
-            AsciiString.cached("incremental"),
-            (reader, value) -> reader.incremental = AsciiString.contentEquals(value, "?1"),
-            HttpHeaderNames.VIA,
-            (reader, _) -> reader.forwarded = true,
-            AsciiString.cached("forwarded"),
-            (reader, _) -> reader.forwarded = true,
-            AsciiString.cached("x-forwarded-for"),
-            (reader, _) -> reader.forwarded = true);
+    private static final Map<AsciiString, BiConsumer<HeaderReader, CharSequence>> FIELD_READERS = Map.ofEntries(
+            Map.entry(HttpHeaderNames.AUTHORIZATION, HeaderReader::readAuthorization),
+            Map.entry(AsciiString.cached("idempotency-key"), HeaderReader::readIdempotencyKey),
+            Map.entry(HttpHeaderNames.EXPECT, HeaderReader::readExpectation),
+            Map.entry(HttpHeaderNames.CONTENT_TYPE, HeaderReader::readContentType),
+            Map.entry(HttpHeaderNames.CONTENT_ENCODING, HeaderReader::readContentEncoding),
+            Map.entry(HttpHeaderNames.TRANSFER_ENCODING, HeaderReader::readTransferEncoding),
+            Map.entry(
+                    AsciiString.cached("incremental"),
+                    (reader, value) -> reader.incremental = AsciiString.contentEquals(value, "?1")),
+            Map.entry(
+                    AsciiString.cached("sagaledger-keep-alive"),
+                    (reader, value) -> reader.keepAliveLines = AsciiString.contentEquals(value, "?1")),
+            Map.entry(HttpHeaderNames.VIA, (reader, _) -> reader.forwarded = true),
+            Map.entry(AsciiString.cached("forwarded"), (reader, _) -> reader.forwarded = true),
+            Map.entry(AsciiString.cached("x-forwarded-for"), (reader, _) -> reader.forwarded = true));
 
     private @Nullable CharSequence authorization;
     private List<CharSequence> idempotencyKeys = List.of();
     private boolean expectsContinue;
     private boolean forwarded;
     private boolean incremental;
+    private boolean keepAliveLines;
     private @Nullable HttpViolation violation;
 
     void readField(AsciiString name, CharSequence value) {
@@ -60,6 +56,7 @@ final class HeaderReader {
                 expectsContinue && supportsContinue && contentLength != 0,
                 forwarded,
                 incremental,
+                keepAliveLines,
                 violation);
     }
 

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param contentLength the length of the body, or {@link #UNKNOWN_LENGTH}
  * @param forwarded whether a proxy has added one of the usual headers
  * @param incremental whether the client asks for a response while it sends its request
+ * @param keepAliveLines whether the client asks for blank lines in a streamed response
  * @param violation why the request cannot be served, if a header shows that
  */
 public record RequestHead(
@@ -32,6 +33,7 @@ public record RequestHead(
         boolean expectsContinue,
         boolean forwarded,
         boolean incremental,
+        boolean keepAliveLines,
         @Nullable HttpViolation violation) {
     public static final long UNKNOWN_LENGTH = -1;
 
@@ -43,7 +45,8 @@ public record RequestHead(
         if (request.decoderResult().isFailure()) {
             HttpViolation violation = HttpViolation.ofMalformedRequest(
                     String.valueOf(request.decoderResult().cause().getMessage()));
-            return new RequestHead(request.method().name(), "", null, List.of(), 0, false, false, false, violation);
+            return new RequestHead(
+                    request.method().name(), "", null, List.of(), 0, false, false, false, false, violation);
         }
         HeaderReader reader = readHeaders(request.headers().iteratorCharSequence());
         String target = request.uri();

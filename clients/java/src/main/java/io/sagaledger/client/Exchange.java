@@ -1,0 +1,80 @@
+package io.sagaledger.client;
+
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.http.HttpClient;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** One open HTTP request, which blocks the thread that created it. Measures how long it has waited for a byte. */
+final class Exchange {
+    private final Thread thread = Thread.currentThread();
+    private final HttpClient http;
+    private final @Nullable Failover failover;
+    private final AtomicLong idleMillis = new AtomicLong();
+    private volatile boolean waiting = true;
+    private volatile boolean failedOver;
+    private boolean ended;
+
+    Exchange(HttpClient http, @Nullable Failover failover) {
+        this.http = http;
+        this.failover = failover;
+    }
+
+    HttpClient getHttpClient() {
+        return http;
+    }
+
+    /** The time that the reader spends between two reads does not count as idle. */
+    InputStream monitorBody(InputStream body) {
+        idleMillis.set(0);
+        return new FilterInputStream(body) {
+            @Override
+            public int read(byte[] buffer, int offset, int length) throws IOException {
+                waiting = true;
+                int byteCount = in.read(buffer, offset, length);
+                waiting = false;
+                idleMillis.set(0);
+                return byteCount;
+            }
+        };
+    }
+
+    /** Returns the new idle time. It is a sum of timer ticks, so that a pause of this JVM does not add to it. */
+    long addIdleTime(long tickMillis) {
+        return waiting ? idleMillis.addAndGet(tickMillis) : 0;
+    }
+
+    boolean isFailoverDue() {
+        return failover != null && !failedOver && idleMillis.get() > failover.getIdleTimeoutMillis();
+    }
+
+    boolean lacksFailover() {
+        return failover == null;
+    }
+
+    boolean hasFailedOver() {
+        return failedOver;
+    }
+
+    /** Runs the failover action at most once, and never after {@link #endExchange}. */
+    synchronized void startFailover() {
+        if (failover != null && !failedOver && !ended) {
+            failedOver = true;
+            failover.action().accept(this);
+        }
+    }
+
+    synchronized void abortExchange() {
+        if (!ended) {
+            thread.interrupt();
+        }
+    }
+
+    /** Must run on the exchange's thread, whose interrupt status it clears. */
+    synchronized void endExchange() {
+        ended = true;
+        Thread.interrupted();
+    }
+}

@@ -1,0 +1,123 @@
+package io.sagaledger.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.sagaledger.client.admin.AdminClient;
+import io.sagaledger.client.admin.AdminRequest;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class FailoverTest {
+    private static final NewTransfer TRANSFER = new NewTransfer("key", 1, 2, 500);
+    private static final MockNode.Response NO_QUORUM = new MockNode.Response(503, "{\"code\":\"no_quorum\"}");
+
+    @Test
+    void leavesANodeThatAnswersNoQuorum() throws Exception {
+        try (var isolated = new MockNode(request -> NO_QUORUM);
+                var healthy = new MockNode(request -> MockNode.COMPLETED);
+                var batchClient = createClient(isolated.getUrl(), healthy.getUrl());
+                var requestClient = createClient(isolated.getUrl(), healthy.getUrl())) {
+            batchClient.createTransfer(TRANSFER).join();
+            requestClient.createToken("bank").join();
+
+            assertThat(healthy.getKeys()).contains("key", "");
+        }
+    }
+
+    @Test
+    void repeatsOnANewConnectionWhenThePooledOnesAreSilent() throws Exception {
+        try (var node = new MockNode(request -> MockNode.COMPLETED);
+                var firewall = new Firewall(node.getPort());
+                var client = createClient(firewall.getUrl())) {
+            client.createTransfer(TRANSFER).join();
+
+            firewall.dropOpenConnections();
+            assertThat(client.createTransfer(TRANSFER).join().state()).isEqualTo(Transfer.State.COMPLETED);
+            firewall.dropOpenConnections();
+            assertThat(client.getAudit(false).join()).isNotNull();
+            firewall.dropOpenConnections();
+            assertThat(client.createToken("bank").join()).isNotNull();
+        }
+    }
+
+    @Test
+    void movesWaitingOperationsFromANodeThatIsNotReady() throws Exception {
+        try (var isolated = createDelayedNode(new CountDownLatch(1), NO_QUORUM);
+                var healthy = new MockNode(request -> MockNode.COMPLETED);
+                var client = createClient(isolated.getUrl(), healthy.getUrl())) {
+            var result = client.createTransfer(TRANSFER);
+            isolated.getRequests().take();
+            isolated.setReady(false);
+
+            assertThat(result.join().state()).isEqualTo(Transfer.State.COMPLETED);
+        }
+    }
+
+    @Test
+    void doesNotRepeatASlowOperationWhileKeepAliveLinesArrive() throws Exception {
+        var answer = new CountDownLatch(1);
+        try (var node = createDelayedNode(answer, MockNode.COMPLETED);
+                var client = node.createClient()) {
+            var result = client.createTransfer(TRANSFER);
+            Thread.sleep(2_000);
+            answer.countDown();
+            result.join();
+
+            assertThat(node.getKeys()).containsExactly("key");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"404, false", "504, true"})
+    void reportsARefusalAsDefiniteOnlyIfTheSupersededAttemptWasRefusedToo(int firstStatus, boolean expectedUnknown)
+            throws Exception {
+        var answer = new CountDownLatch(1);
+        try (var first = createDelayedNode(answer, new MockNode.Response(firstStatus, "{}"));
+                var second = new MockNode(request -> new MockNode.Response(404, "{}"));
+                var client = createClient(first.getUrl(), second.getUrl())) {
+            var result = client.createTransfer(TRANSFER);
+            first.getRequests().take();
+            first.setReady(false);
+            second.getRequests().take();
+            Thread.sleep(200);
+            assertThat(result).isNotDone();
+            answer.countDown();
+
+            var failure = (SagaledgerException) catchThrowable(result::join).getCause();
+            assertThat(failure.isOutcomeUnknown()).isEqualTo(expectedUnknown);
+        }
+    }
+
+    @Test
+    void adminClientSkipsAPausedNode() throws Exception {
+        try (var paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+                var healthy = new MockNode(request -> MockNode.COMPLETED);
+                var admin = new AdminClient(new ClientConfig(
+                        List.of(URI.create("http://127.0.0.1:" + paused.getLocalPort()), healthy.getUrl()), "token"))) {
+            var request = new AdminRequest("GET", "/v1/cluster", Duration.ofMinutes(1));
+
+            assertThat(admin.callAnyNode(request, Transfer.class).state()).isEqualTo(Transfer.State.COMPLETED);
+        }
+    }
+
+    private static MockNode createDelayedNode(CountDownLatch answer, MockNode.Response response) throws Exception {
+        return new MockNode(request -> {
+            answer.await();
+            return response;
+        });
+    }
+
+    private static SagaledgerClient createClient(URI... nodes) {
+        return new SagaledgerClient(new ClientConfig(List.of(nodes), "token"));
+    }
+}
