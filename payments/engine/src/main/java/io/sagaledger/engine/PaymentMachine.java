@@ -71,6 +71,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     public void beginEntry(long timeMillis, int ownerSite, long epoch) {
         if (Generations.startsGeneration(context.getStamp().epoch(), epoch)) {
             state.losses.addGap(context.getTimeMillis(), timeMillis);
+            state.skipLostIdentifiers(context.getStamp().epoch(), epoch);
         }
         long previousShrinkPeriod = getShrinkPeriod(context.getTimeMillis());
         if (context.beginEntry(timeMillis, ownerSite, epoch)) {
@@ -105,9 +106,14 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     public void activateFeatureLevel(int level) {
         boolean leavesLevel1 = context.isLevel1();
         boolean enforcedLevel1Freezes = context.getRules().enforcesLevel1Freezes();
+        boolean hasUnskippedGeneration = !context.getRules().skipsLostIdentifiers()
+                && Generations.startsGeneration(0, context.getStamp().epoch());
         context.setFeatureLevel(level);
         if (leavesLevel1) {
             Level1Migration.migrateState(state, engine, history.getNextOffset());
+        }
+        if (hasUnskippedGeneration) {
+            state.skipLostIdentifiers(0, context.getStamp().epoch());
         }
         if (!enforcedLevel1Freezes && context.getRules().enforcesLevel1Freezes()) {
             Level1Migration.endBlockedApprovals(state, engine);

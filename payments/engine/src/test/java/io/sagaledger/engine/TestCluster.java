@@ -121,7 +121,11 @@ final class TestCluster {
     }
 
     void changeOwners() {
-        epoch++;
+        startEpoch(epoch + 1);
+    }
+
+    void startEpoch(long newEpoch) {
+        epoch = newEpoch;
         IntStream.range(0, owners.size()).forEach(shard -> applyEntry(shard, _ -> {}));
     }
 

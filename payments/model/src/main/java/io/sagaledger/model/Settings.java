@@ -35,6 +35,9 @@ public record Settings(
     public static final Settings EMPTY = new Settings(
             0, TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), null, 0);
 
+    /** The versions from this one on follow a forced recovery or a restore. */
+    public static final long FIRST_RECOVERED_VERSION = 1 << 24;
+
     /**
      * A member bank. Ids start at 1.
      *
@@ -94,6 +97,11 @@ public record Settings(
     /** Returns a participant that is known to exist. Participants are never deleted. */
     public Participant getParticipant(String name) {
         return Objects.requireNonNull(participants.get(name), () -> "participant=" + name + " does not exist");
+    }
+
+    /** Returns the id of a participant that this version adds. Ids are consecutive only while no participant can have been lost. */
+    public int selectParticipantId() {
+        return version < FIRST_RECOVERED_VERSION ? participants.size() + 1 : Math.toIntExact(version);
     }
 
     /** Returns settings of this version without content, to which an excerpt adds its part. */

@@ -1,5 +1,6 @@
 package io.sagaledger.settings;
 
+import com.carrotsearch.hppc.IntHashSet;
 import com.carrotsearch.hppc.IntIntHashMap;
 import com.carrotsearch.hppc.IntObjectHashMap;
 import io.sagaledger.codec.ByteReader;
@@ -14,10 +15,10 @@ import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.settings.RevokeToken;
 import io.sagaledger.replica.machine.Principal;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -25,9 +26,21 @@ import org.jspecify.annotations.Nullable;
 
 /** One shard's copy of the settings. The control shard orders changes, broadcasts them and collects confirmations. */
 public final class ReplicatedSettings {
+    /** Exceeds the changes that one recovery loses. Token ids are versions and have 31 bits, which limits the distance. */
+    private static final long MIN_VERSION_JUMP = 1 << 18;
+
+    /** Limits the versions that a wrong clock can consume. */
+    private static final long MAX_JUMP_SECONDS = 1 << 30;
+
+    /** 2026-01-01, which precedes every generation. */
+    private static final long MIN_GENERATION = 1_767_225_600_000L;
+
+    /** Only a jump advances the enforced version further at once, and no write waits for a skipped version. */
+    private static final int MAX_NOTIFIED_VERSION_COUNT = 4_096;
+
     private final SettingsOutputs outputs;
     private final IntIntHashMap participantIdsByTokenId = new IntIntHashMap();
-    private final BitSet approvingParticipantIds = new BitSet();
+    private final IntHashSet approvingParticipantIds = new IntHashSet();
     private final IntObjectHashMap<Settings.Participant> participantsWithQuotas = new IntObjectHashMap<>();
     private Settings settings = Settings.EMPTY;
 
@@ -39,6 +52,9 @@ public final class ReplicatedSettings {
 
     /** Properties up to this version describe the machines of the cluster from whose backup this one was restored. */
     private long lastDiscardedVersion;
+
+    /** On the control shard, the distance of the jump that a new generation still requires, or 0. */
+    private long pendingVersionJump;
 
     public ReplicatedSettings(int shardCount, SettingsOutputs outputs) {
         this.outputs = outputs;
@@ -60,7 +76,7 @@ public final class ReplicatedSettings {
     }
 
     public boolean hasApprovalEndpoint(int participantId) {
-        return approvingParticipantIds.get(participantId);
+        return approvingParticipantIds.contains(participantId);
     }
 
     public Settings.@Nullable Participant findParticipantWithQuotas(int participantId) {
@@ -78,6 +94,8 @@ public final class ReplicatedSettings {
         if (problem != null) {
             return problem;
         }
+        // A restored cluster has no reconciliation whose end would apply the jump.
+        applyVersionJump();
         changeSettings(write);
         Settings excerpt = write.selectExcerpt(settings);
         excerpt.tokens().values().forEach(token -> issuedTokens.put(token.tokenId(), token.participantId()));
@@ -107,6 +125,25 @@ public final class ReplicatedSettings {
         return true;
     }
 
+    /**
+     * Plans a jump beyond the lost versions, and so beyond their participant and token ids. It waits for the other shards' copies,
+     * which {@link #recoverSettings} compares by version. One version per elapsed second separates it from a jump that was itself lost.
+     */
+    public void scheduleVersionJump(long previousEpoch, long generation) {
+        long elapsedSeconds = TimeUnit.MILLISECONDS.toSeconds(generation - Math.max(previousEpoch, MIN_GENERATION));
+        pendingVersionJump += MIN_VERSION_JUMP + Math.clamp(elapsedSeconds, 0, MAX_JUMP_SECONDS);
+    }
+
+    /** Applies the planned jump, if any. Every copy and cache of the settings is then older, and is replaced. */
+    public void applyVersionJump() {
+        if (pendingVersionJump > 0) {
+            replaceSettings(settings.withVersion(
+                    Math.max(settings.version(), Settings.FIRST_RECOVERED_VERSION) + pendingVersionJump));
+            pendingVersionJump = 0;
+            outputs.broadcastSnapshot(settings);
+        }
+    }
+
     private void replaceSettings(Settings replacement) {
         setSettings(SettingsCache.SHARED.internSettings(replacement));
         participantIdsByTokenId.clear();
@@ -120,7 +157,9 @@ public final class ReplicatedSettings {
         long previousVersion = getEnforcedVersion();
         confirmedVersions[sourceShard] = version;
         hashValue(sourceShard, writer -> writer.writeVarLong(version));
-        LongStream.rangeClosed(previousVersion + 1, getEnforcedVersion()).forEach(outputs::onVersionEnforced);
+        LongStream.rangeClosed(previousVersion + 1, getEnforcedVersion())
+                .limit(MAX_NOTIFIED_VERSION_COUNT)
+                .forEach(outputs::onVersionEnforced);
     }
 
     /** Adds all of the settings to the state hash. */
@@ -159,7 +198,11 @@ public final class ReplicatedSettings {
     private void indexSettings(Settings part) {
         part.tokens().values().forEach(token -> participantIdsByTokenId.put(token.tokenId(), token.participantId()));
         for (Settings.Participant participant : part.participants().values()) {
-            approvingParticipantIds.set(participant.id(), participant.approvalUrl() != null);
+            if (participant.approvalUrl() == null) {
+                approvingParticipantIds.remove(participant.id());
+            } else {
+                approvingParticipantIds.add(participant.id());
+            }
             if (participant.quotas().equals(Quotas.NONE)) {
                 participantsWithQuotas.remove(participant.id());
             } else {
@@ -178,6 +221,7 @@ public final class ReplicatedSettings {
         Settings capturedSettings = settings;
         long[] capturedVersions = confirmedVersions.clone();
         long capturedDiscardedVersion = lastDiscardedVersion;
+        long capturedVersionJump = pendingVersionJump;
         List<Principal> capturedTokens = issuedTokens.entrySet().stream()
                 .map(token -> new Principal(token.getValue(), token.getKey()))
                 .toList();
@@ -187,6 +231,10 @@ public final class ReplicatedSettings {
             writer.writeVarLongs(capturedVersions);
             writer.writeVarLong(capturedDiscardedVersion);
             writer.writeList(capturedTokens, Principal::writeTo);
+            // Levels 1 and 2 have no jumps, and their item ends here.
+            if (capturedVersionJump > 0) {
+                writer.writeVarLong(capturedVersionJump);
+            }
             chunks.writeLargeItem(writer);
         };
     }
@@ -199,5 +247,6 @@ public final class ReplicatedSettings {
         confirmedVersions = reader.readVarLongs();
         lastDiscardedVersion = reader.readVarLong();
         reader.readList(Principal::readFrom).forEach(token -> issuedTokens.put(token.tokenId(), token.participantId()));
+        pendingVersionJump = reader.hasRemaining() ? reader.readVarLong() : 0;
     }
 }

@@ -181,14 +181,18 @@ class ForcedRecoveryScenarioTest {
         scenario.submitRequest("s3n1", new PutFee("USD", new Settings.FeeSchedule(9, 0)));
         scenario.runFor(5 * SECOND);
         reconnectIntactShards.run();
-        scenario.executeRequest("s3n1", next);
+        int nextId = ((Response.SettingsExcerpt) scenario.executeRequest("s3n1", next))
+                .excerpt()
+                .getParticipant("next")
+                .id();
 
+        assertThat(nextId).isGreaterThan(1);
         assertThat(((Response.CurrentSettings) scenario.executeRequest("s3n2", new GetSettings(true)))
                         .settings()
                         .participants()
                         .values())
                 .extracting(Settings.Participant::name, Settings.Participant::id)
-                .containsExactlyInAnyOrder(tuple("lost", 1), tuple("next", 2));
+                .containsExactlyInAnyOrder(tuple("lost", 1), tuple("next", nextId));
     }
 
     @Test

@@ -34,5 +34,8 @@ record ChannelControlApplier(
         if (resumption.local().showsLoss(resumption.peer())) {
             machine.getChannelReconciler().applyChannelReset(resumption.peerShard());
         }
+        if (channels.getSuspensions().findSuspendedPeer(0) < 0) {
+            machine.getChannelReconciler().applyCompletion();
+        }
     }
 }

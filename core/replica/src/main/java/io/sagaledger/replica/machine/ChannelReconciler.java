@@ -30,4 +30,7 @@ public interface ChannelReconciler {
 
     /** Sends again whatever needs an answer, because every unapplied message from and to {@code peerShard} has been discarded. */
     void applyChannelReset(int peerShard);
+
+    /** Follows the resumption of the last suspended channel, whether or not anything was lost. */
+    void applyCompletion();
 }

@@ -69,7 +69,7 @@ public final class QuotaAllowances {
     }
 
     private final MachineState state;
-    private final Map<Integer, Allowance> allowancesByKey = new TreeMap<>();
+    private final Map<Long, Allowance> allowancesByKey = new TreeMap<>();
 
     public QuotaAllowances(MachineState state) {
         this.state = state;
@@ -119,6 +119,11 @@ public final class QuotaAllowances {
         storeAllowance(new Allowance(
                 recall.id(), keptUsage, allowance.phase(), allowance.sinceMillis(), allowance.deniedUsage()));
         sendToPool(new Message.QuotaReturn(recall.id(), recall.round(), Math.max(usage, keptUsage)));
+    }
+
+    /** Discards all allowances, because lost entries may have returned them. */
+    public void discardAllowances() {
+        allowancesByKey.clear();
     }
 
     private Allowance getAllowance(QuotaId id) {

@@ -35,8 +35,8 @@ public record QuotaId(int participantId, Resource resource, long version) {
     }
 
     /** Returns a key that all versions of this quota share. */
-    int getKey() {
-        return (participantId << Byte.SIZE) | resource.getCode();
+    long getKey() {
+        return ((long) participantId << Byte.SIZE) | resource.getCode();
     }
 
     public void writeTo(ByteWriter writer) {

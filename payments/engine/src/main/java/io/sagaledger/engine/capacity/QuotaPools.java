@@ -3,6 +3,7 @@ package io.sagaledger.engine.capacity;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.message.Message;
+import io.sagaledger.engine.state.LevelRules;
 import io.sagaledger.engine.state.MachineContext;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.Quotas;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The control shard's record of the {@link QuotaAllowances} of each quota. When they reach the quota, or are unknown, it recalls all of
- * them, and denies a request only if the shards' actual usage leaves nothing.
+ * them, and denies a request only if the shards' actual usage leaves nothing. The shards report at different times, so the first
+ * recall can count both a saga and its successor; a denial therefore takes a second one.
  */
 public final class QuotaPools {
     /** A forced recovery can lose a part of a recall. */
@@ -24,7 +26,7 @@ public final class QuotaPools {
 
     private final MachineState state;
     private final MachineContext context;
-    private final Map<Integer, Pool> poolsByKey = new TreeMap<>();
+    private final Map<Long, Pool> poolsByKey = new TreeMap<>();
 
     private static final class Pool {
         final QuotaId id;
@@ -33,6 +35,9 @@ public final class QuotaPools {
         final long[] maxUsages;
 
         BitSet waitingShards = new BitSet();
+
+        /** The waiting shards for which the previous recall left nothing. They are served first. */
+        BitSet deferredShards = new BitSet();
 
         /** The shards that have yet to answer the recall that began at {@code recallMillis}. */
         BitSet recalledShards = new BitSet();
@@ -47,21 +52,27 @@ public final class QuotaPools {
             this.maxUsages = maxUsages;
         }
 
-        void writeTo(ByteWriter writer) {
+        void writeTo(ByteWriter writer, LevelRules rules) {
             id.writeTo(writer);
             writer.writeVarLongs(maxUsages);
             writer.writeBytes(waitingShards.toByteArray());
             writer.writeBytes(recalledShards.toByteArray());
             writer.writeVarLong(recallMillis);
             writer.writeVarLong(recallCount);
+            if (rules.confirmsQuotaDenials()) {
+                writer.writeBytes(deferredShards.toByteArray());
+            }
         }
 
-        static Pool readFrom(ByteReader reader) {
+        static Pool readFrom(ByteReader reader, LevelRules rules) {
             Pool pool = new Pool(QuotaId.readFrom(reader), reader.readVarLongs());
             pool.waitingShards = BitSet.valueOf(reader.readBytes());
             pool.recalledShards = BitSet.valueOf(reader.readBytes());
             pool.recallMillis = reader.readVarLong();
             pool.recallCount = reader.readVarLong();
+            if (rules.confirmsQuotaDenials()) {
+                pool.deferredShards = BitSet.valueOf(reader.readBytes());
+            }
             return pool;
         }
     }
@@ -84,10 +95,24 @@ public final class QuotaPools {
         if (recalling
                 ? context.getTimeMillis() > pool.recallMillis + RECALL_TIMEOUT_MILLIS
                 : !pool.waitingShards.isEmpty()) {
-            pool.recallMillis = context.getTimeMillis();
-            pool.recalledShards.set(0, pool.maxUsages.length);
-            context.broadcastMessage(new Message.QuotaRecall(pool.id, ++pool.recallCount));
+            startRecall(pool);
         }
+    }
+
+    /** Recalls all allowances, which lost entries may have raised, in a round above {@code lastSkippedRound}. */
+    public void recallAllowances(long lastSkippedRound) {
+        for (Pool pool : poolsByKey.values()) {
+            pool.recallCount = Math.max(pool.recallCount, lastSkippedRound) + 1;
+            // The channels are about to be suspended, so the next request finds this recall overdue and sends it.
+            pool.recallMillis = 0;
+            pool.recalledShards.set(0, pool.maxUsages.length);
+        }
+    }
+
+    private void startRecall(Pool pool) {
+        pool.recallMillis = context.getTimeMillis();
+        pool.recalledShards.set(0, pool.maxUsages.length);
+        context.broadcastMessage(new Message.QuotaRecall(pool.id, ++pool.recallCount));
     }
 
     public void applyReturn(int sourceShard, Message.QuotaReturn returned) {
@@ -99,10 +124,27 @@ public final class QuotaPools {
         pool.recalledShards.clear(sourceShard);
         if (pool.recalledShards.isEmpty()) {
             grantWaitingShards(pool);
-            pool.waitingShards.stream()
-                    .forEach(shard -> context.sendMessage(shard, new Message.QuotaGrant(pool.id, 0)));
-            pool.waitingShards.clear();
+            denyOrDeferWaitingShards(pool);
         }
+    }
+
+    private void denyOrDeferWaitingShards(Pool pool) {
+        for (int shard : pool.waitingShards.stream().toArray()) {
+            if (pool.deferredShards.get(shard) || !context.getRules().confirmsQuotaDenials()) {
+                answerShard(pool, shard, 0);
+            } else {
+                pool.deferredShards.set(shard);
+            }
+        }
+        if (!pool.waitingShards.isEmpty()) {
+            startRecall(pool);
+        }
+    }
+
+    private void answerShard(Pool pool, int shard, long maxUsage) {
+        pool.waitingShards.clear(shard);
+        pool.deferredShards.clear(shard);
+        context.sendMessage(shard, new Message.QuotaGrant(pool.id, maxUsage));
     }
 
     /** Returns null if the quota has changed. The shard then gets that change, and asks again. */
@@ -123,24 +165,25 @@ public final class QuotaPools {
                 .quotas();
         long freeCount = pool.id.resource().getLimit(quotas)
                 - Arrays.stream(pool.maxUsages).sum();
-        for (int shard = pool.waitingShards.nextSetBit(0);
-                shard >= 0 && freeCount > 0;
-                shard = pool.waitingShards.nextSetBit(shard + 1)) {
+        while (freeCount > 0 && !pool.waitingShards.isEmpty()) {
+            int shard = (pool.deferredShards.isEmpty() ? pool.waitingShards : pool.deferredShards).nextSetBit(0);
+            int reservedCount = context.getRules().confirmsQuotaDenials() ? pool.waitingShards.cardinality() - 1 : 0;
+            long maxGrantCount = Math.max(0, freeCount - reservedCount) / 2;
             // A shard that keeps asking doubles its allowance, so one that has all of the usage needs few round trips.
             long grantedCount = Math.max(
-                    1, Math.clamp(pool.maxUsages[shard], freeCount / 2 / pool.maxUsages.length, freeCount / 2));
+                    1, Math.clamp(pool.maxUsages[shard], maxGrantCount / pool.maxUsages.length, maxGrantCount));
             freeCount -= grantedCount;
             pool.maxUsages[shard] += grantedCount;
-            pool.waitingShards.clear(shard);
-            context.sendMessage(shard, new Message.QuotaGrant(pool.id, pool.maxUsages[shard]));
+            answerShard(pool, shard, pool.maxUsages[shard]);
         }
     }
 
     public void writeTo(ByteWriter writer) {
-        writer.writeList(poolsByKey.values(), Pool::writeTo);
+        writer.writeList(poolsByKey.values(), (pool, target) -> pool.writeTo(target, context.getRules()));
     }
 
     public void restore(ByteReader reader) {
-        reader.readList(Pool::readFrom).forEach(pool -> poolsByKey.put(pool.id.getKey(), pool));
+        reader.readList(source -> Pool.readFrom(source, context.getRules()))
+                .forEach(pool -> poolsByKey.put(pool.id.getKey(), pool));
     }
 }

@@ -161,6 +161,11 @@ public final class PaymentReconciler implements ChannelReconciler {
     }
 
     @Override
+    public void applyCompletion() {
+        state.settings.applyVersionJump();
+    }
+
+    @Override
     public void applyChannelReset(int peerShard) {
         state.losses.setReconciling(peerShard, false);
         if (isControlShard(context.getShard())) {

@@ -74,6 +74,10 @@ public final class SagaTable {
         return new TransferId(context.getShard(), ++lastSequence, context.hashKey(account, key));
     }
 
+    public void skipSequencesThrough(long sequence) {
+        lastSequence = Math.max(lastSequence, sequence);
+    }
+
     public UsageCounter getSagaCounts() {
         return sagaCounts;
     }

@@ -68,7 +68,19 @@ public enum LevelRules {
 
     // Recovery
 
+    // Identifiers
+
+    /** Returns whether counters jump in a new generation, beyond the values that lost entries can have issued. */
+    public boolean skipsLostIdentifiers() {
+        return isAtLeast(LEVEL_3);
+    }
+
     // Capacity
+
+    /** Returns whether a quota's free units go to all waiting shards before any gets a surplus, and a denial takes two recalls. */
+    public boolean confirmsQuotaDenials() {
+        return isAtLeast(LEVEL_3);
+    }
 
     /** Returns whether tables shrink periodically in log time. */
     public boolean shrinksTables() {

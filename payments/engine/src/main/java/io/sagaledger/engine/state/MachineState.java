@@ -34,6 +34,9 @@ import java.util.function.Consumer;
 public final class MachineState {
     private static final int FORMAT_VERSION = 3;
 
+    /** Exceeds the average rate of one shard. A sequence times the number of shards still fits a long. */
+    private static final long SEQUENCES_PER_MILLISECOND = 512;
+
     public final MachineContext context;
     public final Ledger ledger = new Ledger();
     public final SagaTable sagas;
@@ -88,6 +91,24 @@ public final class MachineState {
 
     public long getKeyCutoffMillis() {
         return getRetention().getKeyCutoffMillis(context.getTimeMillis());
+    }
+
+    /**
+     * Moves every counter beyond the values that were issued after the last surviving entry, of {@code previousEpoch}. A fixed distance
+     * would not do, because that jump can be lost too. {@code generation} is a Unix time in milliseconds.
+     */
+    public void skipLostIdentifiers(long previousEpoch, long generation) {
+        if (!context.getRules().skipsLostIdentifiers()) {
+            return;
+        }
+        long lastSkipped = generation * SEQUENCES_PER_MILLISECOND;
+        sagas.skipSequencesThrough(lastSkipped);
+        refunds.skipVersionsThrough(lastSkipped);
+        quotaAllowances.discardAllowances();
+        quotaPools.recallAllowances(lastSkipped);
+        if (context.getShard() == context.getSharding().getControlShard()) {
+            settings.scheduleVersionJump(previousEpoch, generation);
+        }
     }
 
     public Snapshot takeSnapshot() {

@@ -80,6 +80,12 @@ public final class RefundCounters {
         return version;
     }
 
+    /** Also invalidates every total that a gateway has read, which can include lost refunds. */
+    void skipVersionsThrough(long lastSkippedVersion) {
+        version = Math.max(version, lastSkippedVersion) + 1;
+        evictedVersion = version;
+    }
+
     public boolean isWindowOpen(CreateRefund refund) {
         return context.getTimeMillis() < refund.originalFinishedAtMillis() + REFUND_WINDOW_MILLIS;
     }

@@ -21,6 +21,11 @@ public record SettingsChannel(MachineContext context) implements SettingsOutputs
     }
 
     @Override
+    public void broadcastSnapshot(Settings settings) {
+        context.broadcastMessage(new Message.SettingsSnapshot(settings));
+    }
+
+    @Override
     public void sendConfirmation(long version) {
         context.sendMessage(context.getSharding().getControlShard(), new Message.SettingsConfirmation(version));
     }

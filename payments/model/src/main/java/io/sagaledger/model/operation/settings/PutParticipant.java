@@ -94,7 +94,7 @@ public record PutParticipant(String name, Patch<String> approvalUrl, Patch<Quota
     public Settings applyTo(Settings settings) {
         Settings.Participant current = settings.participants()
                 .getOrDefault(
-                        name, new Settings.Participant(settings.participants().size() + 1, name, null, signingSecret));
+                        name, new Settings.Participant(settings.selectParticipantId(), name, null, signingSecret));
         Quotas newQuotas = Objects.requireNonNullElse(quotas.applyTo(current.quotas()), Quotas.NONE);
         return settings.withParticipant(new Settings.Participant(
                 current.id(),

@@ -1,0 +1,70 @@
+package io.sagaledger.engine;
+
+import static io.sagaledger.engine.TestCluster.PAYEE;
+import static io.sagaledger.engine.TestCluster.PAYER;
+import static io.sagaledger.engine.TestCluster.assertProblem;
+import static io.sagaledger.engine.TestCluster.createRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.replica.machine.FeatureLevel;
+import io.sagaledger.replica.machine.Principal;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Two clusters continue the same empty log. The first stands for the entries that the second has lost. */
+class LostIdentifierTest {
+    private static final long GENERATION = 1_800_000_000_000L;
+
+    @ParameterizedTest
+    @CsvSource({"3,false", "3,true", "2,false", "2,true", "1,false"})
+    void issuesNoLostIdentifier(int levelAtRecovery, boolean losesAGeneration) {
+        TestCluster lost = losesAGeneration ? recoverCluster(levelAtRecovery, GENERATION - 20_000) : new TestCluster();
+        Principal lostToken = lost.createParticipant("bank", null);
+        long lostSequence = runTransfer(lost);
+
+        TestCluster recovered = recoverCluster(levelAtRecovery, GENERATION);
+        Principal newToken = recovered.createParticipant("bank", null);
+        long newSequence = runTransfer(recovered);
+
+        assertProblem(
+                recovered.submitRequest(lostToken, createRequest("lost", PAYEE, 900, false)), ErrorCode.UNAUTHORIZED);
+        assertThat(newToken.participantId()).isGreaterThan(lostToken.participantId());
+        assertThat(newToken.tokenId()).isGreaterThan(lostToken.tokenId());
+        assertThat(newSequence).isGreaterThan(lostSequence);
+    }
+
+    @Test
+    void keepsIdentifiersSmallAcrossElections() {
+        TestCluster cluster = new TestCluster();
+        cluster.changeOwners();
+
+        assertThat(cluster.createParticipant("bank", null)).isEqualTo(new Principal(1, 2));
+        assertThat(runTransfer(cluster)).isLessThan(10);
+    }
+
+    @Test
+    void replaysAGenerationOfLevel2WithoutAJump() {
+        TestCluster cluster = TestCluster.createAtLevel(FeatureLevel.LEVEL_2);
+        cluster.startEpoch(GENERATION);
+
+        assertThat(cluster.createParticipant("bank", null)).isEqualTo(new Principal(1, 2));
+        assertThat(runTransfer(cluster)).isLessThan(10);
+    }
+
+    private static TestCluster recoverCluster(int level, long generation) {
+        TestCluster cluster = TestCluster.createAtLevel(level);
+        cluster.startEpoch(generation);
+        if (level < FeatureLevel.LATEST) {
+            cluster.activateLevel(FeatureLevel.LATEST);
+        }
+        return cluster;
+    }
+
+    private static long runTransfer(TestCluster cluster) {
+        cluster.createAccount(PAYER, "bank", 1_000);
+        cluster.createAccount(PAYEE, null, 0);
+        return cluster.runSaga(createRequest("key", PAYEE, 1, false)).id().sequence();
+    }
+}
