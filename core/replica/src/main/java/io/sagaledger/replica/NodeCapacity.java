@@ -6,6 +6,7 @@ import io.sagaledger.replica.machine.ShardCapacity;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /** Divides the heap and the disk of a node among its replicas. All of its workers share one instance. Thread-safe. */
@@ -35,6 +36,8 @@ public final class NodeCapacity {
     private final Map<Integer, Usage> usageByShard = new HashMap<>();
     private long totalTableBytes;
     private long totalInFlightBytes;
+    private final AtomicLong appliedLogBytes = new AtomicLong();
+    private volatile long diskReserveBytes = ShardCapacity.UNLIMITED_BYTES;
 
     /**
      * Creates the capacity of a node without replicas.
@@ -105,6 +108,24 @@ public final class NodeCapacity {
     /** Returns how much log a replica may keep in memory before it writes a checkpoint: its share of half of what the tables leave. */
     public synchronized long getMaxLogBytes() {
         return getUnusedBytes() / 2 / Math.max(1, usageByShard.size());
+    }
+
+    /** Sets the part of the volume that history may not use. */
+    public void setDiskReserveBytes(long reserveBytes) {
+        diskReserveBytes = reserveBytes;
+    }
+
+    /** Counts an applied entry, and returns the bytes that all replicas had applied before it, which approximates its offset in the WAL. */
+    public long addAppliedLogBytes(long byteCount) {
+        return appliedLogBytes.getAndAdd(byteCount);
+    }
+
+    /**
+     * Returns whether the WAL from {@code offset} on takes over an eighth of the reserve and the free space. Its spare files can take as much
+     * again, and it grows until all due checkpoints are written.
+     */
+    public boolean exceedsWalLimit(long offset) {
+        return appliedLogBytes.get() - offset > (diskReserveBytes + freeDiskBytes.getAsLong()) / 8;
     }
 
     private synchronized long getMaxTotalLogBytes() {

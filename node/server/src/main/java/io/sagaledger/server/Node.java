@@ -127,6 +127,7 @@ public final class Node implements AutoCloseable {
                 maxHeapBytes, Math.ceilDiv(topology.sharding().getGroupCount(), topology.initialNodesPerSite()));
         diskSpace = new DiskSpace(config.dataDirectory(), maxHeapBytes);
         capacity = new NodeCapacity(heapPlan.getReplicaBytes(), diskSpace::getFreeBytes, memoryBudget);
+        capacity.setDiskReserveBytes(diskSpace.getReserveBytes());
         threads = new NodeThreads(topology.workerCount(), config.tuning().batchIntervalNanos(), onFatalError);
         transport = new PeerTransport(createTransportConfig(), threads::getPeerPollIntervalNanos);
         membership = new Membership(config, transport);

@@ -20,6 +20,7 @@ import io.sagaledger.engine.saga.StepKind;
 import io.sagaledger.engine.state.MachineContext;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.cluster.FencedWrite;
@@ -203,6 +204,11 @@ public final class PaymentMachine implements ReplicatedStateMachine {
         return write instanceof FencedWrite fenced
                 ? handlers.resolveRetry(principal, fenced)
                 : handlers.resolveRetry(principal, (Request.KeyedWrite) write);
+    }
+
+    @Override
+    public Response.@Nullable Problem checkCapacity(Principal principal, MachineRequest write, int unappliedCount) {
+        return handlers.checkCapacity(principal, (Request) write, unappliedCount);
     }
 
     @Override

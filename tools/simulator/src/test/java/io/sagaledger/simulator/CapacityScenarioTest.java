@@ -22,25 +22,43 @@ class CapacityScenarioTest {
     }
 
     @Test
-    void refusesWritesWhileOneFollowersDiskIsFullAndResumesWhenThatNodeStaysDown() {
+    void ignoresOneFullDiskOnlyWhileAllOtherSitesServe() {
         CreateTransfer completed = scenario.createTransfer(payer, payee, 1);
         Response.Transfer original = scenario.executeTransfer("s1n1", completed);
 
         scenario.getNode("s4n1").setFreeHistoryBytes(0);
         scenario.runFor(SECOND);
 
-        assertThat(submitTransfer()).isEqualTo(ErrorCode.CAPACITY_EXCEEDED);
-        assertThat(scenario.executeTransfer("s2n1", completed)).isEqualTo(original);
+        scenario.executeTransfer("s2n1", scenario.createTransfer(payer, payee, 1));
 
         scenario.getNode("s1n1").crashProcess();
         scenario.runFor(5 * SECOND);
         assertThat(submitTransfer()).as("under the next owner").isEqualTo(ErrorCode.CAPACITY_EXCEEDED);
+        assertThat(scenario.executeTransfer("s2n1", completed)).isEqualTo(original);
 
         scenario.getNode("s4n1").crashProcess();
         scenario.runFor(40 * SECOND);
         assertThat(scenario.awaitResponse(scenario.submitRequest("s2n1", scenario.createTransfer(payer, payee, 1))))
                 .isInstanceOf(Response.Transfer.class);
         scenario.getNode("s4n1").setFreeHistoryBytes(ShardCapacity.UNLIMITED_BYTES);
+    }
+
+    @Test
+    void logsNoRefusalAndNoRetryWhileTwoDisksAreFull() {
+        CreateTransfer completed = scenario.createTransfer(payer, payee, 1);
+        Response.Transfer original = scenario.executeTransfer("s1n1", completed);
+        scenario.getNodes("s4n1", "s5n1").forEach(node -> node.setFreeHistoryBytes(0));
+        scenario.runFor(3 * SECOND);
+        long expectedIndex = getAppliedIndex();
+
+        assertThat(submitTransfer()).isEqualTo(ErrorCode.CAPACITY_EXCEEDED);
+        assertThat(scenario.executeTransfer("s2n1", completed)).isEqualTo(original);
+        assertThat(scenario.executeTransfer("s1n1", completed)).isEqualTo(original);
+        assertThat(getAppliedIndex()).isEqualTo(expectedIndex);
+
+        scenario.getNode("s4n1").setFreeHistoryBytes(ShardCapacity.UNLIMITED_BYTES);
+        scenario.runFor(SECOND);
+        scenario.executeTransfer("s2n1", scenario.createTransfer(payer, payee, 1));
     }
 
     @Test
@@ -63,5 +81,9 @@ class CapacityScenarioTest {
 
     private ErrorCode submitTransfer() {
         return scenario.awaitError(scenario.submitRequest("s2n1", scenario.createTransfer(payer, payee, 1)));
+    }
+
+    private long getAppliedIndex() {
+        return scenario.getNode("s2n1").findProcess().getAppliedIndex(0);
     }
 }

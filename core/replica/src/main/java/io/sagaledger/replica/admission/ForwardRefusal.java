@@ -10,7 +10,11 @@ public enum ForwardRefusal implements Coded {
     UNAVAILABLE(1),
     OVERLOADED(2),
     /** The shard to which the write would send a message commits nothing. */
-    DESTINATION_BLOCKED(3);
+    DESTINATION_BLOCKED(3),
+    /** The shard lacks capacity for the write. The origin answers it with a confirmed read. */
+    NO_CAPACITY(4),
+    /** The shard lacks capacity, and the write's key is in use. The origin answers the retry with a confirmed read. */
+    KEY_USED(5);
 
     private static final CodeTable<ForwardRefusal> CODES = CodeTable.of(ForwardRefusal.class);
 

@@ -6,10 +6,12 @@ import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.Refusal;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import io.sagaledger.replica.machine.WorkClass;
+import io.sagaledger.replica.result.ReadBarrierQueue;
 import io.sagaledger.replica.result.ResultResolver;
 import io.sagaledger.replica.routing.Reply;
 import io.sagaledger.replica.worker.HostContext;
@@ -40,6 +42,7 @@ public final class WriteForwarder {
     private final ReplicaView replica;
     private final Supplier<ReplicatedStateMachine> machine;
     private final ResultResolver results;
+    private final ReadBarrierQueue reads;
     private final Consumer<ForwardedWrite> localOwner;
 
     private final IdMap<PendingWrite> forwardedWrites = new IdMap<>();
@@ -58,11 +61,13 @@ public final class WriteForwarder {
             ReplicaView replica,
             Supplier<ReplicatedStateMachine> machine,
             ResultResolver results,
+            ReadBarrierQueue reads,
             Consumer<ForwardedWrite> localOwner) {
         this.context = context;
         this.replica = replica;
         this.machine = machine;
         this.results = results;
+        this.reads = reads;
         this.localOwner = localOwner;
 
         this.window = new WriteWindow(context.getConfig().minWriteWindow());
@@ -141,8 +146,19 @@ public final class WriteForwarder {
                 case OVERLOADED -> pending.callback.accept(OVERLOADED);
                 case DESTINATION_BLOCKED -> pending.callback.accept(DESTINATION_BLOCKED);
                 case UNAVAILABLE -> unsentWrites.add(pending);
+                case NO_CAPACITY -> reads.add(() -> confirmRefusal(pending), pending.callback);
+                case KEY_USED ->
+                    reads.add(
+                            () -> resolveResult(pending, machine.get().resolveRetry(pending.principal, pending.write)),
+                            pending.callback);
             }
         }
+    }
+
+    /** The owner has counted unapplied writes that may have used no capacity, so only the confirmed state refuses a client. */
+    private void confirmRefusal(PendingWrite pending) {
+        MachineResponse refusal = machine.get().checkCapacity(pending.principal, pending.write, 0);
+        resolveResult(pending, refusal == null ? new ApplyResult.Resubmit(true) : new ApplyResult.Ready(refusal));
     }
 
     /** Called when the first entry of {@code epoch} is applied: writes of earlier epochs can no longer commit. */

@@ -30,6 +30,7 @@ public final class Checkpointer {
 
     private long logBytes;
     private long firstEntryNanos;
+    private long firstEntryWalOffset;
     private long checkpointBytes;
     private boolean writing;
     private boolean closed;
@@ -44,10 +45,13 @@ public final class Checkpointer {
     }
 
     public void onEntryApplied(LogEntry entry) {
+        int entryBytes = entry.payload().length + ENTRY_OVERHEAD_BYTES;
+        long walOffset = context.getEnvironment().getCapacity().addAppliedLogBytes(entryBytes);
         if (logBytes == 0) {
             firstEntryNanos = context.getNowNanos();
+            firstEntryWalOffset = walOffset;
         }
-        logBytes += entry.payload().length + ENTRY_OVERHEAD_BYTES;
+        logBytes += entryBytes;
     }
 
     /**
@@ -82,7 +86,9 @@ public final class Checkpointer {
                                 preferredLogBytes,
                                 context.getEnvironment().getCapacity().getMaxLogBytes());
         long intervalNanos = MIN_IDLE_INTERVAL_NANOS + checkpointBytes * IDLE_INTERVAL_NANOS_PER_BYTE;
-        boolean logOld = logBytes > 0 && context.getNowNanos() - firstEntryNanos >= staggerFactor * intervalNanos;
+        boolean logOld = logBytes > 0
+                && (context.getNowNanos() - firstEntryNanos >= staggerFactor * intervalNanos
+                        || context.getEnvironment().getCapacity().exceedsWalLimit(firstEntryWalOffset));
         return !replica.isInstallingSnapshot() && (logFull || logOld || store.isCheckpointDamaged());
     }
 

@@ -104,8 +104,8 @@ final class ShardReplica implements ReplicaView {
         machineConfig = new MachineConfig(shard, sharding, context.getConfig().keyHashSeed());
         waiters = new OutcomeWaiters(context);
         results = new ResultResolver(store, waiters);
-        writes = new WriteForwarder(context, this, this::getMachine, results, this::admitWrite);
         reads = new ReadBarrierQueue(context, shard, this::getMachine);
+        writes = new WriteForwarder(context, this, this::getMachine, results, reads, this::admitWrite);
         cuts = new CutParticipant(context, this, this::getState, results, this::addCut);
         calls = new CallExecutor(
                 context.getProtocol(),

@@ -61,6 +61,14 @@ public interface ReplicatedStateMachine {
     /** Answers a write whose key was in use with the original's result. {@link ApplyResult.Resubmit} means that there is none. */
     ApplyResult resolveRetry(Principal principal, MachineRequest write);
 
+    /**
+     * Returns the response to a new write for which the state lacks capacity, or null. Such a write is not logged.
+     *
+     * @param unappliedCount how many earlier writes may still use capacity
+     */
+    @Nullable
+    MachineResponse checkCapacity(Principal principal, MachineRequest write, int unappliedCount);
+
     /** Returns the shard to which applying {@code write} starts a message exchange, or -1. */
     int getDestinationShard(MachineRequest write);
 

@@ -30,6 +30,10 @@ public record ShardCapacity(long heapBytes, long reservedHeapBytes, long diskByt
                 Math.min(maxInFlightCount, other.maxInFlightCount));
     }
 
+    public ShardCapacity withUnlimitedDisk() {
+        return new ShardCapacity(heapBytes, reservedHeapBytes, UNLIMITED_BYTES, maxInFlightCount);
+    }
+
     /** Returns whether {@code previous} is close enough to stay in force for a shard whose tables take {@code usedBytes}. */
     public boolean isCloseTo(ShardCapacity previous, long usedBytes) {
         long heapToleranceBytes = MIN_HEAP_CHANGE_BYTES + Math.abs(heapBytes - usedBytes) / TOLERANCE_DIVISOR;

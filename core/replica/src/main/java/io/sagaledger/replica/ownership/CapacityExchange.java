@@ -10,6 +10,8 @@ import io.sagaledger.replica.worker.HostContext;
 import io.sagaledger.replica.worker.MessageType;
 import io.sagaledger.replica.worker.PeerLink;
 import io.sagaledger.replica.worker.ReplicaView;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -96,14 +98,30 @@ public final class CapacityExchange {
             return;
         }
         reportsBySite.values().removeIf(report -> nowNanos - report.timeNanos() > REPORT_LIFETIME_NANOS);
-        ShardCapacity least =
-                reportsBySite.values().stream().map(Report::capacity).reduce(local, ShardCapacity::intersect);
-        boolean informed = reportsBySite.size() == NodeIds.SITE_COUNT - 1
-                || nowNanos - termStartNanos > FIRST_REPORT_TIMEOUT_NANOS;
+        reportsBySite.put(context.getSite(), new Report(local, nowNanos));
+        ShardCapacity least = combineReports();
+        boolean informed =
+                reportsBySite.size() == NodeIds.SITE_COUNT || nowNanos - termStartNanos > FIRST_REPORT_TIMEOUT_NANOS;
         if (informed
                 && (published == null || !least.isCloseTo(published.capacity(), tableBytes))
                 && owner.test(context.getProtocol().createCapacityWrite(replica.getShard(), least))) {
             published = new Report(least, nowNanos);
         }
+    }
+
+    /** The fullest disk is ignored only while all other sites serve, so that full disks cannot remove one replica after another. */
+    private ShardCapacity combineReports() {
+        int fullestSite = Collections.min(
+                        reportsBySite.entrySet(),
+                        Comparator.comparingLong(
+                                report -> report.getValue().capacity().diskBytes()))
+                .getKey();
+        boolean othersServe = reportsBySite.size() == NodeIds.SITE_COUNT;
+        return reportsBySite.entrySet().stream()
+                .map(report -> othersServe && report.getKey() == fullestSite
+                        ? report.getValue().capacity().withUnlimitedDisk()
+                        : report.getValue().capacity())
+                .reduce(ShardCapacity::intersect)
+                .orElseThrow();
     }
 }

@@ -56,7 +56,7 @@ final class KeyDeduplicator {
     }
 
     private void onKeyChecked(ForwardedWrite forwarded, long keyHash, boolean used) {
-        ForwardRefusal refusal = used ? null : checkDestination(forwarded.write());
+        ForwardRefusal refusal = used ? null : checkNewWrite(forwarded);
         if (!used && refusal == null) {
             appendWrite(forwarded, keyHash);
             return;
@@ -67,6 +67,12 @@ final class KeyDeduplicator {
         } else {
             ports.refuseWrite(forwarded, refusal);
         }
+    }
+
+    private @Nullable ForwardRefusal checkNewWrite(ForwardedWrite forwarded) {
+        return ports.hasCapacity(forwarded, hashesInLogOrder.size())
+                ? checkDestination(forwarded.write())
+                : ForwardRefusal.NO_CAPACITY;
     }
 
     /** A destination that cannot keep up refuses only the new writes that need it, and does so before they hold anything. */
@@ -91,6 +97,10 @@ final class KeyDeduplicator {
     }
 
     private void appendRetry(ForwardedWrite forwarded) {
-        entry.addRetry(NodeIds.getSite(forwarded.originNode()), forwarded.requestId());
+        if (ports.hasCapacity(forwarded, 0)) {
+            entry.addRetry(NodeIds.getSite(forwarded.originNode()), forwarded.requestId());
+        } else {
+            ports.refuseWrite(forwarded, ForwardRefusal.KEY_USED);
+        }
     }
 }

@@ -98,6 +98,8 @@ final class Owner implements CallOwner {
             ports.refuseWrite(forwarded, ForwardRefusal.OVERLOADED);
         } else if (forwarded.write().getIdempotency() == Idempotency.KEYED) {
             keys.appendWriteOrRetry(forwarded);
+        } else if (!ports.hasCapacity(forwarded, 0)) {
+            ports.refuseWrite(forwarded, ForwardRefusal.NO_CAPACITY);
         } else {
             entry.addWrite(
                     NodeIds.getSite(forwarded.originNode()),

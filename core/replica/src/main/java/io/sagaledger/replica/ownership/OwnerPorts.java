@@ -30,4 +30,8 @@ public record OwnerPorts(
     void refuseWrite(ForwardedWrite forwarded, ForwardRefusal refusal) {
         refusals.accept(forwarded, refusal);
     }
+
+    boolean hasCapacity(ForwardedWrite forwarded, int unappliedCount) {
+        return getMachine().checkCapacity(forwarded.principal(), forwarded.write(), unappliedCount) == null;
+    }
 }

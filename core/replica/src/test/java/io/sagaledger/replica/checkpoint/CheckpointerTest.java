@@ -3,10 +3,12 @@ package io.sagaledger.replica.checkpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.consensus.LogEntry;
+import io.sagaledger.replica.HostEnvironment;
 import io.sagaledger.replica.ShardStore;
 import io.sagaledger.replica.Stubs;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.replica.host.ShardHost;
+import io.sagaledger.replica.machine.ShardCapacity;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -60,6 +62,22 @@ class CheckpointerTest {
     void skipsReplicaThatInstallsSnapshot() {
         host.onSnapshotNeeded(2, 1);
         pendingCheckpoints.remove(1).run();
+        advanceTime(Duration.ofSeconds(1));
+
+        assertThat(pendingCheckpoints).containsOnlyKeys(0);
+    }
+
+    @Test
+    void checkpointsIdleShardWhoseEntryRetainsMoreWalThanTheDiskAllows() {
+        pendingCheckpoints.clear();
+        HostEnvironment environment = Stubs.createEnvironment(() -> nowNanos);
+        host = new ShardHost(Stubs.CONFIG, Topology.createUniform(3, 1, 1), Stubs.PROTOCOL, environment);
+        host.addReplica(0, createStore(0));
+        applyEntry(0, 1);
+        advanceTime(Duration.ofSeconds(1));
+        assertThat(pendingCheckpoints).isEmpty();
+
+        environment.getCapacity().addAppliedLogBytes(ShardCapacity.UNLIMITED_BYTES);
         advanceTime(Duration.ofSeconds(1));
 
         assertThat(pendingCheckpoints).containsOnlyKeys(0);

@@ -20,11 +20,15 @@ public final class DiskSpace {
     }
 
     public void pollVolume() {
-        long reserveBytes = Math.min(requiredReserveBytes, directory.getTotalSpace() / MAX_RESERVE_DIVISOR);
+        long reserveBytes = getReserveBytes();
         freeBytes = Math.max(0, directory.getUsableSpace() - reserveBytes);
     }
 
     public long getFreeBytes() {
         return freeBytes;
+    }
+
+    public long getReserveBytes() {
+        return Math.min(requiredReserveBytes, directory.getTotalSpace() / MAX_RESERVE_DIVISOR);
     }
 }

@@ -6,7 +6,11 @@ import io.sagaledger.engine.saga.SagaTable;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.ledger.Ledger;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.operation.account.CreateAccount;
+import io.sagaledger.model.operation.account.Deposit;
+import io.sagaledger.model.operation.account.Withdraw;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ShardCapacity;
 import org.jspecify.annotations.Nullable;
@@ -48,17 +52,49 @@ public final class CapacityGuard {
         return getPermanentBytes() + getAllocatedSagaBytes();
     }
 
+    /**
+     * Predicts the check that applying {@code write} will make after {@code unappliedCount} further sagas of its caller. It reads no
+     * account of a payment, because a participant may pay only from its own, and the operator's share is not limited.
+     */
+    public Response.@Nullable Problem checkWrite(Principal principal, Request write, int unappliedCount) {
+        int participantId = principal.participantId();
+        return switch (write) {
+            case Request.Payment _ -> {
+                Response.Problem problem = checkSaga(principal, participantId, unappliedCount);
+                yield problem != null ? problem : checkHistory(principal, participantId, unappliedCount);
+            }
+            case Deposit _, Withdraw _ -> checkHistory(principal, participantId, unappliedCount);
+            case CreateAccount creation -> {
+                // An account adds to every checkpoint.
+                Response.Problem problem = capacity.diskBytes() == 0
+                        ? createDiskProblem("accounts")
+                        : checkAccount(principal, participantId);
+                yield problem != null && state.ledger.findAccount(creation.account()) == null ? problem : null;
+            }
+            default -> null;
+        };
+    }
+
     /** Checks a new saga of a payer of {@code participantId}. */
     public Response.@Nullable Problem checkSaga(Principal principal, int participantId) {
+        return checkSaga(principal, participantId, 0);
+    }
+
+    private Response.@Nullable Problem checkSaga(Principal principal, int participantId, long unappliedCount) {
         UsageCounter counts = state.sagas.getSagaCounts();
-        if (!hasShare(principal, counts.get(participantId), capacity.maxInFlightCount() - counts.getTotal())) {
+        if (!hasShare(
+                principal,
+                counts.get(participantId) + unappliedCount,
+                capacity.maxInFlightCount() - counts.getTotal() - unappliedCount)) {
             return createProblem("max_in_flight_sagas_per_shard=" + capacity.maxInFlightCount(), "open sagas");
         }
-        return hasSagaMemory(principal, participantId) ? null : createMemoryProblem("open sagas");
+        return hasSagaMemory(principal, participantId, unappliedCount * SAGA_ROW_BYTES)
+                ? null
+                : createMemoryProblem("open sagas");
     }
 
     /** Rows and texts have separate tables, so the freed space of one is of no use to the other. */
-    private boolean hasSagaMemory(Principal principal, int participantId) {
+    private boolean hasSagaMemory(Principal principal, int participantId, long unappliedBytes) {
         SagaTable sagas = state.sagas;
         long unallocatedBytes = Math.max(capacity.heapBytes() - getPermanentBytes(), capacity.reservedHeapBytes())
                 - getAllocatedSagaBytes();
@@ -70,8 +106,8 @@ public final class CapacityGuard {
         long ownNoticeBytes = state.cancelNotices.getCounts().get(participantId) * CANCEL_NOTICE_BYTES;
         return hasShare(
                         principal,
-                        ownRowBytes + ownDetailBytes + ownNoticeBytes,
-                        unallocatedBytes + unusedRowBytes + unusedDetailBytes)
+                        ownRowBytes + ownDetailBytes + ownNoticeBytes + unappliedBytes,
+                        unallocatedBytes + unusedRowBytes + unusedDetailBytes - unappliedBytes)
                 && hasShare(principal, ownRowBytes, Math.max(0, unallocatedBytes) + unusedRowBytes)
                 && hasShare(principal, ownDetailBytes, Math.max(0, unallocatedBytes) + unusedDetailBytes);
     }
@@ -95,12 +131,16 @@ public final class CapacityGuard {
 
     /** Checks a write that adds history. A participant's share is measured over the last one to two hours. */
     public Response.@Nullable Problem checkHistory(Principal principal, int participantId) {
-        return hasShare(
-                        principal,
-                        recentHistory.getBytes(participantId, state.context.getTimeMillis()),
-                        capacity.diskBytes())
+        recentHistory.advanceTime(state.context.getTimeMillis());
+        return checkHistory(principal, participantId, 0);
+    }
+
+    private Response.@Nullable Problem checkHistory(Principal principal, int participantId, long unappliedCount) {
+        long unappliedBytes = unappliedCount * HISTORY_BYTES;
+        long ownBytes = recentHistory.getBytes(participantId, state.context.getTimeMillis());
+        return hasShare(principal, ownBytes + unappliedBytes, capacity.diskBytes() - unappliedBytes)
                 ? null
-                : createProblem("the free disk space of the fullest node", "history");
+                : createDiskProblem("history");
     }
 
     /** Counts a transfer that passed {@link #checkHistory}, with texts of {@code detailBytes}. */
@@ -133,6 +173,10 @@ public final class CapacityGuard {
         return (long) state.sagas.getAllocatedCount() * SAGA_ROW_BYTES
                 + state.sagas.getAllocatedDetailBytes()
                 + state.cancelNotices.getCounts().getTotal() * CANCEL_NOTICE_BYTES;
+    }
+
+    private Response.Problem createDiskProblem(String resource) {
+        return createProblem("the free disk space of its replicas", resource);
     }
 
     private Response.Problem createMemoryProblem(String resource) {

@@ -13,17 +13,23 @@ final class RecentHistory {
     private IntLongHashMap currentBytes = new IntLongHashMap();
     private IntLongHashMap previousBytes = new IntLongHashMap();
 
+    /** Changes nothing, because only the owner calls it for some writes. */
     long getBytes(int participantId, long timeMillis) {
+        long elapsedWindowCount = timeMillis / WINDOW_MILLIS - windowNumber;
+        return (elapsedWindowCount < 1 ? previousBytes.get(participantId) : 0)
+                + (elapsedWindowCount < 2 ? currentBytes.get(participantId) : 0);
+    }
+
+    void advanceTime(long timeMillis) {
         long elapsedWindowCount = timeMillis / WINDOW_MILLIS - windowNumber;
         if (elapsedWindowCount > 0) {
             windowNumber += elapsedWindowCount;
             previousBytes = elapsedWindowCount == 1 ? currentBytes : new IntLongHashMap();
             currentBytes = new IntLongHashMap();
         }
-        return previousBytes.get(participantId) + currentBytes.get(participantId);
     }
 
-    /** Follows {@link #getBytes} at the same log time. */
+    /** Follows {@link #advanceTime} at the same log time. */
     void addBytes(int participantId, long byteCount) {
         currentBytes.addTo(participantId, byteCount);
     }

@@ -215,6 +215,10 @@ final class AccountOperations {
     }
 
     private void endApprovingSagas(long account, Reason reason) {
+        if (context.getRules().endsApprovalsInSlotOrder()) {
+            state.sagas.forEachApprovingSaga(account, saga -> engine.compensateSaga(saga, reason));
+            return;
+        }
         state.sagas.forEachActiveSaga(
                 (step, payer) -> payer == account && step.waitingState() == TransferState.APPROVING,
                 saga -> engine.compensateSaga(saga, reason));

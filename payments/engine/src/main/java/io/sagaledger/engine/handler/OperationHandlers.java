@@ -1,6 +1,7 @@
 package io.sagaledger.engine.handler;
 
 import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.engine.capacity.CapacityGuard;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.saga.SagaEngine;
 import io.sagaledger.engine.state.MachineState;
@@ -39,6 +40,7 @@ import io.sagaledger.model.operation.transfer.ReleaseHolds;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Principal;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The table of the handlers that execute operations on a shard. It authorizes each request first. */
@@ -52,12 +54,14 @@ public final class OperationHandlers {
     }
 
     private final Authorizer authorizer;
+    private final CapacityGuard capacity;
     private final KeyLookup keys;
     private final FencedWrites fencedWrites;
     private final @Nullable Handler<?>[] handlersByCode = new Handler<?>[CODE_COUNT];
 
     public OperationHandlers(MachineState state, HistoryAppender history, SagaEngine engine, KeyLookup keys) {
         authorizer = new Authorizer(state);
+        capacity = state.capacity;
         this.keys = keys;
         fencedWrites = new FencedWrites(state, history, this::executeRequest);
         var starter = new SagaStarter(state, history, engine, keys);
@@ -153,5 +157,11 @@ public final class OperationHandlers {
                                             write.account(),
                                             original.id().toApiString())));
         });
+    }
+
+    /** Returns the problem of a write for which the shard lacks capacity, or null. A problem of authorization takes precedence. */
+    public Response.@Nullable Problem checkCapacity(Principal principal, Request write, int unappliedCount) {
+        Response.Problem problem = capacity.checkWrite(principal, write, unappliedCount);
+        return problem == null ? null : Objects.requireNonNullElse(authorizer.checkAccess(principal, write), problem);
     }
 }

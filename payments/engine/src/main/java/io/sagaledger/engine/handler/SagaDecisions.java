@@ -2,14 +2,13 @@ package io.sagaledger.engine.handler;
 
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.history.TransferRecords;
+import io.sagaledger.engine.saga.PartyFilter;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.saga.SagaEngine;
-import io.sagaledger.engine.saga.SagaTable;
 import io.sagaledger.engine.saga.StepKind;
 import io.sagaledger.engine.saga.StepResult;
 import io.sagaledger.engine.state.MachineContext;
 import io.sagaledger.engine.state.MachineState;
-import io.sagaledger.ledger.table.SlotTable;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Reason;
@@ -68,20 +67,22 @@ final class SagaDecisions {
         if (participant == null) {
             return new ApplyResult.Ready(Problems.createParticipantNotFound(request.participant()));
         }
-        SagaTable.PartyFilter filter = (_, payerParticipantId, _, _) -> payerParticipantId == participant.id();
-        long releasedCount = 0;
-        int slot = state.sagas.findNextSlot(request.firstSlot(), TransferKind.HOLD, filter);
-        while (slot != SlotTable.NO_SLOT && releasedCount < MAX_RELEASES_PER_COMMAND) {
+        var filter = new PartyFilter(PartyFilter.ANY, participant.id(), false);
+        int[] releasedCount = {0};
+        int nextSlot = state.sagas.scanHolds(request.firstSlot(), filter, Long.MAX_VALUE, slot -> {
+            if (releasedCount[0] == MAX_RELEASES_PER_COMMAND) {
+                return false;
+            }
             Saga hold = state.sagas.loadSaga(slot);
             if (hold.definition.isBeforePivot(hold.stepIndex)) {
                 if (!engine.expireIfOverdue(hold)) {
                     engine.compensateSaga(hold, Reason.REJECTED);
                 }
-                releasedCount++;
+                releasedCount[0]++;
             }
-            slot = state.sagas.findNextSlot(slot + 1, TransferKind.HOLD, filter);
-        }
-        return new ApplyResult.Ready(new Response.ReleasedHolds(releasedCount, slot));
+            return true;
+        });
+        return new ApplyResult.Ready(new Response.ReleasedHolds(releasedCount[0], nextSlot));
     }
 
     private ApplyResult decideHold(Caller caller, TransferId id, Validator decisionValidator, Consumer<Saga> decision) {

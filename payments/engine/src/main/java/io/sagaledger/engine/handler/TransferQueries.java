@@ -3,8 +3,8 @@ package io.sagaledger.engine.handler;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.history.TransferRecords;
+import io.sagaledger.engine.saga.PartyFilter;
 import io.sagaledger.engine.saga.Saga;
-import io.sagaledger.engine.saga.SagaTable;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.ledger.table.SlotTable;
 import io.sagaledger.model.ErrorCode;
@@ -12,7 +12,6 @@ import io.sagaledger.model.IdempotencyKeys;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
-import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.model.operation.transfer.ListEvents;
@@ -25,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the transfers that a caller may see. It changes no replicated state. */
 final class TransferQueries {
+    /** Takes a worker about 0.1 ms. The gateway continues a longer scan with further reads. */
+    private static final int MAX_HOLD_SCAN_COST = 1 << 17;
+
     private final MachineState state;
     private final HistoryAppender history;
     private final KeyLookup keys;
@@ -99,20 +101,17 @@ final class TransferQueries {
         if (problem != null) {
             return new ApplyResult.Ready(problem);
         }
-        // The operator's principal has access to every participant's holds.
-        Principal party = name == null
-                ? caller.principal()
-                : new Principal(settings.getParticipant(name).id(), 0);
-        long account = request.account();
-        SagaTable.PartyFilter filter = (payer, payerParticipantId, payee, payeeParticipantId) ->
-                (account == 0 || account == payer || account == payee)
-                        && (party.canAccess(payerParticipantId) || party.canAccess(payeeParticipantId));
+        int participantId = name == null
+                ? caller.principal().participantId()
+                : settings.getParticipant(name).id();
+        var filter = new PartyFilter(request.account(), participantId, true);
         List<Response.Transfer> holds = new ArrayList<>();
-        int slot = state.sagas.findNextSlot(request.firstSlot(), TransferKind.HOLD, filter);
-        while (slot != SlotTable.NO_SLOT && holds.size() < request.limit()) {
-            holds.add(state.sagas.loadSaga(slot).toResponse());
-            slot = state.sagas.findNextSlot(slot + 1, TransferKind.HOLD, filter);
-        }
+        int slot = state.sagas.scanHolds(
+                request.firstSlot(),
+                filter,
+                MAX_HOLD_SCAN_COST,
+                match -> holds.size() < request.limit()
+                        && holds.add(state.sagas.loadSaga(match).toResponse()));
         return new ApplyResult.Ready(new Response.HoldPage(
                 holds, slot == SlotTable.NO_SLOT ? 0 : ListHolds.encodeCursor(request.shard(), slot)));
     }

@@ -22,7 +22,10 @@ import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The in-flight sagas of one shard in primitive tables, indexed by key hash, deadline and activation order. */
@@ -41,6 +44,10 @@ public final class SagaTable {
     private final SagaKeyIndex keyIndex = new SagaKeyIndex(rows);
     private final DeadlineQueue deadlines = new DeadlineQueue();
     private final ActiveSagaList activeSagas = new ActiveSagaList(rows);
+    private final PartyIndex holds = new PartyIndex(rows);
+
+    /** The other sagas, while they are approving. A plain transfer is in neither index. */
+    private final PartyIndex approvals = new PartyIndex(rows);
 
     /** By state code. The terminal states count every transfer that ever reached them. */
     private long[] stateCounts = new long[TransferState.values().length];
@@ -51,12 +58,6 @@ public final class SagaTable {
     private final UsageCounter sagaCounts = new UsageCounter();
 
     private final UsageCounter detailBytes = new UsageCounter();
-
-    /** Selects sagas without loading them. */
-    @FunctionalInterface
-    public interface PartyFilter {
-        boolean matchesParties(long payer, int payerParticipantId, long payee, int payeeParticipantId);
-    }
 
     /** Selects sagas by their current step and their payer, without loading them. */
     @FunctionalInterface
@@ -107,21 +108,35 @@ public final class SagaTable {
         return slot >= getSlotLimit() || SagaRow.isFree(rows.get(slot)) ? null : loadSaga(slot);
     }
 
-    /** Returns the first slot from {@code firstSlot} with a saga of {@code kind} that satisfies {@code filter}, or 0. */
-    public int findNextSlot(int firstSlot, TransferKind kind, PartyFilter filter) {
-        for (int slot = firstSlot; slot < getSlotLimit(); slot++) {
-            Row row = rows.get(slot);
-            if (filter.matchesParties(
-                            row.get(SagaRow.PAYER),
-                            SagaRow.getPayerParticipantId(row),
-                            row.get(SagaRow.PAYEE),
-                            SagaRow.getPayeeParticipantId(row))
-                    && !SagaRow.isFree(row)
-                    && SagaRow.getDefinition(row).getKind() == kind) {
-                return slot;
-            }
+    /** Visits the slots of the open holds that match {@code filter}; see {@link PartyIndex#scanSlots}. */
+    public int scanHolds(int firstSlot, PartyFilter filter, long maxCost, IntPredicate visitor) {
+        return holds.scanSlots(firstSlot, filter, maxCost, visitor);
+    }
+
+    /** Visits the approving sagas of {@code payer}. {@code action} may end its saga. */
+    public void forEachApprovingSaga(long payer, Consumer<Saga> action) {
+        for (PartyIndex index : List.of(approvals, holds)) {
+            index.scanSlots(1, new PartyFilter(payer, PartyFilter.ANY, false), Long.MAX_VALUE, slot -> {
+                if (SagaRow.getState(rows.get(slot)) == TransferState.APPROVING) {
+                    action.accept(loadSaga(slot));
+                }
+                return true;
+            });
         }
-        return SlotTable.NO_SLOT;
+    }
+
+    private @Nullable PartyIndex findPartyIndex(TransferKind kind, TransferState state) {
+        if (kind == TransferKind.HOLD) {
+            return state.isTerminal() ? null : holds;
+        }
+        return state == TransferState.APPROVING ? approvals : null;
+    }
+
+    private void indexParties(Saga saga) {
+        PartyIndex index = findPartyIndex(saga.kind, saga.state);
+        if (index != null) {
+            index.add(saga.slot);
+        }
     }
 
     public Saga loadSaga(int slot) {
@@ -321,6 +336,7 @@ public final class SagaTable {
             Saga saga = findBySlot(slot);
             if (saga != null) {
                 countUsage(saga, 1);
+                indexParties(saga);
             }
         }
     }
@@ -345,6 +361,7 @@ public final class SagaTable {
         keyIndex.add(saga.id.keyHash(), saga.slot);
         countUsage(saga, 1);
         updateIndexes(saga, false, false);
+        indexParties(saga);
     }
 
     private void updateRow(Saga saga) {
@@ -352,6 +369,12 @@ public final class SagaTable {
         TransferState previousState = SagaRow.getState(row);
         stateCounts[previousState.getCode()]--;
         updateIndexes(saga, SagaRow.canExpire(row), isActive(previousState));
+        PartyIndex previousIndex = findPartyIndex(saga.kind, previousState);
+        boolean reindexed = !Objects.equals(previousIndex, findPartyIndex(saga.kind, saga.state))
+                || SagaRow.getPayeeParticipantId(row) != saga.payeeParticipantId;
+        if (reindexed && previousIndex != null) {
+            previousIndex.remove(saga.slot);
+        }
         if (saga.state.isTerminal()) {
             keyIndex.remove(saga.id.keyHash(), saga.slot);
             details.remove(row.getInt(SagaRow.DETAILS_HANDLE));
@@ -359,6 +382,9 @@ public final class SagaTable {
             countUsage(saga, -1);
         } else {
             SagaRow.writeSaga(saga, row);
+            if (reindexed) {
+                indexParties(saga);
+            }
         }
     }
 

@@ -77,6 +77,11 @@ public enum LevelRules {
 
     // Capacity
 
+    /** Returns whether a freeze ends approving sagas in the order of an index. The order of their activation needs a scan of all. */
+    public boolean endsApprovalsInSlotOrder() {
+        return isAtLeast(LEVEL_3);
+    }
+
     /** Returns whether a quota's free units go to all waiting shards before any gets a surplus, and a denial takes two recalls. */
     public boolean confirmsQuotaDenials() {
         return isAtLeast(LEVEL_3);

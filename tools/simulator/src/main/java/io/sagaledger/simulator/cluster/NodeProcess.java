@@ -156,6 +156,10 @@ public final class NodeProcess {
         }
     }
 
+    public long getAppliedIndex(int shard) {
+        return workers.get(context.topology().getWorker(shard)).getHost().getAppliedIndex(shard);
+    }
+
     public ClusterMap getClusterMap() {
         return placement.getMap();
     }

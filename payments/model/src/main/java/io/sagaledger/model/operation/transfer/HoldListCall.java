@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * keeps its slot, so a sequence of pages lists it exactly once.
  *
  * <p>A page starts with the cursor's shard, which often fills it. Each further round divides one page size among the shards that can
- * still contribute. The call therefore holds at most two pages and one hold per shard, and takes a logarithmic number of rounds.
+ * still contribute. The call therefore holds at most two pages and one hold per shard, and takes a logarithmic number of rounds. A
+ * shard bounds the work of one read, so it may return a cursor with fewer holds than were requested, which takes a further round.
  */
 final class HoldListCall {
     /** Slots start at 1, so no cursor is 0. */
