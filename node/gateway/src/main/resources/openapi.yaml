@@ -61,10 +61,12 @@ paths:
       tags: [accounts]
       summary: Change the status or replace the limits of an account
       description: >-
-        Only the operator lifts a freeze or loosens a limit that the operator set. The operator's freeze compensates
-        the account's approving transfers with payer_frozen.
+        Changes the caller's own controls, and leaves the other party's. The stricter of the two applies. Only the
+        operator lifts a freeze or loosens a limit that the operator set. The operator's freeze compensates the
+        account's approving transfers with payer_frozen.
       parameters:
         - $ref: '#/components/parameters/AccountId'
+        - $ref: '#/components/parameters/UpdateKey'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/AccountUpdate'}}}
@@ -432,6 +434,7 @@ paths:
       description: An omitted field is unchanged, and null removes it.
       parameters:
         - $ref: '#/components/parameters/ParticipantName'
+        - $ref: '#/components/parameters/UpdateKey'
       requestBody:
         required: false
         content: {application/json: {schema: {$ref: '#/components/schemas/ParticipantUpdate'}}}
@@ -504,6 +507,7 @@ paths:
       summary: Set the fee schedule of a currency (operator)
       parameters:
         - {name: currency, in: path, required: true, schema: {$ref: '#/components/schemas/Currency'}}
+        - $ref: '#/components/parameters/UpdateKey'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/FeeSchedule'}}}
@@ -560,6 +564,8 @@ paths:
       tags: [operator]
       summary: Change how long keys and history are kept (operator)
       description: An omitted field is unchanged. key_hours cannot exceed either of the other periods.
+      parameters:
+        - $ref: '#/components/parameters/UpdateKey'
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/RetentionUpdate'}}}
@@ -784,6 +790,14 @@ components:
         after the terminal state. A retry at any site returns the same transfer. The same key with a different
         operation or body gets 422 idempotency_key_reused. The quoted form "k" names the same key as k.
       schema: {$ref: '#/components/schemas/Key'}
+    UpdateKey:
+      name: Idempotency-Key
+      in: header
+      description: >-
+        Makes the update apply at most once within key_hours, so that a delayed attempt cannot undo a later update.
+        Scoped to the account, or to the settings. The same key with a different operation, body or caller gets 422
+        idempotency_key_reused.
+      schema: {$ref: '#/components/schemas/Key'}
     Consistency:
       name: consistency
       in: query
@@ -960,6 +974,18 @@ components:
         held: {$ref: '#/components/schemas/Balance'}
         sequence: {type: integer, format: int64}
         limits: {$ref: '#/components/schemas/Limits'}
+        operator_controls: {$ref: '#/components/schemas/AccountControls'}
+        participant_controls: {$ref: '#/components/schemas/AccountControls'}
+    AccountControls:
+      type: object
+      description: >-
+        What one party has set; absent if that is open and unlimited. The account's own status and limits are the
+        stricter of both parties'.
+      additionalProperties: false
+      required: [status]
+      properties:
+        status: {$ref: '#/components/schemas/AccountStatus'}
+        limits: {$ref: '#/components/schemas/Limits'}
     AccountBalance:
       type: object
       additionalProperties: false
@@ -1042,7 +1068,10 @@ components:
       properties:
         id: {type: string, description: Opaque.}
         kind: {type: string, enum: [transfer, hold, refund, deposit, withdrawal, fee_sweep]}
-        key: {$ref: '#/components/schemas/Key'}
+        key:
+          type: string
+          nullable: true
+          description: Shown to the operator and, for a transfer, hold or refund, to the payer's participant.
         payer: {type: integer, format: int64, nullable: true, description: Null for a deposit or a fee sweep.}
         payee: {type: integer, format: int64, nullable: true, description: Null for a withdrawal.}
         amount: {$ref: '#/components/schemas/Balance'}
@@ -1117,11 +1146,14 @@ components:
             - get_retention
             - put_retention
             - put_participant
+            - put_fee
         id: {oneOf: [{$ref: '#/components/schemas/AccountId'}, {type: string}]}
         key: {$ref: '#/components/schemas/Key'}
         payer: {$ref: '#/components/schemas/AccountId'}
         payee: {$ref: '#/components/schemas/AccountId'}
         amount: {$ref: '#/components/schemas/Amount'}
+        fixed: {type: integer, format: int64}
+        basis_points: {type: integer}
         timeout_ms: {type: integer, format: int64}
         reference: {$ref: '#/components/schemas/Reference'}
         wait: {$ref: '#/components/schemas/Wait'}
@@ -1165,6 +1197,7 @@ components:
         - $ref: '#/components/schemas/EntryPage'
         - $ref: '#/components/schemas/HoldPage'
         - $ref: '#/components/schemas/AccruedFees'
+        - $ref: '#/components/schemas/Fee'
         - $ref: '#/components/schemas/ReleasedHolds'
         - $ref: '#/components/schemas/Retention'
         - $ref: '#/components/schemas/Participant'

@@ -91,8 +91,8 @@ class HttpApiTest {
                         .asText())
                 .isEqualTo("refund_exceeds_captured");
         assertThat(payer.readJson("/v1/accounts/30").get("balance").asLong()).isEqualTo(900);
-        assertThat(getKeys(payer.readEvents(""))).containsExactlyInAnyOrder("hold", "first");
-        assertThat(getKeys(payee.readEvents(""))).containsExactlyInAnyOrder("hold", "first", "second");
+        assertThat(getKeys(payer.readEvents(""))).containsExactlyInAnyOrder("hold", null);
+        assertThat(getKeys(payee.readEvents(""))).containsExactlyInAnyOrder(null, "first", "second");
         assertThat(getKeys(unrelated.readEvents(""))).isEmpty();
     }
 
@@ -180,7 +180,7 @@ class HttpApiTest {
     private static List<String> getKeys(List<JsonNode> events) {
         return events.stream()
                 .filter(line -> line.has("transfer"))
-                .map(line -> line.at("/transfer/key").asText())
+                .map(line -> line.at("/transfer/key").textValue())
                 .toList();
     }
 }

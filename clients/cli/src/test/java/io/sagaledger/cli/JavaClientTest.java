@@ -9,6 +9,9 @@ import io.sagaledger.client.NewTransfer;
 import io.sagaledger.client.SagaledgerClient;
 import io.sagaledger.client.Transfer;
 import io.sagaledger.devcluster.LocalCluster;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +51,38 @@ class JavaClientTest {
                     .isEqualTo(15);
             assertThat(client.withLocalReads().getAccounts(List.of(1030L)).join())
                     .hasSize(1);
+        }
+    }
+
+    @Test
+    void freezesDuringAPauseOfThePreferredSiteWhichDoesNotUndoIt() throws Exception {
+        LocalCluster cluster = SharedCluster.getReadyCluster();
+        URI node = cluster.readClusterFile().getNodes().getFirst().url();
+        String reopening =
+                "PATCH /v1/accounts/1077 HTTP/1.0\r\nAuthorization: Bearer %s\r\nContent-Length: 17\r\n\r\n{\"status\":\"open\"}"
+                        .formatted(cluster.readClusterFile().getOperatorToken());
+        try (SagaledgerClient client = SharedCluster.createClient();
+                var socket = new Socket(node.getHost(), node.getPort())) {
+            client.createAccount(new NewAccount(1077, "PLN", 0)).join();
+            cluster.getFaults().injectFault("pause", List.of("s1"));
+            socket.getOutputStream().write(reopening.getBytes(StandardCharsets.UTF_8));
+
+            client.withUpdateKey("reopen")
+                    .setAccountStatus(1077, Account.Status.OPEN)
+                    .join();
+            client.setAccountStatus(1077, Account.Status.FROZEN).join();
+            // A node detects a pause of at least 1 s.
+            Thread.sleep(1_000);
+            SharedCluster.getReadyCluster();
+
+            assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+                    .startsWith("HTTP/1.1 503")
+                    .contains("was paused");
+            assertThat(client.withUpdateKey("reopen")
+                            .setAccountStatus(1077, Account.Status.OPEN)
+                            .join()
+                            .status())
+                    .isEqualTo(Account.Status.FROZEN);
         }
     }
 

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param status null only if a newer node reports a status that this client does not know
  * @param balance the available balance, which excludes {@code held}
  * @param sequence the sequence of the newest entry, or null in a multi-account read
+ * @param operatorControls null if the operator has set nothing, and in a multi-account read
+ * @param participantControls likewise; {@code status} and {@code limits} are the stricter of the two
  */
 public record Account(
         long id,
@@ -17,7 +19,12 @@ public record Account(
         long balance,
         long held,
         @Nullable Long sequence,
-        @Nullable Limits limits) {
+        @Nullable Limits limits,
+        @Nullable Controls operatorControls,
+        @Nullable Controls participantControls) {
+    /** The status and limits that one party has set. */
+    public record Controls(Status status, @Nullable Limits limits) {}
+
     /** A frozen account can be credited but not debited. */
     public enum Status {
         @JsonProperty("open")

@@ -5,7 +5,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
-import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -28,19 +28,29 @@ public final class SagaledgerClient implements AutoCloseable {
 
     private final Dispatcher dispatcher;
     private final boolean readsLocally;
+    private final @Nullable String updateKey;
 
     public SagaledgerClient(ClientConfig config) {
-        this(new Dispatcher(config), false);
+        this(new Dispatcher(config), false, null);
     }
 
-    private SagaledgerClient(Dispatcher dispatcher, boolean readsLocally) {
+    private SagaledgerClient(Dispatcher dispatcher, boolean readsLocally, @Nullable String updateKey) {
         this.dispatcher = dispatcher;
         this.readsLocally = readsLocally;
+        this.updateKey = updateKey;
     }
 
     /** Returns a view of this client whose reads need no quorum and may be stale. Closing either closes both. */
     public SagaledgerClient withLocalReads() {
-        return new SagaledgerClient(dispatcher, true);
+        return new SagaledgerClient(dispatcher, true, updateKey);
+    }
+
+    /**
+     * Returns a view of this client for one update of an account, a participant, a fee or the retention, which it sends with
+     * {@code key} instead of a random one. Repeating the call with that key is safe after an unknown outcome.
+     */
+    public SagaledgerClient withUpdateKey(String key) {
+        return new SagaledgerClient(dispatcher, readsLocally, key);
     }
 
     public CompletableFuture<Account> createAccount(NewAccount account) {
@@ -183,19 +193,17 @@ public final class SagaledgerClient implements AutoCloseable {
 
     /** Creates a participant without an approval URL, or returns the existing one unchanged. */
     public CompletableFuture<Participant> putParticipant(String name) {
-        return submitRequest(
-                "PUT", getParticipantPath(name), NO_BODY, Operation.Kind.IDEMPOTENT_WRITE, Participant.class);
+        return submitUpdate(createParticipantLine(name), Participant.class);
     }
 
     /** Creates a participant or replaces its approval URL; null removes the URL, so that its debits need no approval. */
     public CompletableFuture<Participant> putParticipant(String name, @Nullable String approvalUrl) {
-        ObjectNode fields = ApiJson.MAPPER.createObjectNode().put("approval_url", approvalUrl);
-        return submitPut(getParticipantPath(name), fields, Participant.class);
+        return submitUpdate(createParticipantLine(name).put("approval_url", approvalUrl), Participant.class);
     }
 
     /** Creates a participant or replaces both of its quotas. */
     public CompletableFuture<Participant> putQuotas(String name, Participant.Quotas quotas) {
-        return submitPut(getParticipantPath(name), Map.of("quotas", quotas), Participant.class);
+        return submitUpdate(createParticipantLine(name).putPOJO("quotas", quotas), Participant.class);
     }
 
     /** Rejects every undecided hold on the accounts of {@code participant}. The count omits those of an interrupted attempt. */
@@ -223,8 +231,12 @@ public final class SagaledgerClient implements AutoCloseable {
     }
 
     public CompletableFuture<FeeSchedule> putFee(FeeSchedule fee) {
-        Map<String, Number> fields = Map.of("fixed", fee.fixed(), "basis_points", fee.basisPoints());
-        return submitPut("/v1/fees/" + ApiUrls.encodeComponent(fee.currency()), fields, FeeSchedule.class);
+        return submitUpdate(
+                createLine("put_fee")
+                        .put("currency", fee.currency())
+                        .put("fixed", fee.fixed())
+                        .put("basis_points", fee.basisPoints()),
+                FeeSchedule.class);
     }
 
     public CompletableFuture<List<FeeSchedule>> listFees() {
@@ -252,10 +264,7 @@ public final class SagaledgerClient implements AutoCloseable {
     }
 
     public CompletableFuture<Retention> putRetention(RetentionUpdate update) {
-        return submitLine(
-                createLine("put_retention").setAll(update.copyFields()),
-                Operation.Kind.NON_IDEMPOTENT_WRITE,
-                Retention.class);
+        return submitUpdate(createLine("put_retention").setAll(update.copyFields()), Retention.class);
     }
 
     /** Fails unfinished operations with an unknown outcome, without waiting for responses. Repeating it has no effect. */
@@ -265,10 +274,7 @@ public final class SagaledgerClient implements AutoCloseable {
     }
 
     private CompletableFuture<Account> updateAccount(long id, String field, Object value) {
-        return submitLine(
-                createLine("update_account").put("id", id).putPOJO(field, value),
-                Operation.Kind.NON_IDEMPOTENT_WRITE,
-                Account.class);
+        return submitUpdate(createLine("update_account").put("id", id).putPOJO(field, value), Account.class);
     }
 
     private <T> CompletableFuture<T> submitRead(ObjectNode line, Class<T> type) {
@@ -295,8 +301,8 @@ public final class SagaledgerClient implements AutoCloseable {
         return submitRequest("GET", path, NO_BODY, Operation.Kind.READ, type);
     }
 
-    private <T> CompletableFuture<T> submitPut(String path, Object fields, Class<T> type) {
-        return submitRequest("PUT", path, ApiJson.serialize(fields), Operation.Kind.NON_IDEMPOTENT_WRITE, type);
+    private <T> CompletableFuture<T> submitUpdate(ObjectNode line, Class<T> type) {
+        return submitWrite(line.put("key", updateKey == null ? UUID.randomUUID().toString() : updateKey), type);
     }
 
     private <T> CompletableFuture<T> submitRequest(
@@ -306,6 +312,10 @@ public final class SagaledgerClient implements AutoCloseable {
 
     private static String getParticipantPath(String name) {
         return "/v1/participants/" + ApiUrls.encodeComponent(name);
+    }
+
+    private static ObjectNode createParticipantLine(String name) {
+        return createLine("put_participant").put("name", name);
     }
 
     private static ObjectNode createLine(String operation) {

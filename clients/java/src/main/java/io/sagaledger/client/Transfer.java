@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A movement of money. A decline is {@code COMPENSATED} with a {@code reason}. Times are RFC 3339.
  *
  * @param kind {@code transfer}, {@code hold}, {@code refund}, {@code deposit}, {@code withdrawal} or {@code fee_sweep}
+ * @param key null unless the caller is the operator, or the payer's participant of a transfer, hold or refund
  * @param payer 0 for a deposit or a fee sweep
  * @param payee 0 for a withdrawal
  * @param state null only if a newer node reports a state that this client does not know
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public record Transfer(
         String id,
         String kind,
-        String key,
+        @JsonInclude @Nullable String key,
         long payer,
         long payee,
         long amount,

@@ -95,15 +95,22 @@ class SagaledgerClientTest {
     }
 
     @Test
-    void doesNotRepeatAccountUpdateWithUnknownOutcome() {
+    void repeatsAccountUpdateWithItsOwnKeyAfterAnUnknownOutcome() {
         scriptedStatuses.add(504);
         try (var client = createClient(serverUrl)) {
-            assertThat(getFailure(client.setAccountStatus(1, Account.Status.FROZEN))
-                            .isOutcomeUnknown())
-                    .isTrue();
+            client.setAccountStatus(1, Account.Status.FROZEN).join();
+            client.setAccountStatus(1, Account.Status.FROZEN).join();
+            client.withUpdateKey("chosen")
+                    .setAccountStatus(1, Account.Status.FROZEN)
+                    .join();
         }
-        assertThat(receivedBatches).hasSize(1);
-        assertThat(receivedBatches.getFirst().getFirst()).contains("\"status\":\"frozen\"");
+        List<String> lines = receivedBatches.stream().map(List::getFirst).toList();
+        assertThat(lines).hasSize(4);
+        assertThat(lines.getFirst())
+                .contains("\"status\":\"frozen\"", "\"key\"")
+                .isEqualTo(lines.get(1))
+                .isNotEqualTo(lines.get(2));
+        assertThat(lines.getLast()).contains("\"key\":\"chosen\"");
     }
 
     @Test
@@ -117,10 +124,10 @@ class SagaledgerClientTest {
     @ParameterizedTest
     @CsvSource({"'', true", "'{\"message\":\"upstream reset\"}', true", "'{\"code\":\"no_quorum\"}', false"})
     void treats503AsDefiniteOnlyWithCodeNoQuorum(String body, boolean expectedUnknown) {
-        server.createContext("/v1/fees", exchange -> sendResponse(exchange, 503, body));
+        server.createContext("/v1/participants", exchange -> sendResponse(exchange, 503, body));
         try (var client =
                 new SagaledgerClient(new ClientConfig(List.of(serverUrl), "token").withRetryTimeout(Duration.ZERO))) {
-            assertThat(getFailure(client.putFee(new FeeSchedule("EUR", 1, 0))).isOutcomeUnknown())
+            assertThat(getFailure(client.createToken("bank")).isOutcomeUnknown())
                     .isEqualTo(expectedUnknown);
         }
     }

@@ -32,6 +32,9 @@ public interface Backend {
 
     ClusterView getClusterView();
 
+    /** Returns this node's estimate of the present log time. */
+    long getLogTimeMillis();
+
     /** Returns whether {@link #admitOperation} may refuse anything at present. Called for every batch line. */
     boolean isLimiting();
 

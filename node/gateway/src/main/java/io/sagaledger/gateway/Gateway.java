@@ -20,6 +20,7 @@ import io.sagaledger.gateway.api.HttpRouter;
 import io.sagaledger.gateway.http.AnonymousMemory;
 import io.sagaledger.gateway.http.ConnectionInitializer;
 import io.sagaledger.gateway.http.FlushQueue;
+import io.sagaledger.gateway.http.InterruptionMonitor;
 import io.sagaledger.gateway.operation.GatewayContext;
 import io.sagaledger.gateway.operation.GatewayMetrics;
 import java.io.IOException;
@@ -59,6 +60,7 @@ public final class Gateway implements AutoCloseable {
         GatewayContext context = GatewayContext.create(config, backend, connections::size);
 
         boolean nio = eventLoops instanceof IoEventLoopGroup group && group.isCompatible(NioIoHandle.class);
+        ConnectionInitializer initializer = createInitializer(context, connections, eventLoops);
         ChannelFuture binding = new ServerBootstrap()
                 .group(eventLoops)
                 .channel(nio ? NioServerSocketChannel.class : EpollServerSocketChannel.class)
@@ -67,7 +69,8 @@ public final class Gateway implements AutoCloseable {
                 .childOption(
                         ChannelOption.RECVBUF_ALLOCATOR,
                         new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(MAX_READS_PER_ITERATION))
-                .childHandler(createInitializer(context, connections, eventLoops))
+                .handler(initializer.createListenerHandler())
+                .childHandler(initializer)
                 .bind(config.address())
                 .awaitUninterruptibly();
         if (!binding.isSuccess()) {
@@ -89,7 +92,11 @@ public final class Gateway implements AutoCloseable {
             FlushQueue flushQueue = new FlushQueue(eventLoop);
             HttpRouter dispatcher = new HttpRouter(context, eventLoop, flushQueue, extraRoutes);
             var anonymousMemory = new AnonymousMemory(context.config().memoryBudget(), eventLoopCount);
-            services.put(eventLoop, new ConnectionInitializer.LoopServices(flushQueue, anonymousMemory, dispatcher));
+            var interruptions = new InterruptionMonitor(
+                    eventLoop, () -> context.backend().getClusterView().hasQuorum());
+            services.put(
+                    eventLoop,
+                    new ConnectionInitializer.LoopServices(flushQueue, anonymousMemory, dispatcher, interruptions));
         }
         return new ConnectionInitializer(context.config(), connections, services);
     }

@@ -70,6 +70,11 @@ final class WarmUpBackend implements Backend {
     }
 
     @Override
+    public long getLogTimeMillis() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
     public ClusterView getClusterView() {
         return new ClusterView(true, List.of());
     }

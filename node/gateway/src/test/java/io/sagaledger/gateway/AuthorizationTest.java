@@ -5,13 +5,16 @@ import static io.sagaledger.gateway.FakeBackend.PAYER_TOKEN;
 import static io.sagaledger.gateway.FakeBackend.UNRELATED_TOKEN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpMethod;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Problems;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.Tokens;
+import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.settings.GetSettings;
@@ -19,14 +22,18 @@ import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.FindRefundPayer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.GetTransfer;
+import io.sagaledger.model.operation.transfer.ListHolds;
 import io.sagaledger.replica.machine.Principal;
 import java.net.http.HttpResponse;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AuthorizationTest extends GatewayTestBase {
     private static final Response.Transfer HELD_TRANSFER =
@@ -138,6 +145,55 @@ class AuthorizationTest extends GatewayTestBase {
                 request instanceof FindTransfer ? new Response.Problem(ErrorCode.FORBIDDEN, "") : search.apply(request);
         assertThat(sendRequest(UNRELATED_TOKEN, route, "{'amount':1}").status()).isEqualTo(404);
         assertThat(backend.requests).filteredOn(CreateRefund.class::isInstance).hasSize(1);
+    }
+
+    @Test
+    void refusesRefundOfARefundUnlessItIsARetry() throws Exception {
+        String route = "POST " + TRANSFER_PATH + "/refunds";
+        Response refund = FakeBackend.createTransfer(TransferKind.REFUND, "key", TransferState.COMPLETED, 2, null);
+        backend.override = request -> request instanceof GetTransfer
+                ? refund
+                : request instanceof FindTransfer ? Problems.TRANSFER_NOT_FOUND : null;
+        assertThat(sendRequest(PAYEE_TOKEN, route, "{'amount':1}").getText("code"))
+                .isEqualTo("invalid_state");
+        assertThat(backend.requests).noneMatch(CreateRefund.class::isInstance);
+
+        backend.override = request -> request instanceof GetTransfer ? refund : null;
+        assertThat(sendRequest(PAYEE_TOKEN, route, "{'amount':1}").status()).isEqualTo(200);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "operator-token,TRANSFER,key",
+        "payer-token,TRANSFER,key",
+        "payee-token,TRANSFER,",
+        "payee-token,HOLD,",
+        "payee-token,DEPOSIT,",
+        "payer-token,WITHDRAWAL,"
+    })
+    void showsKeyOnlyToItsSenderAndTheOperator(String token, TransferKind kind, String expected) throws Exception {
+        Response.Transfer transfer = FakeBackend.createTransfer(kind, "key", TransferState.COMPLETED, 2, null);
+        backend.events.getFirst().add(transfer);
+        backend.override = request -> switch (request) {
+            case Request.ForTransfer _ -> transfer;
+            case ListHolds list when list.shard() == 1 -> new Response.HoldPage(List.of(transfer), 0);
+            default -> null;
+        };
+        DuplexClient batch = openStream(false, token, HttpMethod.POST, "/v1/batch");
+        batch.writeJson("{'op':'reject_transfer','id':'" + transfer.id().toApiString() + "'}\n");
+
+        List<JsonNode> outputs = new ArrayList<>(openStream(false, token, HttpMethod.GET, "/v1/events?follow=false")
+                .readRemainingLines());
+        outputs.add(batch.readLine());
+        for (String route : List.of("GET " + TRANSFER_PATH, "POST " + TRANSFER_PATH + "/accept", "GET /v1/holds")) {
+            outputs.add(sendRequest(token, route, "").body());
+        }
+
+        assertThat(outputs.stream()
+                        .flatMap(output -> output.findValues("key").stream())
+                        .map(JsonNode::textValue))
+                .hasSize(5)
+                .containsOnly(expected);
     }
 
     @Test

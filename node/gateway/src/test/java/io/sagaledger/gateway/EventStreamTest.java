@@ -70,7 +70,8 @@ class EventStreamTest extends GatewayTestBase {
         assertThat(getKeys(openEvents(FakeBackend.PAYER_TOKEN, "follow=false").readRemainingLines()))
                 .containsExactly("declined", "completed");
 
-        assertThat(getKeys(openEvents(FakeBackend.PAYEE_TOKEN, "follow=false").readRemainingLines()))
+        assertThat(openEvents(FakeBackend.PAYEE_TOKEN, "follow=false").readRemainingLines())
+                .flatExtracting(line -> line.findValuesAsText("state"))
                 .containsExactly("completed");
         assertThat(getKeys(
                         openEvents(FakeBackend.UNRELATED_TOKEN, "follow=false").readRemainingLines()))

@@ -21,6 +21,7 @@ import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.model.operation.account.ListEntries;
+import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.cluster.GetStatus;
 import io.sagaledger.model.operation.fee.GetAccruedFees;
@@ -79,6 +80,8 @@ class FakeBackend implements Backend {
             .toList();
 
     final Queue<Request> requests = new ConcurrentLinkedQueue<>();
+    /** The envelopes of the writes in {@link #requests}. */
+    final Queue<FencedWrite> fencedWrites = new ConcurrentLinkedQueue<>();
     /** The responses to requests that match {@link #deferredRequests}; running one delivers it. */
     final BlockingQueue<Runnable> deferredResponses = new LinkedBlockingQueue<>();
     /** How many events of each shard retention has deleted. */
@@ -99,12 +102,17 @@ class FakeBackend implements Backend {
     volatile Function<Request, Response> override = _ -> null;
 
     static Response.Transfer createTransfer(String key, TransferState state, int payeeParticipantId, Reason reason) {
+        return createTransfer(TransferKind.TRANSFER, key, state, payeeParticipantId, reason);
+    }
+
+    static Response.Transfer createTransfer(
+            TransferKind kind, String key, TransferState state, int payeeParticipantId, Reason reason) {
         return new Response.Transfer(
                 TRANSFER_ID,
-                TransferKind.TRANSFER,
+                kind,
                 key,
-                1,
-                2,
+                kind == TransferKind.DEPOSIT ? 0 : 1,
+                kind == TransferKind.WITHDRAWAL ? 0 : 2,
                 1,
                 payeeParticipantId,
                 500,
@@ -129,6 +137,11 @@ class FakeBackend implements Backend {
 
     @Override
     public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
+        if (request instanceof FencedWrite fenced) {
+            fencedWrites.add(fenced);
+            submitRequest(principal, fenced.write(), callback);
+            return;
+        }
         requests.add(request);
         Response response = Objects.requireNonNullElseGet(override.apply(request), () -> createResponse(request));
         if (deferredRequests.test(request)) {
@@ -224,6 +237,11 @@ class FakeBackend implements Backend {
     @Override
     public Settings getSettings() {
         return localSettings;
+    }
+
+    @Override
+    public long getLogTimeMillis() {
+        return TIME_MILLIS;
     }
 
     @Override

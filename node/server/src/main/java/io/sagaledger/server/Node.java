@@ -23,6 +23,7 @@ import io.sagaledger.replica.NodeCapacity;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.server.adapter.FrameDispatcher;
+import io.sagaledger.server.adapter.LogClock;
 import io.sagaledger.server.adapter.QueuedConsensusCommands;
 import io.sagaledger.server.adapter.QueuedConsensusListener;
 import io.sagaledger.server.adapter.QueuedStorageListener;
@@ -111,6 +112,7 @@ public final class Node implements AutoCloseable {
     private final HealthMonitor health;
     private final NodeMetrics metrics = new NodeMetrics();
     private final LatencyCollector latencies;
+    private final LogClock logClock = new LogClock();
     private final NodeBackend backend;
     private @Nullable NodeStorage openedStorage;
 
@@ -151,6 +153,7 @@ public final class Node implements AutoCloseable {
         backend = new NodeBackend(
                 requests,
                 threads::getBatchIntervalNanos,
+                logClock,
                 health,
                 metrics,
                 Stream.of(
@@ -268,7 +271,7 @@ public final class Node implements AutoCloseable {
                         createSender(Lane.CONSENSUS),
                         createSender(Lane.HEARTBEAT),
                         storage.getWal(),
-                        new QueuedConsensusListener(topology, threads.workers)));
+                        new QueuedConsensusListener(topology, threads.workers, logClock)));
         DiskState diskState = storage.replayWal(consensus::replayWalRecord);
         LOG.info("Opened data_directory={} with disk_state={}", config.dataDirectory(), diskState);
 

@@ -10,6 +10,7 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.WorkClass;
+import io.sagaledger.server.adapter.LogClock;
 import io.sagaledger.server.admission.RequestDispatcher;
 import io.sagaledger.server.health.HealthMonitor;
 import io.sagaledger.server.metrics.NodeMetrics;
@@ -25,6 +26,7 @@ final class NodeBackend implements Backend {
 
     private final RequestDispatcher requests;
     private final LongSupplier batchIntervalNanos;
+    private final LogClock logClock;
     private final HealthMonitor health;
     private final NodeMetrics metrics;
     private final List<ExtraRoute> extraRoutes;
@@ -35,11 +37,13 @@ final class NodeBackend implements Backend {
     NodeBackend(
             RequestDispatcher requests,
             LongSupplier batchIntervalNanos,
+            LogClock logClock,
             HealthMonitor health,
             NodeMetrics metrics,
             List<ExtraRoute> extraRoutes) {
         this.requests = requests;
         this.batchIntervalNanos = batchIntervalNanos;
+        this.logClock = logClock;
         this.health = health;
         this.metrics = metrics;
         this.extraRoutes = extraRoutes;
@@ -80,6 +84,11 @@ final class NodeBackend implements Backend {
     @Override
     public Settings getSettings() {
         return requests.getSettings();
+    }
+
+    @Override
+    public long getLogTimeMillis() {
+        return logClock.getTimeMillis();
     }
 
     @Override

@@ -49,7 +49,7 @@ class OkHttpClientTest {
         assertThat(accepted.getCapturedAmount()).isEqualTo(60);
         assertThat(accepted.getReason()).isNull();
         assertThat(accounts.listEntries(PAYEE, null, null, null).getEntries()).isNotEmpty();
-        assertThat(new OperatorApi(client).putParticipant("okhttp", null).getApprovalUrl())
+        assertThat(new OperatorApi(client).putParticipant("okhttp", null, null).getApprovalUrl())
                 .isNull();
         assertThat(new NodeApi(client).getStatus().getSites()).hasSize(5);
     }

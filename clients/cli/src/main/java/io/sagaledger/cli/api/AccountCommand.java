@@ -49,19 +49,24 @@ public final class AccountCommand {
                 : api.runOperation(client -> client.getAccounts(ids), ResultTables::formatAccounts, _ -> true);
     }
 
-    @Command(name = "set-status", description = "Make an account open, frozen or closed.")
+    @Command(name = "set-status", description = "Set the caller's status of an account: open, frozen or closed.")
     int setStatus(
             @Mixin ApiInvocation api,
             @Parameters(paramLabel = "ID") long id,
-            @Parameters(paramLabel = "STATUS") Account.Status status)
+            @Parameters(paramLabel = "STATUS") Account.Status status,
+            @Mixin KeyOption key)
             throws IOException {
-        return api.runAccount(client -> client.setAccountStatus(id, status));
+        return api.runAccount(client -> key.applyTo(client).setAccountStatus(id, status));
     }
 
-    @Command(name = "set-limits", description = "Replace an account's limits.")
-    int setLimits(@Mixin ApiInvocation api, @Parameters(paramLabel = "ID") long id, @Mixin LimitOptions limits)
+    @Command(name = "set-limits", description = "Replace the caller's limits on an account.")
+    int setLimits(
+            @Mixin ApiInvocation api,
+            @Parameters(paramLabel = "ID") long id,
+            @Mixin LimitOptions limits,
+            @Mixin KeyOption key)
             throws IOException {
-        return api.runAccount(client -> client.setAccountLimits(id, limits.toLimits()));
+        return api.runAccount(client -> key.applyTo(client).setAccountLimits(id, limits.toLimits()));
     }
 
     @Command(name = "deposit", description = "Issue money to an account.")

@@ -6,7 +6,6 @@ import io.sagaledger.client.SagaledgerClient;
 import io.sagaledger.client.SagaledgerException;
 import io.sagaledger.client.Transfer;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
@@ -65,6 +64,6 @@ public final class ApiInvocation {
     }
 
     int runAccount(Function<SagaledgerClient, CompletableFuture<Account>> operation) throws IOException {
-        return runOperation(operation, account -> ResultTables.formatAccounts(List.of(account)), _ -> true);
+        return runOperation(operation, ResultTables::formatAccount, _ -> true);
     }
 }

@@ -23,10 +23,11 @@ public final class FeeCommand {
                             paramLabel = "COUNT",
                             required = true,
                             description = "Ten-thousandths of the captured amount.")
-                    int basisPoints)
+                    int basisPoints,
+            @Mixin KeyOption key)
             throws IOException {
         return api.runOperation(
-                client -> client.putFee(new FeeSchedule(currency, fixed, basisPoints)),
+                client -> key.applyTo(client).putFee(new FeeSchedule(currency, fixed, basisPoints)),
                 fee -> formatFees(List.of(fee)),
                 _ -> true);
     }

@@ -1,10 +1,11 @@
 package io.sagaledger.cli.api;
 
+import io.sagaledger.client.SagaledgerClient;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The idempotency key of a command that moves money. */
+/** The idempotency key of a command that moves money or updates a setting. */
 class KeyOption {
     @Option(
             names = "--key",
@@ -19,5 +20,9 @@ class KeyOption {
             System.err.println("Using --key " + key);
         }
         return key;
+    }
+
+    SagaledgerClient applyTo(SagaledgerClient client) {
+        return client.withUpdateKey(getOrGenerateKey());
     }
 }

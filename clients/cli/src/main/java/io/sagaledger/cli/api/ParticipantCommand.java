@@ -47,14 +47,17 @@ public final class ParticipantCommand {
                             description = "The endpoint that approves its debits. Default: the current one, if any.")
                     @Nullable
                     String approvalUrl,
-            @Option(names = "--no-approval", description = "Remove the approval URL.") boolean noApproval)
+            @Option(names = "--no-approval", description = "Remove the approval URL.") boolean noApproval,
+            @Mixin KeyOption key)
             throws IOException {
         if (noApproval && approvalUrl != null) {
             throw new IllegalArgumentException("--approval-url and --no-approval are mutually exclusive");
         }
         boolean keepsUrl = approvalUrl == null && !noApproval;
         return api.runOperation(
-                client -> keepsUrl ? client.putParticipant(name) : client.putParticipant(name, approvalUrl),
+                client -> keepsUrl
+                        ? key.applyTo(client).putParticipant(name)
+                        : key.applyTo(client).putParticipant(name, approvalUrl),
                 ParticipantCommand::formatParticipant,
                 _ -> true);
     }
@@ -71,10 +74,11 @@ public final class ParticipantCommand {
                             paramLabel = "COUNT",
                             description = "The most unfinished transfers, holds and refunds that it may have.")
                     @Nullable
-                    Long openSagas)
+                    Long openSagas,
+            @Mixin KeyOption key)
             throws IOException {
         return api.runOperation(
-                client -> client.putQuotas(name, new Participant.Quotas(accounts, openSagas)),
+                client -> key.applyTo(client).putQuotas(name, new Participant.Quotas(accounts, openSagas)),
                 participant -> "Quotas: " + formatQuotas(participant.quotas()),
                 _ -> true);
     }

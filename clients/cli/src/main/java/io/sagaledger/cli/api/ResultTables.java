@@ -7,6 +7,7 @@ import io.sagaledger.client.EntryPage;
 import io.sagaledger.client.HoldPage;
 import io.sagaledger.client.Transfer;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,24 @@ public final class ResultTables {
         accounts.forEach(account ->
                 table.addRow(account.id(), account.currency(), account.status(), account.balance(), account.held()));
         return table.formatRows();
+    }
+
+    static String formatAccount(Account account) {
+        String summary = formatAccounts(List.of(account));
+        if (account.operatorControls() == null && account.participantControls() == null) {
+            return summary;
+        }
+        Table controls = new Table("SET BY", "STATUS", "PER TRANSFER", "DAILY");
+        addControls(controls, "operator", account.operatorControls());
+        addControls(controls, "participant", account.participantControls());
+        return summary + "\n\n" + controls.formatRows();
+    }
+
+    private static void addControls(Table table, String party, Account.@Nullable Controls controls) {
+        if (controls != null) {
+            Account.Limits limits = Objects.requireNonNullElse(controls.limits(), new Account.Limits(null, null));
+            table.addRow(party, controls.status(), limits.perTransfer(), limits.daily());
+        }
     }
 
     static String formatEntries(EntryPage page) {

@@ -50,9 +50,10 @@ public final class RetentionCommand {
     }
 
     @Command(name = "put", description = "Change the given retention periods.")
-    int putRetention(@Mixin ApiInvocation api, @Mixin UpdateOptions options) throws IOException {
+    int putRetention(@Mixin ApiInvocation api, @Mixin UpdateOptions options, @Mixin KeyOption key) throws IOException {
         RetentionUpdate update = options.toUpdate();
-        return api.runOperation(client -> client.putRetention(update), RetentionCommand::formatRetention, _ -> true);
+        return api.runOperation(
+                client -> key.applyTo(client).putRetention(update), RetentionCommand::formatRetention, _ -> true);
     }
 
     private static String formatRetention(Retention retention) {

@@ -214,6 +214,25 @@ class PaymentRulesTest {
     }
 
     @Test
+    void showsBothPartiesControlsAndAppliesTheStricter() throws Exception {
+        payerBank.execute("update_account", "id: %d, limits: {per_transfer: 500}", payer);
+
+        assertFields(
+                operator.execute("update_account", "id: %d, limits: {per_transfer: 4000}", payer),
+                "limits: {per_transfer: 500}, operator_controls: {status: 'open', limits: {per_transfer: 4000}},"
+                        + " participant_controls: {status: 'open', limits: {per_transfer: 500}}");
+        assertFields(payerBank.createTransfer(payer, payee, 3_000), "reason: 'limit_exceeded'");
+    }
+
+    @Test
+    void hidesARefundsKeyFromItsPayeeWhichCannotRefundIt() throws Exception {
+        JsonNode refund = payeeBank.createRefund(payerBank.createTransfer(payer, payee, 100), 100);
+
+        assertFields(payerBank.getTransfer(refund), "state: 'completed', key: null");
+        assertFields(payerBank.createRefund(refund, 100), "status: 409, code: 'invalid_state'");
+    }
+
+    @Test
     void removesTheApprovalUrlOnlyWithAnExplicitNull() throws Exception {
         setVerdictOfEndpoint("declined");
 

@@ -215,7 +215,8 @@ final class BatchStream implements ExchangeListener {
             reservation.releaseBytes(resultBytes);
         };
         try {
-            context.executor().executeOperation(operation, fields, credential.principal(), listener, lineCount);
+            context.executor()
+                    .executeOperation(operation, fields, exchange, credential.principal(), listener, lineCount);
         } catch (RuntimeException exception) {
             reservation.releaseBytes(resultBytes);
             throw exception;

@@ -140,7 +140,10 @@ final class EventStream implements ExchangeListener {
         }
         ByteBuf lines = exchange.allocateBuffer(transfers.size() * ESTIMATED_LINE_BYTES);
         for (Response.Transfer transfer : transfers) {
-            appendLine(lines, "transfer", output -> LedgerJson.writeTransfer(output, transfer, true));
+            appendLine(
+                    lines,
+                    "transfer",
+                    output -> LedgerJson.writeTransfer(output, transfer, credential.principal(), true));
         }
         exchange.sendContent(lines);
         flush.scheduleFlush();

@@ -23,7 +23,7 @@ final class OperationEndpoint {
     OperationEndpoint(LoopContext context, Operation operation) {
         this.context = context;
         this.operation = operation;
-        this.keyInHeader = operation.route().getMethod().equals("POST")
+        this.keyInHeader = !operation.route().getMethod().equals("GET")
                 && (operation.route().parameterMask() & Field.KEY.getBit()) != 0;
     }
 
@@ -52,7 +52,8 @@ final class OperationEndpoint {
         };
         try {
             context.executor()
-                    .executeOperation(operation, fields, request.credential().principal(), listener, 0);
+                    .executeOperation(
+                            operation, fields, exchange, request.credential().principal(), listener, 0);
         } catch (RuntimeException exception) {
             memory.getReservation().releaseBytes(operationBytes);
             throw exception;
@@ -65,10 +66,11 @@ final class OperationEndpoint {
         fields.checkAllowed(operation.route().bodyMask());
         long parameterMask = operation.route().parameterMask();
         request.pathParameters().forEach((name, value) -> fields.putParameter(name, value, parameterMask));
-        if (keyInHeader) {
-            fields.putKeyHeader(decodeKey(request.exchange().getHead()));
+        RequestHead head = request.exchange().getHead();
+        if (keyInHeader && !(operation.isFenced() && head.idempotencyKeys().isEmpty())) {
+            fields.putKeyHeader(decodeKey(head));
         }
-        fields.putQuery(request.query(), parameterMask);
+        fields.putQuery(request.query(), keyInHeader ? parameterMask & ~Field.KEY.getBit() : parameterMask);
         return fields;
     }
 

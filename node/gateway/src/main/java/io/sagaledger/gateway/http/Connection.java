@@ -25,6 +25,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final FlushQueue.Flush flush;
     private final ConnectionMemory memory;
     private final InputThrottle throttle;
+    private final ArrivalTracker arrivals;
     private long unsentBytes;
     private int waitingExchangeCount;
     private int idleCheckCount;
@@ -35,6 +36,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         this.flush = services.flushQueue().createFlush(channel::flush);
         this.memory = new ConnectionMemory(budget, services.anonymousMemory().createHolder(this::closeAbruptly));
         this.throttle = new InputThrottle(channel, memory);
+        this.arrivals = new ArrivalTracker(services.interruptions(), throttle::hasUnprocessedInput);
     }
 
     void startIdleTimer(long idleTimeoutMillis) {
@@ -58,6 +60,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     InputThrottle getThrottle() {
         return throttle;
+    }
+
+    ArrivalTracker getArrivals() {
+        return arrivals;
     }
 
     void recordProgress() {

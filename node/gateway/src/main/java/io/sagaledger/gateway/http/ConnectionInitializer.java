@@ -1,6 +1,7 @@
 package io.sagaledger.gateway.http;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.group.ChannelGroup;
@@ -37,13 +38,31 @@ public final class ConnectionInitializer extends ChannelInitializer<Channel> {
     private final Map<EventExecutor, LoopServices> services;
 
     /** The objects that the connections of one event loop share. */
-    public record LoopServices(FlushQueue flushQueue, AnonymousMemory anonymousMemory, RequestHandler requestHandler) {}
+    public record LoopServices(
+            FlushQueue flushQueue,
+            AnonymousMemory anonymousMemory,
+            RequestHandler requestHandler,
+            InterruptionMonitor interruptions) {}
 
     public ConnectionInitializer(
             GatewayConfig config, ChannelGroup connections, Map<EventExecutor, LoopServices> services) {
         this.config = config;
         this.connections = connections;
         this.services = services;
+    }
+
+    /** Returns the handler of the listening socket, whose closing also stops the timers of all event loops. */
+    public ChannelHandler createListenerHandler() {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel listener) {
+                LoopServices own = Objects.requireNonNull(services.get(listener.eventLoop()));
+                listener.pipeline().addLast(new ArrivalTracker(own.interruptions(), () -> false));
+                var _ = listener.closeFuture()
+                        .addListener(_ -> services.values()
+                                .forEach(loop -> loop.interruptions().close()));
+            }
+        };
     }
 
     @Override
@@ -58,6 +77,7 @@ public final class ConnectionInitializer extends ChannelInitializer<Channel> {
         connection.startIdleTimer(config.limits().idleTimeoutMillis());
         SslContext sslContext = config.sslContext();
         Http1Handler http1Handler = new Http1Handler(connection);
+        channel.pipeline().addLast(connection.getArrivals());
         if (sslContext != null) {
             channel.pipeline().addLast(sslContext.newHandler(channel.alloc()));
         }

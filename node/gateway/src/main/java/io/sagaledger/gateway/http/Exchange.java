@@ -34,6 +34,7 @@ public abstract class Exchange {
     private @Nullable Future<?> discardTimer;
     private @Nullable Future<?> keepAliveTimer;
     private long unsentBytes;
+    private long earliestArrivalNanos;
     private long reservedInputBytes;
     private boolean awaitingContinue;
     private boolean contentReceived;
@@ -47,6 +48,7 @@ public abstract class Exchange {
     Exchange(Connection connection, RequestHead head) {
         this.connection = connection;
         this.head = head;
+        this.earliestArrivalNanos = connection.getArrivals().getEarliestArrivalNanos();
         this.memory = new RequestMemory(connection.getMemory(), head);
         this.awaitingContinue = head.expectsContinue();
     }
@@ -79,6 +81,11 @@ public abstract class Exchange {
 
     public final RequestHead getHead() {
         return head;
+    }
+
+    /** Returns whether the node was paused, or had no quorum, after the input that is being processed may have reached it. */
+    public final boolean isInputStale() {
+        return connection.getArrivals().getMonitor().wasInterruptedAfter(earliestArrivalNanos);
     }
 
     public final boolean isClosed() {
@@ -270,6 +277,10 @@ public abstract class Exchange {
         contentReceived |= last || content.isReadable();
         if (contentReceived) {
             writeDeferredHead();
+        }
+        // A listener that streams its response has processed all earlier content, unless it has paused reading.
+        if (responseStarted && acceptsContent()) {
+            earliestArrivalNanos = connection.getArrivals().getEarliestArrivalNanos();
         }
         requestEnded = last;
         if (last && discardTimer != null) {

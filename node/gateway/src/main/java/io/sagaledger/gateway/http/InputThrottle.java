@@ -49,6 +49,10 @@ final class InputThrottle extends ChannelDuplexHandler {
         }
     }
 
+    boolean hasUnprocessedInput() {
+        return paused || !buffers.isEmpty();
+    }
+
     /** Reports that the decoder has delivered a message, and so holds less than a slice. */
     void recordDecodedMessage() {
         undecodedBytes = 0;

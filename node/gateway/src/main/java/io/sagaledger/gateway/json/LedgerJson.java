@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.SerializableString;
 import com.fasterxml.jackson.core.io.SerializedString;
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.model.AccountControls;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.Limits;
@@ -12,6 +13,7 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.replica.machine.Principal;
 import java.io.IOException;
 import java.util.List;
 
@@ -55,13 +57,13 @@ public final class LedgerJson {
 
     private LedgerJson() {}
 
-    public static void writeTransfer(JsonOutput output, Response.Transfer transfer, boolean includeSteps)
-            throws IOException {
+    public static void writeTransfer(
+            JsonOutput output, Response.Transfer transfer, Principal viewer, boolean includeSteps) throws IOException {
         JsonGenerator json = output.getGenerator();
         json.writeStartObject();
         output.writeString(ID, transfer.id().toApiString());
         output.writeEnum(KIND, KINDS, transfer.kind());
-        output.writeString(KEY, transfer.key());
+        output.writeString(KEY, transfer.isKeyVisibleTo(viewer) ? transfer.key() : null);
         writeAccountId(output, PAYER, transfer.payer());
         writeAccountId(output, PAYEE, transfer.payee());
         output.writeNumber(AMOUNT, transfer.amount());
@@ -112,14 +114,30 @@ public final class LedgerJson {
         json.writeStartObject();
         writeBalanceFields(output, account);
         output.writeNumber(SEQUENCE, account.sequence());
-        if (!account.limits().equals(Limits.NONE)) {
+        writeLimits(output, account.limits());
+        writeControls(output, "operator_controls", account.operatorControls());
+        writeControls(output, "participant_controls", account.participantControls());
+        json.writeEndObject();
+    }
+
+    private static void writeControls(JsonOutput output, String name, AccountControls controls) throws IOException {
+        if (!controls.equals(AccountControls.NONE)) {
+            output.getGenerator().writeObjectFieldStart(name);
+            output.writeEnum(STATUS, STATUSES, controls.status());
+            writeLimits(output, controls.limits());
+            output.getGenerator().writeEndObject();
+        }
+    }
+
+    private static void writeLimits(JsonOutput output, Limits limits) throws IOException {
+        if (!limits.equals(Limits.NONE)) {
+            JsonGenerator json = output.getGenerator();
             json.writeFieldName(LIMITS);
             json.writeStartObject();
-            writeLimit(output, PER_TRANSFER, account.limits().perTransfer());
-            writeLimit(output, DAILY, account.limits().daily());
+            writeLimit(output, PER_TRANSFER, limits.perTransfer());
+            writeLimit(output, DAILY, limits.daily());
             json.writeEndObject();
         }
-        json.writeEndObject();
     }
 
     private static void writeLimit(JsonOutput output, SerializableString name, long limit) throws IOException {
@@ -170,12 +188,13 @@ public final class LedgerJson {
         finishPage(json, page.nextCursor());
     }
 
-    public static void writeHolds(JsonOutput output, Response.HoldPage page, boolean includeSteps) throws IOException {
+    public static void writeHolds(JsonOutput output, Response.HoldPage page, Principal viewer, boolean includeSteps)
+            throws IOException {
         JsonGenerator json = output.getGenerator();
         json.writeStartObject();
         json.writeArrayFieldStart("holds");
         for (Response.Transfer hold : page.holds()) {
-            writeTransfer(output, hold, includeSteps);
+            writeTransfer(output, hold, viewer, includeSteps);
         }
         json.writeEndArray();
         finishPage(json, page.nextCursor());

@@ -50,6 +50,11 @@ public record Operation(OperationSpec<?> spec, ApiRoute route) {
         return spec.type() == type;
     }
 
+    /** Returns whether the operation's writes carry a deadline. Its key, if it takes one, is optional. */
+    public boolean isFenced() {
+        return Request.Fenceable.class.isAssignableFrom(spec.type());
+    }
+
     public Access getAccess() {
         return spec.authorization() == Authorization.OPERATOR ? Access.OPERATOR : Access.AUTHENTICATED;
     }

@@ -2,6 +2,7 @@ package io.sagaledger.gateway.operation;
 
 import io.sagaledger.gateway.Access;
 import io.sagaledger.gateway.Backend;
+import io.sagaledger.gateway.http.Exchange;
 import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.json.EncodedProblem;
 import io.sagaledger.gateway.json.Fields;
@@ -44,28 +45,37 @@ public final class OperationExecutor {
      * @throws ApiException if the operation is refused, in which case nothing was submitted
      */
     public void executeOperation(
-            Operation operation, Fields fields, Principal principal, ResultListener listener, long index) {
+            Operation operation,
+            Fields fields,
+            Exchange exchange,
+            Principal principal,
+            ResultListener listener,
+            long index) {
         if (operation.getAccess() == Access.OPERATOR && !principal.isOperator()) {
             throw ApiException.of(ErrorCode.FORBIDDEN, operation.route().methodAndPath() + " needs the operator token");
         }
         Execution execution = new Execution(operation, principal, listener, index);
         execution.quota.acquireOperation(execution.startNanos);
         try {
-            operation.route().handler().executeRoute(fields, execution);
+            RouteCall call = operation.isFenced()
+                    ? FencedCall.create(execution, fields, exchange, gateway.backend())
+                    : execution;
+            operation.route().handler().executeRoute(fields, call);
         } catch (RuntimeException exception) {
             execution.quota.releaseOperation();
             throw exception;
         }
     }
 
-    private Result toResult(View view) {
+    private Result toResult(View view, Principal viewer) {
         return switch (view) {
             case Response.Transfer transfer ->
-                (output, includeSteps) -> LedgerJson.writeTransfer(output, transfer, includeSteps);
+                (output, includeSteps) -> LedgerJson.writeTransfer(output, transfer, viewer, includeSteps);
             case Response.Account account -> (output, _) -> LedgerJson.writeAccount(output, account);
             case Response.Problem problem -> problem.equals(Backend.OVERLOADED) ? OVERLOADED : ApiException.of(problem);
             case Response.EntryPage page -> (output, _) -> LedgerJson.writeEntries(output, page);
-            case Response.HoldPage page -> (output, includeSteps) -> LedgerJson.writeHolds(output, page, includeSteps);
+            case Response.HoldPage page ->
+                (output, includeSteps) -> LedgerJson.writeHolds(output, page, viewer, includeSteps);
             case Response.Accounts accounts -> (output, _) -> LedgerJson.writeAccounts(output, accounts);
             case Response.SiteStatus status ->
                 (output, _) -> StatusJson.writeStatus(
@@ -123,7 +133,7 @@ public final class OperationExecutor {
         @Override
         public void sendView(View view) {
             quota.releaseOperation();
-            listener.onResult(index, toResult(view));
+            listener.onResult(index, toResult(view, principal));
         }
     }
 }

@@ -12,11 +12,13 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 /** Carries the output of consensus to the worker of each shard. A shard's worker does not depend on its placement. */
 public final class QueuedConsensusListener implements ConsensusListener {
     private final Topology topology;
+    private final LogClock logClock;
     private final List<? extends Mailbox<ShardHost>> workers;
     private final AtomicReferenceArray<GroupStatus> latestStatuses;
 
-    public QueuedConsensusListener(Topology topology, List<? extends Mailbox<ShardHost>> workers) {
+    public QueuedConsensusListener(Topology topology, List<? extends Mailbox<ShardHost>> workers, LogClock logClock) {
         this.topology = topology;
+        this.logClock = logClock;
         this.workers = workers;
         latestStatuses = new AtomicReferenceArray<>(topology.sharding().getGroupCount());
     }
@@ -45,6 +47,7 @@ public final class QueuedConsensusListener implements ConsensusListener {
 
     @Override
     public void onClusterTime(long offsetMillis) {
+        logClock.setOffsetMillis(offsetMillis);
         workers.forEach(worker -> worker.postTask(host -> host.onClusterTime(offsetMillis)));
     }
 

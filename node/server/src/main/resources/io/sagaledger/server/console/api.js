@@ -10,7 +10,7 @@
  * @typedef {{bounds_ms: number[], bucket_counts: Record<string, number[]>}} Latency
  * @typedef {{currencies: Record<string, {issued: number, balances: number, open_holds: number}>}} Audit
  * @typedef {{name: string, site: string, epoch: number, time: string}} Step
- * @typedef {{id: string, kind: string, key: string, payer: number | null, payee: number | null, amount: number,
+ * @typedef {{id: string, kind: string, key: string | null, payer: number | null, payee: number | null, amount: number,
  *   captured_amount: number, fee: number, currency: string, state: string, reason: string | null,
  *   reference?: string, steps: Step[]}} Transfer
  */

@@ -44,7 +44,7 @@ function createTransferDetails(transfer) {
       [`${transfer.currency} minor units`]: formatInteger(transfer.amount),
       Captured: formatInteger(transfer.captured_amount),
       Fee: formatInteger(transfer.fee),
-      Key: transfer.key,
+      Key: transfer.key ?? "–",
       ...(transfer.reference === undefined ? {} : { Reference: transfer.reference }),
     }),
     createStepTable(transfer.steps),

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The public form of an operation. A parameter is in the path if the pattern names it, in the {@code Idempotency-Key} header if it is
- * the key of a POST, and otherwise in the query. A batch line holds parameters and body fields in one object.
+ * the key of a write, and otherwise in the query. A batch line holds parameters and body fields in one object.
  *
  * @param batchName the {@code op} of a batch line, or null if a batch cannot contain the operation
  * @param methodAndPath such as {@code GET /v1/accounts/{id}}

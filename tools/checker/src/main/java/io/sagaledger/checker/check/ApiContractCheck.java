@@ -140,6 +140,9 @@ final class ApiContractCheck implements Check {
                 default -> false;
             };
         }
+        if (request.operation() == Operation.REFUND && transfer != null && transfer.refundOf() != null) {
+            return call.status() == 409;
+        }
         return switch (call.status()) {
             case 200 -> true;
             case 404 ->

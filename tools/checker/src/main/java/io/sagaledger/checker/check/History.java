@@ -12,6 +12,7 @@ import io.sagaledger.checker.history.RunFailure;
 import io.sagaledger.checker.history.ScopedKey;
 import io.sagaledger.checker.history.Setup;
 import io.sagaledger.checker.history.Transfer;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -28,7 +29,11 @@ final class History {
     private static final long COMPLETION_LIMIT_MICROS = 30 * Micros.PER_SECOND;
 
     final Setup setup;
+    /** As the responses showed them. */
+    final List<Call> recordedCalls;
+    /** With the key of each transfer, also where a response hid it from its caller. */
     final List<Call> calls;
+
     final List<ApprovalCall> approvalCalls;
     final List<FaultInterval> faults;
     final List<RunFailure> failures;
@@ -43,9 +48,10 @@ final class History {
         setup = selectEvents(events, Setup.class)
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("the history has no Setup event"));
-        calls = selectEvents(events, Call.class)
+        recordedCalls = selectEvents(events, Call.class)
                 .sorted(Comparator.comparingLong(Call::endMicros))
                 .toList();
+        calls = fillInHiddenKeys(recordedCalls);
         approvalCalls = selectEvents(events, ApprovalCall.class).toList();
         faults = selectEvents(events, FaultInterval.class)
                 .sorted(Comparator.comparingLong(FaultInterval::startMicros))
@@ -67,6 +73,21 @@ final class History {
 
     private static <T> Stream<T> selectEvents(List<Event> events, Class<T> type) {
         return events.stream().filter(type::isInstance).map(type::cast);
+    }
+
+    private static List<Call> fillInHiddenKeys(List<Call> calls) {
+        Map<String, String> keysById = new HashMap<>();
+        calls.forEach(call -> call.result()
+                .transfers()
+                .forEach(transfer -> keysById.computeIfAbsent(transfer.id(), _ -> transfer.key())));
+        List<Call> filled = new ArrayList<>();
+        for (Call call : calls) {
+            List<Transfer> transfers = call.result().transfers().stream()
+                    .map(transfer -> transfer.key() == null ? transfer.withKey(keysById.get(transfer.id())) : transfer)
+                    .toList();
+            filled.add(call.withResult(call.result().withTransfers(transfers)));
+        }
+        return filled;
     }
 
     private void addFinalState(Call call) {

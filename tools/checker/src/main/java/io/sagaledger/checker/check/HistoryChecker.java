@@ -17,6 +17,7 @@ public final class HistoryChecker {
             new EntryOrderCheck(),
             new ApiContractCheck(),
             new AccountRuleCheck(),
+            new AccountControlsCheck(),
             new FeeCheck(),
             new VisibilityCheck(),
             new EventStreamCheck(),

@@ -29,6 +29,7 @@ final class VisibilityCheck implements Check {
                 "a response reveals a transfer that has not reached the caller",
                 call,
                 transfer));
+        history.recordedCalls.forEach(call -> checkKeys(call, violations));
         Map<Viewer, Long> visibleMicros = collectVisibleTimes(history);
         for (Call call : history.calls) {
             Request request = call.request();
@@ -43,6 +44,19 @@ final class VisibilityCheck implements Check {
             } else if (request.operation() == Operation.LIST_HOLDS && call.hasSucceeded()) {
                 checkHoldList(history, call, wasVisible, violations);
             }
+        }
+    }
+
+    private static void checkKeys(Call call, Violations violations) {
+        for (Transfer transfer : call.result().transfers()) {
+            boolean visible = transfer.isKeyVisibleTo(call.request().caller());
+            violations.requireThat(
+                    transfer.key() != null || !visible, "a response hides a key from its sender", call, transfer);
+            violations.requireThat(
+                    transfer.key() == null || visible || call.request().operation() == Operation.FIND_TRANSFER,
+                    "a response shows another party's key",
+                    call,
+                    transfer);
         }
     }
 

@@ -19,6 +19,10 @@ public record Call(
     public static final int NO_RESPONSE = 0;
     public static final int NOT_CONNECTED = -1;
 
+    public Call withResult(Result newResult) {
+        return new Call(request, site, node, startMicros, endMicros, status, newResult, finalRead);
+    }
+
     public boolean hasSucceeded() {
         return status == 200;
     }

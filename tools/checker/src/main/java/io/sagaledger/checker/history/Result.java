@@ -2,6 +2,8 @@ package io.sagaledger.checker.history;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The content of a response. A component that the response does not have is empty.
@@ -17,7 +19,31 @@ public record Result(
         String cursor,
         String error) {
     /** An account; {@code sequence} is 0 in a multi-account read. */
-    public record Account(long id, String status, long balance, long held, long sequence) {}
+    public record Account(
+            long id,
+            String status,
+            long balance,
+            long held,
+            long sequence,
+            @Nullable Limits limits,
+            @Nullable Controls operatorControls,
+            @Nullable Controls participantControls) {
+        public Controls getControls(boolean ofOperator) {
+            return Objects.requireNonNullElse(
+                    ofOperator ? operatorControls : participantControls, new Controls("open", null));
+        }
+    }
+
+    /** The status and limits of one party. */
+    public record Controls(String status, @Nullable Limits limits) {
+        /** Returns {@link Long#MAX_VALUE} if there is no limit. */
+        public long findLimit() {
+            return limits == null ? Long.MAX_VALUE : limits.perTransfer();
+        }
+    }
+
+    /** The workload sets no daily limit. */
+    public record Limits(long perTransfer) {}
 
     /** The audit of one currency. */
     public record Totals(long issued, long balances, long openHolds) {}
@@ -44,6 +70,10 @@ public record Result(
 
     public static Result ofAccruedFees(long amount) {
         return new Result(List.of(), List.of(), List.of(), Map.of(), amount, "", "");
+    }
+
+    public Result withTransfers(List<Transfer> newTransfers) {
+        return new Result(newTransfers, accounts, entries, currencies, accruedFees, cursor, error);
     }
 
     public Result withError(String newError) {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 public record Transfer(
         String id,
         String kind,
-        String key,
+        @Nullable String key,
         long payer,
         long payee,
         long amount,
@@ -59,8 +59,17 @@ public record Transfer(
                 || (payee != 0 && Caller.getOwner(payee) == caller && (payer == 0 || hasReachedPayee()));
     }
 
+    public boolean isKeyVisibleTo(Caller caller) {
+        return caller == Caller.OPERATOR || (hasTwoAccounts() && Caller.getOwner(payer) == caller);
+    }
+
+    public Transfer withKey(@Nullable String newKey) {
+        return new Transfer(
+                id, kind, newKey, payer, payee, amount, fee, state, capturedAmount, reason, deadline, refundOf, steps);
+    }
+
     public ScopedKey toScopedKey() {
-        return new ScopedKey(payer == 0 ? payee : payer, key);
+        return new ScopedKey(payer == 0 ? payee : payer, Objects.requireNonNullElse(key, ""));
     }
 
     public Optional<Step> findStep(String name) {

@@ -87,6 +87,7 @@ final class RequestSender {
                 operation.formatPath(request) + (query.isEmpty() ? "" : "?" + query),
                 request.body().isEmpty() ? "" : request.body().toString());
         String key = request.keyForm() == KeyForm.QUOTED_HEADER ? '"' + request.key() + '"' : request.key();
-        return operation.isCreation() ? builder.header("Idempotency-Key", key) : builder;
+        boolean keyed = operation.isCreation() || (operation == Operation.UPDATE_ACCOUNT && !key.isEmpty());
+        return keyed ? builder.header("Idempotency-Key", key) : builder;
     }
 }

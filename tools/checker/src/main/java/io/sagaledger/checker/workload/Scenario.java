@@ -70,6 +70,12 @@ final class Scenario {
             if (transfer.hasCompleted() && sampleChance(20)) {
                 // Two refunds often exceed captured_amount together.
                 sendConcurrently(List.of(createRefund(transfer), createRefund(transfer)));
+            } else if (transfer.hasCompleted() && sampleChance(10)) {
+                for (Transfer refund : submitCreation(createRefund(transfer))) {
+                    if (refund.hasCompleted()) {
+                        sendOnce(createRefund(refund));
+                    }
+                }
             }
         }
     }
@@ -144,19 +150,34 @@ final class Scenario {
                     .withTransferId(saga.id())
                     .withField("approved", true)
                     .withField("epoch", saga.steps().getFirst().epoch());
-            sendConcurrently(List.of(verdict, update.withField("status", "frozen")));
+            Request freeze = addOptionalKey(update.withField("status", "frozen"));
+            sendConcurrently(List.of(verdict, freeze));
             sendOnce(Request.create(Operation.GET_TRANSFER, payer).withTransferId(saga.id()));
-            sendWithRetries(update.withField("status", "open"));
+            if (!byOperator) {
+                // The bank's freeze must outlast this.
+                sendOnce(addOptionalKey(update.withCaller(Caller.OPERATOR).withField("status", "open")));
+            }
+            sendWithRetries(addOptionalKey(update.withField("status", "open")));
+            if (!freeze.key().isEmpty() && sampleChance(50)) {
+                sendWithRetries(freeze);
+                // The repetition applies if every earlier attempt failed.
+                sendWithRetries(update.withField("status", "open"));
+            }
         }
+    }
+
+    private Request addOptionalKey(Request update) {
+        return random.nextBoolean() ? update.withKey(createKey()) : update;
     }
 
     private void changeLimit() throws InterruptedException {
         long account = setup.selectLimitedAccount();
-        Request update = Request.create(Operation.UPDATE_ACCOUNT, account);
+        Request update = addOptionalKey(Request.create(Operation.UPDATE_ACCOUNT, account));
         Request loosening = update.withUnauthorizedCaller(Caller.getOwner(account));
         sendOnce(chooseElement(List.of(
                 update.withField("limits", Map.of("per_transfer", Setup.PARTICIPANT_LIMIT)),
                 update.withField("limits", Map.of("per_transfer", Setup.OPERATOR_LIMIT)),
+                update.withCaller(Caller.OPERATOR).withField("limits", Map.of("per_transfer", Setup.OPERATOR_LIMIT)),
                 loosening.withField("limits", Map.of("per_transfer", Setup.OPERATOR_LIMIT + 1)),
                 loosening.withField("limits", Map.of()))));
     }

@@ -48,7 +48,12 @@ final class ForgedHistory {
             addFinalAccount(site, PAYEE, new Entry(2, "t1", "credit", 30, 130, 0, formatTime(10)), opening);
         }
         for (long account : List.of(PAYER, PAYEE)) {
-            addCall(Request.create(Operation.LIST_EVENTS, account), "s1", 90, 200, wrapTransfer(transfer));
+            addCall(
+                    Request.create(Operation.LIST_EVENTS, account),
+                    "s1",
+                    90,
+                    200,
+                    wrapTransfer(account == PAYER ? transfer : transfer.withKey(null)));
         }
     }
 
@@ -107,8 +112,8 @@ final class ForgedHistory {
                 site,
                 FINAL_SECOND,
                 200,
-                Result.ofAccounts(List.of(
-                        new Result.Account(account, "open", newest.balance(), newest.held(), newest.sequence()))));
+                Result.ofAccounts(List.of(new Result.Account(
+                        account, "open", newest.balance(), newest.held(), newest.sequence(), null, null, null))));
     }
 
     void addFault(long startSecond, long endSecond, boolean majorityUp, String... minoritySites) {

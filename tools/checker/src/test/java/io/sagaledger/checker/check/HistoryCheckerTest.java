@@ -131,7 +131,8 @@ class HistoryCheckerTest {
 
     @Test
     void detectsStaleAccountOnlyInConfirmedRead() {
-        Result stale = Result.ofAccounts(List.of(new Result.Account(ForgedHistory.PAYEE, "open", 100, 0, 1)));
+        Result stale = Result.ofAccounts(
+                List.of(new Result.Account(ForgedHistory.PAYEE, "open", 100, 0, 1, null, null, null)));
         addResponse(READ_PAYEE.withQuery("consistency", "local"), stale);
         assertThat(history.formatViolations()).doesNotContain("P6:");
         addResponse(READ_PAYEE, stale);
@@ -282,8 +283,8 @@ class HistoryCheckerTest {
         addResponse(
                 Request.create(Operation.GET_ACCOUNTS),
                 Result.ofAccounts(List.of(
-                        new Result.Account(ForgedHistory.PAYER, "open", payerBalance, 0, 0),
-                        new Result.Account(ForgedHistory.PAYEE, "open", payeeBalance, 0, 0))));
+                        new Result.Account(ForgedHistory.PAYER, "open", payerBalance, 0, 0, null, null, null),
+                        new Result.Account(ForgedHistory.PAYEE, "open", payeeBalance, 0, 0, null, null, null))));
     }
 
     private void addResponse(Request request, Transfer transfer) {

@@ -5,6 +5,7 @@ import static io.sagaledger.checker.check.ForgedHistory.PAYEE;
 import static io.sagaledger.checker.check.ForgedHistory.PAYER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.checker.history.Call;
 import io.sagaledger.checker.history.Caller;
 import io.sagaledger.checker.history.Entry;
 import io.sagaledger.checker.history.KeyForm;
@@ -174,6 +175,72 @@ class PaymentRuleChecksTest {
         addResponse(Request.create(Operation.FEE_SWEEP, PAYEE).withKey("sweep"), 12, sweep);
         addResponse(PAYEE_READ, FINAL_SECOND, sweep);
         assertViolationAfter("a sweep left fees", this::addChargedFee);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"GET_TRANSFER", "LIST_EVENTS", "LIST_HOLDS"})
+    void detectsKeyThatIsShownToThePayeeOrHiddenFromThePayer(Operation operation) {
+        addResponse(Request.create(operation, PAYER), 11, HELD);
+        addResponse(Request.create(operation, PAYEE), 11, HELD.withKey(null));
+
+        assertViolationAfter("another party's key", () -> addResponse(Request.create(operation, PAYEE), 12, HELD));
+        assertViolationAfter(
+                "hides a key", () -> addResponse(Request.create(operation, PAYER), 12, HELD.withKey(null)));
+    }
+
+    @Test
+    void detectsRefundOfARefund() {
+        var refund = new Transfer(
+                "t2",
+                "refund",
+                "second",
+                PAYEE,
+                PAYER,
+                1,
+                0,
+                "completed",
+                1,
+                null,
+                HELD.deadline(),
+                "t1",
+                CAPTURED.steps());
+        addResponse(PAYEE_READ, FINAL_SECOND, refund);
+        Request request =
+                Request.create(Operation.REFUND, PAYER).withKey("third").withTransferId("t2");
+        history.addCall(request, "s1", 11, 409, PROBLEM);
+
+        assertViolationAfter("unexpected status", () -> addResponse(request, 12));
+    }
+
+    @Test
+    void detectsParticipantsFreezeThatTheOperatorErases() {
+        addResponse(FREEZE, 11);
+        addResponse(FREEZE.withCaller(Caller.OPERATOR).withField("status", "open"), 12);
+        addResponse(FREEZE.withField("status", "open"), 50);
+        addAccountRead(13, "frozen", "frozen");
+
+        assertViolationAfter("stricter controls", () -> addAccountRead(14, "open", "frozen"));
+        assertViolationAfter("was undone", () -> addAccountRead(14, "open", "open"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "update"})
+    void detectsDelayedUpdateThatUndoesAFreeze(String key) {
+        Request reopening = FREEZE.withKey(key).withField("status", "open");
+        history.addCall(reopening, "s1", key.isEmpty() ? 11 : 31, Call.NO_RESPONSE, PROBLEM);
+        addResponse(reopening, 12);
+        addResponse(FREEZE, 30);
+        addResponse(FREEZE.withField("status", "open"), 50);
+        addAccountRead(32, "frozen", "frozen");
+
+        assertViolationAfter("was undone", () -> addAccountRead(33, "open", "open"));
+    }
+
+    private void addAccountRead(long second, String status, String participantStatus) {
+        var account =
+                new Result.Account(PAYER, status, 70, 0, 3, null, null, new Result.Controls(participantStatus, null));
+        history.addCall(
+                Request.create(Operation.GET_ACCOUNT, PAYER), "s1", second, 200, Result.ofAccounts(List.of(account)));
     }
 
     private void addChargedFee() {

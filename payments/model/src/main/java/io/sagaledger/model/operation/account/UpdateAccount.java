@@ -34,7 +34,7 @@ public record UpdateAccount(
             List.of(new ApiRoute(
                     "update_account",
                     "PATCH /v1/accounts/{id}",
-                    Field.toMask(Field.ID),
+                    Field.toMask(Field.ID, Field.KEY),
                     Field.toMask(Field.STATUS, Field.LIMITS, Field.PER_TRANSFER, Field.DAILY),
                     ResultShape.ACCOUNT,
                     ApiRoute.submitParsed(UpdateAccount::parseFields))));

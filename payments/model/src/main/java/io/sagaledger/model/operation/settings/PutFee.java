@@ -31,9 +31,9 @@ public record PutFee(String currency, Settings.FeeSchedule schedule)
             Idempotency.NONE,
             PutFee::readFields,
             List.of(new ApiRoute(
-                    null,
+                    "put_fee",
                     "PUT /v1/fees/{currency}",
-                    Field.toMask(Field.CURRENCY),
+                    Field.toMask(Field.CURRENCY, Field.KEY),
                     Field.toMask(Field.FIXED, Field.BASIS_POINTS),
                     ResultShape.STORED_OBJECT,
                     PutFee::executeRoute)));

@@ -38,7 +38,7 @@ public record PutParticipant(String name, Patch<String> approvalUrl, Patch<Quota
             List.of(new ApiRoute(
                     "put_participant",
                     "PUT /v1/participants/{name}",
-                    Field.toMask(Field.NAME),
+                    Field.toMask(Field.NAME, Field.KEY),
                     Field.toMask(Field.APPROVAL_URL, Field.QUOTAS, Field.QUOTA_ACCOUNTS, Field.QUOTA_OPEN_SAGAS),
                     ResultShape.STORED_OBJECT,
                     PutParticipant::executeRoute)));

@@ -42,7 +42,7 @@ public record PutRetention(int keyHours, int localHistoryHours, Patch<Integer> h
             List.of(new ApiRoute(
                     "put_retention",
                     "PUT /v1/retention",
-                    Field.toMask(),
+                    Field.toMask(Field.KEY),
                     Field.toMask(Field.KEY_HOURS, Field.LOCAL_HISTORY_HOURS, Field.HISTORY_DAYS, Field.ARCHIVE_URL),
                     ResultShape.STORED_OBJECT,
                     PutRetention::executeRoute)));

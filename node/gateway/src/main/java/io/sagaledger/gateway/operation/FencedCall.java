@@ -1,0 +1,57 @@
+package io.sagaledger.gateway.operation;
+
+import io.sagaledger.gateway.Backend;
+import io.sagaledger.gateway.http.Exchange;
+import io.sagaledger.gateway.json.ApiException;
+import io.sagaledger.gateway.json.Fields;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.View;
+import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.RouteCall;
+import io.sagaledger.model.operation.cluster.FencedWrite;
+import io.sagaledger.replica.machine.Principal;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A call whose writes are submitted with its deadline and its optional idempotency key. */
+record FencedCall(
+        RouteCall call, long deadlineMillis, @Nullable String key) implements RouteCall {
+    /** Refuses a call that has waited through an interruption, because its client may since have sent later writes to another node. */
+    static FencedCall create(RouteCall call, Fields fields, Exchange exchange, Backend backend) {
+        String key = fields.hasValue(Field.KEY) ? fields.getKeySpelling() : null;
+        // The clock is read first, so that a pause after the check counts against the deadline.
+        long deadlineMillis = backend.getLogTimeMillis() + FencedWrite.TIMEOUT_MILLIS;
+        if (exchange.isInputStale()) {
+            throw ApiException.of(
+                    ErrorCode.NO_QUORUM,
+                    "The request waited while this node was paused or had no quorum. It had no effect.");
+        }
+        return new FencedCall(call, deadlineMillis, key);
+    }
+
+    @Override
+    public Principal getPrincipal() {
+        return call.getPrincipal();
+    }
+
+    @Override
+    public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
+        call.submitRequest(principal, fenceRequest(request), callback);
+    }
+
+    @Override
+    public void submitRequest(Request request) {
+        call.submitRequest(fenceRequest(request));
+    }
+
+    @Override
+    public void sendView(View view) {
+        call.sendView(view);
+    }
+
+    private Request fenceRequest(Request request) {
+        return request instanceof Request.Fenceable write ? new FencedWrite(write, deadlineMillis, key) : request;
+    }
+}
