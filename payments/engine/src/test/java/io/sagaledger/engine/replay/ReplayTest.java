@@ -1,0 +1,90 @@
+package io.sagaledger.engine.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Applies the logs that the releases committed. Replicas upgrade at different log positions, so an entry of a released level must give the
+ * history records and channel messages that it gave then.
+ */
+class ReplayTest {
+    private static final int GROUP_COUNT = 4;
+
+    static Stream<Arguments> listLogs() {
+        return Stream.of(
+                        List.of("level1-replay.zip:/"),
+                        List.of("level1-replay.zip:/", "level2-replay.zip:/upgraded"),
+                        List.of("level2-replay.zip:/recovered"))
+                .flatMap(parts -> IntStream.range(0, GROUP_COUNT).mapToObj(shard -> Arguments.of(parts, shard)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listLogs")
+    void reproducesOutputsFromEmptyState(List<String> parts, int shard) throws IOException {
+        Transcript transcript = Transcript.readFrom(parts, shard);
+
+        checkEntries(new ReplayedShard(transcript), transcript, 0);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listLogs")
+    void reproducesOutputsAndFinalStateFromEverySnapshot(List<String> parts, int shard) throws IOException {
+        Transcript transcript = Transcript.readFrom(parts, shard);
+
+        checkSnapshots(transcript, transcript.snapshots());
+    }
+
+    /** A node can write a checkpoint while it replays an older level, and then restart. */
+    @ParameterizedTest
+    @MethodSource("listLogs")
+    void reproducesOutputsAndFinalStateFromEveryRewrittenSnapshot(List<String> parts, int shard) throws IOException {
+        Transcript transcript = Transcript.readFrom(parts, shard);
+
+        checkSnapshots(
+                transcript,
+                transcript.snapshots().stream()
+                        .map(stored -> new Transcript.Snapshot(
+                                stored.lastEntry(),
+                                stored.nextOffset(),
+                                new ReplayedShard(transcript, stored).takeSnapshot()))
+                        .toList());
+    }
+
+    private static void checkSnapshots(Transcript transcript, List<Transcript.Snapshot> snapshots) {
+        ReplayedShard reference = new ReplayedShard(transcript);
+        checkEntries(reference, transcript, 0);
+        List<Object> expectedState = reference.upgradeAndDescribeState();
+
+        assertThat(snapshots).hasSizeGreaterThan(5);
+        for (Transcript.Snapshot snapshot : snapshots) {
+            int startIndex = (int) snapshot.lastEntry().index();
+            ReplayedShard restored = new ReplayedShard(transcript, snapshot);
+            checkEntries(restored, transcript, startIndex);
+            assertThat(restored.upgradeAndDescribeState())
+                    .as("final state from startIndex=%d", startIndex)
+                    .containsExactlyElementsOf(expectedState);
+        }
+    }
+
+    /** Applies the entries after {@code startIndex}, and compares the outputs of each. */
+    private static void checkEntries(ReplayedShard shard, Transcript transcript, int startIndex) {
+        for (Transcript.Entry entry :
+                transcript.entries().subList(startIndex, transcript.entries().size())) {
+            Transcript.Outputs outputs = shard.applyEntry(entry);
+            String description = "entry index=" + entry.index() + " from startIndex=" + startIndex;
+            assertThat(outputs.records())
+                    .as(description)
+                    .isEqualTo(entry.outputs().records());
+            assertThat(outputs.messages())
+                    .as(description)
+                    .isEqualTo(entry.outputs().messages());
+        }
+    }
+}
