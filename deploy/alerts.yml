@@ -90,6 +90,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "UDP from {{ $labels.instance }} to a peer port is blocked, so packet loss lowers the throughput"
+      - alert: SagaledgerTcpBlocked
+        expr: sagaledger_peer_tcp_blocked_links > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "TCP from {{ $labels.instance }} to a peer port is blocked, so a node that restarts cannot connect"
       - alert: SagaledgerNodeNotReady
         expr: sagaledger_caught_up == 0
         for: 2m

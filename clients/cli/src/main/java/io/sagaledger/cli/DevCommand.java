@@ -2,6 +2,7 @@ package io.sagaledger.cli;
 
 import io.sagaledger.devcluster.ClusterFile;
 import io.sagaledger.devcluster.ClusterOptions;
+import io.sagaledger.devcluster.LinkCondition;
 import io.sagaledger.devcluster.LocalCluster;
 import io.sagaledger.devcluster.LocalMembership;
 import io.sagaledger.devcluster.NetworkProfile;
@@ -99,8 +100,8 @@ final class DevCommand {
 
     @Command(
             name = "fault",
-            description =
-                    "Apply kill, stop, restart, pause, resume, wipe, partition, delay=MS, loss=PERCENT, bandwidth=MBIT_S or heal to sites (s2) or nodes (s2n1).")
+            description = "Apply kill, stop, restart, pause, resume, wipe, partition, " + LinkCondition.ACTIONS
+                    + " or heal to sites (s2) or nodes (s2n1).")
     void injectFault(
             @Option(names = "--directory", paramLabel = "DIRECTORY", required = true) Path directory,
             @Parameters(paramLabel = "ACTION", index = "0") String action,

@@ -31,6 +31,7 @@ final class DatagramCipher {
     private final Cipher cipher;
     private final byte[] datagram = new byte[MAX_DATAGRAM_BYTES];
     private final byte[] plaintext = new byte[MAX_DATAGRAM_BYTES];
+    private final ReplayWindow replayWindow = new ReplayWindow();
     private long sentCount;
 
     DatagramCipher(DatagramHeader outboundHeader, byte[] key) {
@@ -56,18 +57,23 @@ final class DatagramCipher {
         }
     }
 
-    /** Returns the packet, which is valid until the next call, or null if {@code received} is not authentic. */
+    /** Returns the packet, which is valid until the next call, or null if {@code received} is not authentic or is a replay. */
     @Nullable
     ByteReader decryptPacket(ByteBuf received) {
         int length = received.readableBytes();
         if (length < PREFIX_BYTES + TAG_BYTES || length > MAX_DATAGRAM_BYTES) {
             return null;
         }
+        long counter = received.getLong(received.readerIndex() + DatagramHeader.BYTES);
+        if (!replayWindow.isFresh(counter)) {
+            return null;
+        }
         received.getBytes(received.readerIndex(), datagram, 0, length);
         try {
             initializeCipher(Cipher.DECRYPT_MODE);
-            return new ByteReader(
-                    plaintext, 0, cipher.doFinal(datagram, PREFIX_BYTES, length - PREFIX_BYTES, plaintext));
+            int packetBytes = cipher.doFinal(datagram, PREFIX_BYTES, length - PREFIX_BYTES, plaintext);
+            replayWindow.recordCounter(counter);
+            return new ByteReader(plaintext, 0, packetBytes);
         } catch (AEADBadTagException _) {
             return null;
         } catch (GeneralSecurityException exception) {

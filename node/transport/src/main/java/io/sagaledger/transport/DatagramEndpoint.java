@@ -22,10 +22,12 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
     private @Nullable Channel channel;
     private boolean flushNeeded;
 
-    /** Passes the datagrams with {@code header} to {@code handler}, until {@code connection} closes. */
-    void addHandler(DatagramHeader header, Consumer<DatagramPacket> handler, Channel connection) {
+    void addHandler(DatagramHeader header, Consumer<DatagramPacket> handler) {
         handlers.put(header, handler);
-        connection.closeFuture().addListener(_ -> handlers.remove(header, handler));
+    }
+
+    void removeHandler(DatagramHeader header) {
+        handlers.remove(header);
     }
 
     /** Takes ownership of {@code datagram}. It is lost if the socket is not bound or its buffer is full. */

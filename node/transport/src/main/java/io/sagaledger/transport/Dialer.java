@@ -13,7 +13,9 @@ import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.proxy.HttpProxyHandler;
 import io.netty.resolver.NoopAddressResolverGroup;
+import io.sagaledger.transport.session.SegmentLimit;
 import java.net.InetSocketAddress;
+import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -50,21 +52,24 @@ final class Dialer {
         return Handshake.createRandom(config, node);
     }
 
+    IdleTimeout startIdleTimeout(Runnable action) {
+        return new IdleTimeout(eventLoop, config.silenceTimeoutMillis(), action);
+    }
+
     /** Starts the session on a connection whose {@code handshake} was accepted. */
-    OutboundSession createSession(Channel channel, Handshake handshake, ConnectionType type) {
+    OutboundSession createSession(
+            Channel channel,
+            Handshake handshake,
+            ConnectionType type,
+            BiConsumer<OutboundConnection.Failure, String> onFailed) {
         int node = handshake.destinationNode();
         boolean wideArea =
                 type != ConnectionType.HEARTBEAT && config.wideAreaPeers().test(node);
-        return new OutboundSession(
-                channel,
-                endpoint,
-                handshake,
-                wideArea,
-                config.proxyAddresses().apply(node).isPresent());
+        return new OutboundSession(config, channel, endpoint, handshake, wideArea, onFailed);
     }
 
     /** Connects and sends {@code handshake}. {@code handler} receives the acceptor's records. */
-    ChannelFuture dialPeer(Handshake handshake, ChannelHandler handler) {
+    ChannelFuture dialPeer(Handshake handshake, SegmentLimit segmentLimit, ChannelHandler handler) {
         int node = handshake.destinationNode();
         InetSocketAddress proxyAddress = config.proxyAddresses().apply(node).orElse(null);
         ChannelFuture connected = new Bootstrap()
@@ -77,6 +82,7 @@ final class Dialer {
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
+                        EventLoops.limitSegmentSize(channel, segmentLimit);
                         addHandlers(channel, node, proxyAddress, handler);
                     }
                 })
@@ -101,6 +107,6 @@ final class Dialer {
         if (config.tls() != null) {
             pipeline.addLast(config.tls().createDialerHandler(channel.alloc(), getNodeName(node)));
         }
-        pipeline.addLast(new SilenceDetector(config.silenceTimeoutMillis()), new StreamRecordDecoder(), handler);
+        pipeline.addLast(new StreamRecordDecoder(), handler);
     }
 }

@@ -22,8 +22,10 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.sagaledger.transport.session.SegmentLimit;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
@@ -40,9 +42,8 @@ public final class EventLoops {
     private static final int MAX_DATAGRAMS_PER_POLL = 64;
     private static final int IPPROTO_TCP = 6;
     private static final int TCP_CONGESTION_OPTION = 13;
-    private static final byte[] CUBIC = "cubic".getBytes(StandardCharsets.US_ASCII);
-    private static final RawUnixChannelOption TCP_CONGESTION =
-            new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION_OPTION, CUBIC.length);
+    private static final IntegerUnixChannelOption TCP_MAXSEG =
+            new IntegerUnixChannelOption("TCP_MAXSEG", IPPROTO_TCP, 2);
 
     private EventLoops() {}
 
@@ -95,12 +96,28 @@ public final class EventLoops {
 
     /** Selects CUBIC where the kernel permits it. BBR paces each burst of frames and periodically drains the connection. */
     private static <C extends Channel> C preferCubic(C channel) {
-        try {
-            channel.config().setOption(TCP_CONGESTION, ByteBuffer.wrap(CUBIC));
-        } catch (ChannelException _) {
-            // The process may not select it, so the system's default applies.
-        }
+        preferCongestionControl(channel, "cubic");
         return channel;
+    }
+
+    /** Has no effect unless the kernel has {@code algorithm} and permits this process to select it. */
+    static void preferCongestionControl(Channel channel, String algorithm) {
+        byte[] name = algorithm.getBytes(StandardCharsets.US_ASCII);
+        try {
+            channel.config()
+                    .setOption(
+                            new RawUnixChannelOption("TCP_CONGESTION", IPPROTO_TCP, TCP_CONGESTION_OPTION, name.length),
+                            ByteBuffer.wrap(name));
+        } catch (ChannelException _) {
+            // The socket keeps its algorithm.
+        }
+    }
+
+    /** Limits the segments of both directions of a socket that is not yet connected. Has no effect without epoll. */
+    static void limitSegmentSize(Channel channel, SegmentLimit limit) {
+        if (limit != SegmentLimit.NONE) {
+            channel.config().setOption(TCP_MAXSEG, limit.getMaxBytes());
+        }
     }
 
     /** Closes the group's channels and waits for its threads to end. */

@@ -4,13 +4,16 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The dialer's first record, which opens a session.
+ * The dialer's first record, which opens or resumes a session. It is padded to several segments, so that its acceptance shows that
+ * the connection carries full-size packets.
  *
  * @param sessionId identifies the session in its datagrams
  * @param datagramKey encrypts and authenticates those datagrams; random for each session, and as secret as the connection
+ * @param resumesSession whether the connection replaces an earlier one of the same session
  */
 @SuppressWarnings("ArrayRecordComponent") // Handshakes are never compared.
 record Handshake(
@@ -19,7 +22,8 @@ record Handshake(
         int sourceNode,
         int destinationNode,
         int sessionId,
-        byte[] datagramKey) {
+        byte[] datagramKey,
+        boolean resumesSession) {
     static final int PROTOCOL_VERSION = 3;
 
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -28,7 +32,22 @@ record Handshake(
         byte[] key = new byte[DatagramCipher.KEY_BYTES];
         RANDOM.nextBytes(key);
         return new Handshake(
-                config.clusterId(), config.sharedSettings(), config.node(), destinationNode, RANDOM.nextInt(), key);
+                config.clusterId(),
+                config.sharedSettings(),
+                config.node(),
+                destinationNode,
+                RANDOM.nextInt(),
+                key,
+                false);
+    }
+
+    Handshake toResumption() {
+        return new Handshake(clusterId, sharedSettings, sourceNode, destinationNode, sessionId, datagramKey, true);
+    }
+
+    /** Returns the header of the datagrams that the dialer sends. */
+    DatagramHeader getDialerHeader() {
+        return new DatagramHeader(sourceNode, destinationNode, sessionId);
     }
 
     static Handshake readFrom(ByteReader reader) {
@@ -44,7 +63,8 @@ record Handshake(
                 reader.readVarInt(),
                 reader.readVarInt(),
                 reader.readInt(),
-                reader.readBytes());
+                reader.readBytes(),
+                reader.readBoolean());
         if (handshake.datagramKey.length != DatagramCipher.KEY_BYTES) {
             throw new MalformedDataException("datagramKey has length=%d, expected %d"
                     .formatted(handshake.datagramKey.length, DatagramCipher.KEY_BYTES));
@@ -61,7 +81,8 @@ record Handshake(
         writer.writeVarLong(destinationNode);
         writer.writeInt(sessionId);
         writer.writeBytes(datagramKey);
-        return writer.toByteArray();
+        writer.writeBoolean(resumesSession);
+        return Arrays.copyOf(writer.toByteArray(), Math.max(writer.size(), StreamRecord.MAX_HANDSHAKE_BYTES));
     }
 
     /** Returns why {@code acceptor} must refuse this handshake, or null. The text discloses none of the expected secrets. */

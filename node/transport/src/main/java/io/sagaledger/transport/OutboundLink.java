@@ -1,14 +1,12 @@
 package io.sagaledger.transport;
 
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.transport.OutboundConnection.Failure;
 import io.sagaledger.transport.session.Carrier;
+import io.sagaledger.transport.session.SegmentLimit;
 import io.sagaledger.transport.session.SessionStatus;
-import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -22,11 +20,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Maintains one connection to one peer, dialing on demand. A frame enters at most one session, so it can be lost but never
+ * Maintains one session with one peer, dialing on demand. While datagrams carry the session, only its connection is replaced.
+ * A frame enters at most one session, so it can be lost but never
  * duplicated. Unless stated, methods run on the event loop.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, and onClosed handles that.
-final class OutboundLink {
+@SuppressWarnings("FutureReturnValueIgnored") // The backoff is never cancelled.
+final class OutboundLink implements OutboundConnection.Listener {
     static final long MAX_QUEUED_BYTES = 48L << 20;
 
     private static final Logger LOG = LoggerFactory.getLogger(OutboundLink.class);
@@ -39,12 +38,19 @@ final class OutboundLink {
     private final ConnectionType type;
     private final Queue<OutboundFrame> queue = new MpscUnboundedArrayQueue<>(QUEUE_CHUNK_SIZE);
     private final AtomicLong queuedBytes = new AtomicLong();
+    private final AtomicLong timeoutCount = new AtomicLong();
     private final DrainTask immediateDrain;
     private final DrainTask shardDrain;
     private volatile long sessionQueuedBytes;
     private volatile byte @Nullable [] peerDescription;
     private volatile SessionStatus status = SessionStatus.NONE;
-    private @Nullable Channel channel;
+
+    /** False from a failure of the connection that the peer's exit could explain, until the peer answers again. */
+    private volatile boolean peerResponding;
+
+    private long connectionFailureNanos;
+    private SegmentLimit segmentLimit = SegmentLimit.NONE;
+    private @Nullable OutboundConnection connection;
     private @Nullable OutboundSession session;
     private boolean backingOff;
     private @Nullable String reportedFailure;
@@ -73,9 +79,9 @@ final class OutboundLink {
         return session != null && session.trySendDatagram(frame);
     }
 
-    /** Returns null unless the connection is established. Thread-safe. */
+    /** Returns null unless the session is established. Thread-safe. */
     byte @Nullable [] getPeerDescription() {
-        return peerDescription;
+        return peerResponding ? peerDescription : null;
     }
 
     /** Returns the status at the last {@link #maintainConnection}. Thread-safe. */
@@ -83,19 +89,32 @@ final class OutboundLink {
         return status;
     }
 
+    /** Thread-safe. */
+    long getTimeoutCount() {
+        return timeoutCount.get();
+    }
+
     void maintainConnection(long keepaliveNanos) {
-        if (session != null) {
-            status = session.getStatus();
-            sessionQueuedBytes = session.getQueuedBytes();
-            session.sendKeepalives(keepaliveNanos);
-        } else if (type == ConnectionType.INTERACTIVE) {
+        if (session != null && session.isStreamStalled()) {
+            onFailed(Failure.TIMEOUT, "TCP delivers nothing, although UDP does");
+        }
+        OutboundSession current = session;
+        if (current != null) {
+            status = current.getStatus();
+            sessionQueuedBytes = current.getQueuedBytes();
+            if (current.hasDeliveredSince(connectionFailureNanos)) {
+                peerResponding = true;
+            }
+            current.sendKeepalives(keepaliveNanos);
+        }
+        if (current != null || type == ConnectionType.INTERACTIVE) {
             openConnectionIfClosed();
         }
     }
 
-    void closeConnection() {
-        if (channel != null) {
-            channel.close();
+    void closeSession() {
+        if (session != null || connection != null) {
+            endSession(Failure.CLOSED, "the peer was removed or has a new address");
         }
     }
 
@@ -119,32 +138,89 @@ final class OutboundLink {
     }
 
     private void openConnectionIfClosed() {
-        if (channel != null || backingOff || eventLoop.isShuttingDown()) {
+        if (connection != null || backingOff || eventLoop.isShuttingDown()) {
             return;
         }
-        var connection = new Connection(dialer.createHandshake(node));
-        ChannelFuture connected = dialer.dialPeer(connection.handshake, connection);
-        channel = connected.channel();
-        connected.addListener(_ -> {
-            if (connected.isSuccess()) {
-                connected.channel().closeFuture().addListener(_ -> onClosed(connection.closeReason));
-            } else {
-                onClosed("cannot connect: " + connected.cause().getMessage());
-            }
-        });
+        connection = new OutboundConnection(
+                session == null ? dialer.createHandshake(node) : session.getResumptionHandshake(), this);
+        connection.dialPeer(dialer, segmentLimit);
     }
 
-    private void onClosed(String reason) {
-        channel = null;
+    @Override
+    public void onAccepted(Channel channel, Handshake handshake, byte[] description) {
+        if (session == null) {
+            session = dialer.createSession(channel, handshake, type, this::endSession);
+        } else {
+            session.resumeStream(channel);
+        }
+        peerDescription = description;
+        peerResponding = true;
+        if (reportedFailure != null) {
+            reportedFailure = null;
+            LOG.info(
+                    "Established the {} connection to {} with segmentLimit={}",
+                    type,
+                    dialer.getNodeName(node),
+                    segmentLimit);
+        }
+        drainQueue();
+    }
+
+    @Override
+    public void onAcknowledgement(ByteReader packet) {
+        Objects.requireNonNull(session).onAcknowledgement(Carrier.STREAM, packet);
+    }
+
+    @Override
+    public void onWritable() {
+        // This event can fire inside flush, where a nested flush has no effect.
+        immediateDrain.trySchedule();
+    }
+
+    @Override
+    public void onFailed(Failure failure, String reason) {
+        OutboundSession current = session;
+        if (current == null || failure == Failure.REFUSED || !current.isAnsweringDatagrams()) {
+            endSession(failure, reason);
+            return;
+        }
+        if (failure == Failure.CLOSED && current.getStatus().hasStream()) {
+            peerResponding = false;
+            connectionFailureNanos = System.nanoTime();
+        }
+        closeConnection(failure, reason);
+        current.closeStream();
+        immediateDrain.trySchedule();
+    }
+
+    private void endSession(Failure failure, String reason) {
+        closeConnection(failure, reason);
+        if (session != null) {
+            session.close();
+        }
         session = null;
         peerDescription = null;
         status = SessionStatus.NONE;
         sessionQueuedBytes = 0;
-        backingOff = true;
         // Senders retransmit what they still need; a backlog would only delay that after the outage.
         for (int count = queue.size(); count > 0; count--) {
             removeFrame();
         }
+    }
+
+    private void closeConnection(Failure failure, String reason) {
+        OutboundConnection failed = connection;
+        if (failed == null) {
+            return;
+        }
+        connection = null;
+        failed.close();
+        if (failure == Failure.TIMEOUT) {
+            timeoutCount.incrementAndGet();
+        }
+        segmentLimit =
+                failure == Failure.TIMEOUT ? segmentLimit.selectAfterTimeout(failed.isAccepted()) : SegmentLimit.NONE;
+        backingOff = true;
         if (eventLoop.isShuttingDown()) {
             return;
         }
@@ -157,16 +233,6 @@ final class OutboundLink {
 
     private void endBackoff() {
         backingOff = false;
-        drainQueue();
-    }
-
-    private void onAccepted(OutboundSession opened, byte[] description) {
-        session = opened;
-        peerDescription = description;
-        if (reportedFailure != null) {
-            reportedFailure = null;
-            LOG.info("Established the {} connection to {}", type, dialer.getNodeName(node));
-        }
         drainQueue();
     }
 
@@ -194,54 +260,6 @@ final class OutboundLink {
         public void run() {
             scheduled.set(false);
             drainQueue();
-        }
-    }
-
-    /** Reads the acceptor's records on one connection. */
-    private final class Connection extends SimpleChannelInboundHandler<StreamRecord> {
-        private final Handshake handshake;
-        private String closeReason = "the connection was closed";
-
-        Connection(Handshake handshake) {
-            this.handshake = handshake;
-        }
-
-        @Override
-        protected void channelRead0(ChannelHandlerContext context, StreamRecord record) {
-            if (!context.channel().isOpen()) {
-                return;
-            }
-            if (session != null) {
-                session.onAcknowledgement(Carrier.STREAM, record.payload());
-            } else if (record.type() == StreamRecord.ACCEPTANCE) {
-                onAccepted(dialer.createSession(context.channel(), handshake, type), record.copyPayload());
-            } else {
-                closeReason = "refused: "
-                        + new String(record.copyPayload(), StandardCharsets.UTF_8).replaceAll("\\P{Print}", "?");
-                context.close();
-            }
-        }
-
-        @Override
-        public void channelWritabilityChanged(ChannelHandlerContext context) {
-            if (context.channel().isWritable()) {
-                // This event can fire inside flush, where a nested flush has no effect.
-                immediateDrain.trySchedule();
-            }
-        }
-
-        @Override
-        public void userEventTriggered(ChannelHandlerContext context, Object event) {
-            if (event instanceof SslHandshakeCompletionEvent completion && !completion.isSuccess()) {
-                Throwable cause = completion.cause();
-                closeReason = "the TLS handshake failed: " + Objects.requireNonNullElse(cause.getCause(), cause);
-            }
-        }
-
-        @Override
-        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            closeReason = cause.toString();
-            context.close();
         }
     }
 }

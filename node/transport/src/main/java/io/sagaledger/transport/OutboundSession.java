@@ -1,39 +1,98 @@
 package io.sagaledger.transport;
 
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.sagaledger.codec.ByteReader;
+import io.sagaledger.transport.OutboundConnection.Failure;
 import io.sagaledger.transport.session.Carrier;
 import io.sagaledger.transport.session.SessionSender;
 import io.sagaledger.transport.session.SessionStatus;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** The dialing end of an accepted connection. It runs a {@link SessionSender} on the event loop. */
+/** The dialing end of a session, which outlives its connections. It runs a {@link SessionSender} on the event loop. */
 final class OutboundSession {
-    private final Channel connection;
-    private final SilenceDetector silence;
+    private final EventLoop eventLoop;
+    private final Handshake handshake;
+    private final IdleTimeout idleTimeout;
     private final SessionSockets sockets;
     private final SessionSender sender;
+    private final BiConsumer<Failure, String> onFailed;
 
-    /** Null where the kernel's count of retransmissions is unavailable, or does not describe a path between sites. */
-    private final @Nullable TcpLossDetector lossDetector;
+    /** Whether the kernel's count of retransmissions describes a path between sites. */
+    private final boolean detectsStreamLoss;
 
+    private @Nullable TcpLossDetector lossDetector;
     private @Nullable ScheduledFuture<?> timer;
     private long timerNanos;
+    private boolean closed;
 
+    /** {@code onFailed} must close the session. */
     OutboundSession(
-            Channel connection, DatagramEndpoint endpoint, Handshake handshake, boolean wideArea, boolean proxied) {
-        this.connection = connection;
-        silence = connection.pipeline().get(SilenceDetector.class);
+            TransportConfig config,
+            Channel connection,
+            DatagramEndpoint endpoint,
+            Handshake handshake,
+            boolean wideArea,
+            BiConsumer<Failure, String> onFailed) {
+        this.handshake = handshake;
+        this.onFailed = onFailed;
+        eventLoop = connection.eventLoop();
+        long timeoutMillis = config.silenceTimeoutMillis();
+        idleTimeout = new IdleTimeout(
+                eventLoop,
+                timeoutMillis,
+                () -> onFailed.accept(Failure.TIMEOUT, "nothing received for timeoutMillis=" + timeoutMillis));
         sockets = new SessionSockets(connection, endpoint, handshake, true, this::onAcknowledgement);
         sender = new SessionSender(sockets, wideArea, System.nanoTime());
-        lossDetector = wideArea && !proxied && connection instanceof EpollSocketChannel socket
+        detectsStreamLoss = wideArea
+                && config.proxyAddresses().apply(handshake.destinationNode()).isEmpty();
+        startStream(connection);
+    }
+
+    Handshake getResumptionHandshake() {
+        return handshake.toResumption();
+    }
+
+    void closeStream() {
+        sockets.closeConnection();
+        lossDetector = null;
+        sender.onStreamClosed();
+    }
+
+    void resumeStream(Channel connection) {
+        sockets.replaceConnection(connection);
+        idleTimeout.recordInput();
+        sender.onStreamOpened(System.nanoTime());
+        startStream(connection);
+    }
+
+    private void startStream(Channel connection) {
+        lossDetector = detectsStreamLoss && connection instanceof EpollSocketChannel socket
                 ? new TcpLossDetector(socket)
                 : null;
-        silence.recordInput();
         sender.sendKeepalives(0, System.nanoTime());
+    }
+
+    boolean isStreamStalled() {
+        return sender.isStreamStalled();
+    }
+
+    boolean isAnsweringDatagrams() {
+        return sender.isAnsweringDatagrams(System.nanoTime());
+    }
+
+    boolean hasDeliveredSince(long sendNanos) {
+        return sender.hasDeliveredSince(sendNanos);
+    }
+
+    void close() {
+        closed = true;
+        idleTimeout.cancel();
+        sockets.close();
     }
 
     void addFrame(OutboundFrame frame) {
@@ -54,16 +113,23 @@ final class OutboundSession {
 
     void onAcknowledgement(Carrier carrier, ByteReader packet) {
         long nowNanos = System.nanoTime();
-        silence.recordInput();
+        idleTimeout.recordInput();
         if (lossDetector != null && lossDetector.detectNewLoss()) {
             sender.onStreamLoss(nowNanos);
+            if (!sender.getStatus(nowNanos).hasDatagramPath()) {
+                lossDetector.tolerateRandomLoss();
+            }
         }
-        sender.onAcknowledgement(carrier, packet, nowNanos);
+        try {
+            sender.onAcknowledgement(carrier, packet, nowNanos);
+        } catch (RuntimeException exception) {
+            onFailed.accept(Failure.CLOSED, exception.toString());
+        }
         flushOutput();
     }
 
     void flushOutput() {
-        if (!connection.isActive()) {
+        if (closed) {
             return;
         }
         long nowNanos = System.nanoTime();
@@ -74,7 +140,7 @@ final class OutboundSession {
                 timer.cancel(false);
             }
             timerNanos = nowNanos + delayNanos;
-            timer = connection.eventLoop().schedule(this::onTimer, delayNanos, TimeUnit.NANOSECONDS);
+            timer = eventLoop.schedule(this::onTimer, delayNanos, TimeUnit.NANOSECONDS);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.sagaledger.transport;
 
 import io.netty.channel.EventLoop;
+import io.sagaledger.transport.session.SessionStatus;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
@@ -14,7 +15,7 @@ final class PeerConnections {
     private static final Logger LOG = LoggerFactory.getLogger(PeerConnections.class);
 
     /** How many consecutive checks must find a connection without datagrams before that is logged. */
-    private static final int CHECKS_BEFORE_WARNING = 100;
+    private static final int CHECKS_BEFORE_WARNING = 30;
 
     private final Map<ConnectionType, OutboundLink> links = new EnumMap<>(ConnectionType.class);
     private final OutboundLink interactive;
@@ -47,8 +48,14 @@ final class PeerConnections {
     }
 
     private void sendHeartbeat(OutboundFrame frame) {
-        if (interactive.getPeerDescription() != null && !interactive.trySendDatagram(frame)) {
-            getLink(ConnectionType.HEARTBEAT).enqueueFrame(frame);
+        if (interactive.trySendDatagram(frame) || interactive.getPeerDescription() == null) {
+            return;
+        }
+        OutboundLink heartbeats = getLink(ConnectionType.HEARTBEAT);
+        heartbeats.enqueueFrame(frame);
+        if (heartbeats.getPeerDescription() == null) {
+            // Dialing takes longer than the peer waits for a heartbeat.
+            interactive.enqueueFrame(frame);
         }
     }
 
@@ -56,11 +63,22 @@ final class PeerConnections {
         return Objects.requireNonNull(links.get(type));
     }
 
-    /** Returns whether the peer is in another site and accepts connections, but no datagram reaches it. Thread-safe. */
+    /** Returns whether the peer is in another site and accepts connections, but no full-size datagram reaches it. Thread-safe. */
     boolean isDatagramPathBlocked() {
         return config.wideAreaPeers().test(node)
-                && interactive.getPeerDescription() != null
+                && interactive.getStatus().hasStream()
                 && !interactive.getStatus().hasDatagramPath();
+    }
+
+    /** Returns whether only datagrams reach the peer. Thread-safe. */
+    boolean isStreamBlocked() {
+        SessionStatus status = interactive.getStatus();
+        return interactive.getPeerDescription() != null && status.hasDatagramPath() && !status.hasStream();
+    }
+
+    /** Thread-safe. */
+    long getTimeoutCount() {
+        return links.values().stream().mapToLong(OutboundLink::getTimeoutCount).sum();
     }
 
     /** Thread-safe. */
@@ -73,12 +91,12 @@ final class PeerConnections {
         blockedCheckCount = isDatagramPathBlocked() ? Math.min(blockedCheckCount, CHECKS_BEFORE_WARNING) + 1 : 0;
         if (blockedCheckCount == CHECKS_BEFORE_WARNING) {
             LOG.warn(
-                    "No UDP datagram reaches {}, so packet loss will lower the throughput. Allow UDP between the peer ports of all sites.",
+                    "No UDP datagram reaches {} at full size, so packet loss will lower the throughput. Allow UDP packets of 1,280 bytes between the peer ports of all sites.",
                     config.getNodeName(node));
         }
     }
 
     void closeConnections() {
-        links.values().forEach(OutboundLink::closeConnection);
+        links.values().forEach(OutboundLink::closeSession);
     }
 }

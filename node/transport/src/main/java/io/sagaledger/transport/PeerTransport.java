@@ -1,9 +1,7 @@
 package io.sagaledger.transport;
 
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -21,8 +19,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Exchanges frames with the other nodes of a cluster, on one event loop thread. A frame arrives intact and, except on
- * {@link Lane#HEARTBEAT}, at most once and in the order of its lane. It is lost if its connection fails or its send queue is full,
- * and can be reordered across a reconnection. Thread-safe.
+ * {@link Lane#HEARTBEAT}, at most once and in the order of its lane. It is lost if its session fails or its send queue is full,
+ * and can be reordered across sessions. Thread-safe.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The keepalive task ends with the event loop.
 public final class PeerTransport implements AutoCloseable {
@@ -51,14 +49,18 @@ public final class PeerTransport implements AutoCloseable {
      * @param sentFrameCount the frames that entered a send queue
      * @param droppedFrameCount the frames that did not, because it was full or the peer unknown
      * @param lossyPeerCount the peers to which data travels as datagrams, because packets were lost recently
-     * @param datagramBlockedPeerCount the connected peers in other sites that no datagram reaches
+     * @param datagramBlockedPeerCount the connected peers in other sites that no full-size datagram reaches
+     * @param streamBlockedPeerCount the peers that only datagrams reach
+     * @param streamTimeoutCount the connections that were replaced because they delivered nothing
      */
     public record Metrics(
             long sentFrameCount,
             long sentBytes,
             long droppedFrameCount,
             long lossyPeerCount,
-            long datagramBlockedPeerCount) {}
+            long datagramBlockedPeerCount,
+            long streamBlockedPeerCount,
+            long streamTimeoutCount) {}
 
     public PeerTransport(TransportConfig config, LongSupplier pollIntervalNanos) {
         this.config = config;
@@ -82,12 +84,7 @@ public final class PeerTransport implements AutoCloseable {
                 .childOption(
                         ChannelOption.RECVBUF_ALLOCATOR,
                         new FixedRecvByteBufAllocator(RECEIVE_BUFFER_BYTES).maxMessagesPerRead(MAX_READS_PER_POLL))
-                .childHandler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        addInboundHandlers(channel, receiver);
-                    }
-                })
+                .childHandler(new Acceptor(config, endpoint, receiver))
                 .bind(address);
         InetSocketAddress boundAddress = awaitBinding(bound, "TCP", address);
         ChannelFuture datagrams =
@@ -159,20 +156,15 @@ public final class PeerTransport implements AutoCloseable {
                 peers.values().stream().filter(PeerConnections::isLossy).count(),
                 peers.values().stream()
                         .filter(PeerConnections::isDatagramPathBlocked)
-                        .count());
+                        .count(),
+                peers.values().stream().filter(PeerConnections::isStreamBlocked).count(),
+                peers.values().stream()
+                        .mapToLong(PeerConnections::getTimeoutCount)
+                        .sum());
     }
 
     @Override
     public void close() {
         EventLoops.shutDownGroup(group);
-    }
-
-    private void addInboundHandlers(Channel channel, FrameReceiver receiver) {
-        if (config.tls() != null) {
-            channel.pipeline().addLast(config.tls().createAcceptorHandler(channel.alloc()));
-        }
-        var silence = new SilenceDetector(config.silenceTimeoutMillis());
-        channel.pipeline()
-                .addLast(silence, new StreamRecordDecoder(), new InboundSession(config, endpoint, receiver, silence));
     }
 }

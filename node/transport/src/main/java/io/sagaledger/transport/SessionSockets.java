@@ -17,14 +17,18 @@ final class SessionSockets implements PacketSink {
         void onPacket(Carrier carrier, ByteReader packet);
     }
 
-    private final Channel connection;
     private final DatagramEndpoint endpoint;
     private final DatagramCipher cipher;
     private final PacketHandler handler;
+    private final DatagramHeader inboundHeader;
 
     /** The dialer sends to the address that it dialed. The acceptor answers to the source of the latest authentic datagram. */
     private final boolean dialer;
 
+    /** The latest connection, which may be closed. */
+    private Channel connection;
+
+    private boolean connectionClosed;
     private InetSocketAddress datagramAddress;
     private boolean flushNeeded;
 
@@ -34,12 +38,32 @@ final class SessionSockets implements PacketSink {
         this.endpoint = endpoint;
         this.dialer = dialer;
         this.handler = handler;
-        var dialerHeader =
-                new DatagramHeader(handshake.sourceNode(), handshake.destinationNode(), handshake.sessionId());
+        DatagramHeader dialerHeader = handshake.getDialerHeader();
         DatagramHeader outboundHeader = dialer ? dialerHeader : dialerHeader.reverseDirection();
         cipher = new DatagramCipher(outboundHeader, handshake.datagramKey());
         datagramAddress = (InetSocketAddress) connection.remoteAddress();
-        endpoint.addHandler(outboundHeader.reverseDirection(), this::onDatagram, connection);
+        inboundHeader = outboundHeader.reverseDirection();
+        endpoint.addHandler(inboundHeader, this::onDatagram);
+    }
+
+    void replaceConnection(Channel replacement) {
+        closeConnection();
+        connection = replacement;
+        connectionClosed = false;
+        if (dialer) {
+            datagramAddress = (InetSocketAddress) replacement.remoteAddress();
+        }
+    }
+
+    /** Takes effect at once, although TLS keeps the channel open until it has written its last record. */
+    void closeConnection() {
+        connectionClosed = true;
+        connection.close();
+    }
+
+    void close() {
+        endpoint.removeHandler(inboundHeader);
+        closeConnection();
     }
 
     private void onDatagram(DatagramPacket datagram) {
@@ -50,11 +74,7 @@ final class SessionSockets implements PacketSink {
         if (!dialer) {
             datagramAddress = datagram.sender();
         }
-        try {
-            handler.onPacket(Carrier.DATAGRAM, packet);
-        } catch (RuntimeException exception) {
-            connection.pipeline().fireExceptionCaught(exception);
-        }
+        handler.onPacket(Carrier.DATAGRAM, packet);
     }
 
     @Override
@@ -71,7 +91,7 @@ final class SessionSockets implements PacketSink {
 
     @Override
     public boolean isStreamWritable() {
-        return connection.isWritable();
+        return !connectionClosed && connection.isWritable();
     }
 
     void flushPackets() {

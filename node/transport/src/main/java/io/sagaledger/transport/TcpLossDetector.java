@@ -12,6 +12,11 @@ final class TcpLossDetector {
         this.socket = socket;
     }
 
+    /** Selects BBR for a connection that must carry the data of a lossy link. Unlike CUBIC, it keeps its rate under random loss. */
+    void tolerateRandomLoss() {
+        EventLoops.preferCongestionControl(socket, "bbr");
+    }
+
     /** A retransmission that leaves the slow-start threshold unchanged is only a probe, as after a late acknowledgement. */
     boolean detectNewLoss() {
         long retransmissionCount = info.totalRetrans();

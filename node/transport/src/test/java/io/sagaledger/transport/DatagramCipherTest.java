@@ -21,16 +21,28 @@ class DatagramCipherTest {
     private final DatagramCipher acceptor = new DatagramCipher(HEADER.reverseDirection(), key);
 
     @Test
-    void decryptsDatagramsInAnyOrderAndRepeatedly() {
+    void decryptsDatagramsInAnyOrderButOnlyOnce() {
         byte[] first = encryptText(dialer);
         byte[] second = encryptText(dialer);
 
-        for (byte[] datagram : List.of(second, first, first)) {
+        for (byte[] datagram : List.of(second, first)) {
             assertThat(DatagramHeader.findHeader(Unpooled.wrappedBuffer(datagram)))
                     .isEqualTo(HEADER);
             assertThat(acceptor.decryptPacket(Unpooled.wrappedBuffer(datagram)).readString())
                     .isEqualTo(TEXT);
+            assertThat(acceptor.decryptPacket(Unpooled.wrappedBuffer(datagram))).isNull();
         }
+    }
+
+    @Test
+    void acceptsLateDatagramOnlyWithinReplayWindow() {
+        List<byte[]> datagrams = Stream.generate(() -> encryptText(dialer))
+                .limit(ReplayWindow.SIZE + 2)
+                .toList();
+
+        assertThat(Stream.of(0, ReplayWindow.SIZE + 1, 0, 1, 2, ReplayWindow.SIZE, 2)
+                        .map(index -> acceptor.decryptPacket(Unpooled.wrappedBuffer(datagrams.get(index))) != null))
+                .containsExactly(true, true, false, false, true, true, false);
     }
 
     @Test

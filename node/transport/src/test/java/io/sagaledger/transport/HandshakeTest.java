@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 class HandshakeTest {
     @Property
     void reportsMutatedHandshakeOnlyAsMalformed(@ForAll Random random) {
-        byte[] encoded = new Handshake("cluster", "settings", 1, 2, 3, new byte[DatagramCipher.KEY_BYTES]).encode();
+        byte[] encoded =
+                new Handshake("cluster", "settings", 1, 2, 3, new byte[DatagramCipher.KEY_BYTES], false).encode();
         encoded[random.nextInt(encoded.length)] = (byte) random.nextInt();
 
         try {
@@ -24,9 +25,9 @@ class HandshakeTest {
 
     @Test
     void hasPinnedEncoding() {
-        assertThat(new Handshake("c", "s", 1, 2, 3, new byte[] {4}).encode())
+        assertThat(new Handshake("c", "s", 1, 2, 3, new byte[] {4}, false).encode())
                 .asHexString()
-                .isEqualTo("03000000016301730102030000000104");
+                .isEqualTo("03000000016301730102030000000104" + "00".repeat(4_080));
         assertThat(Lane.values())
                 .extracting(lane -> lane + "=" + lane.getCode())
                 .containsExactly("CONSENSUS=0", "SHARD=1", "CONSOLE=2", "STORAGE=3", "HEARTBEAT=4");

@@ -94,8 +94,18 @@ class PeerTransportTest {
     void refusesMismatchedHandshake(String clusterId, String settings, int destination, String reason)
             throws Exception {
         try (Socket socket = new Socket(LOOPBACK, startAcceptor(null).getPort())) {
-            assertThat(exchangeHandshake(socket, new Handshake(clusterId, settings, DIALER, destination, 0, KEY)))
+            assertThat(exchangeHandshake(
+                            socket, new Handshake(clusterId, settings, DIALER, destination, 0, KEY, false)))
                     .contains(reason);
+        }
+        assertThat(deliveries).isEmpty();
+    }
+
+    @Test
+    void refusesToResumeUnknownSession() throws Exception {
+        try (Socket socket = new Socket(LOOPBACK, startAcceptor(null).getPort())) {
+            assertThat(exchangeHandshake(socket, new Handshake("cluster", "settings", DIALER, ACCEPTOR, 0, KEY, true)))
+                    .contains("the session has ended");
         }
         assertThat(deliveries).isEmpty();
     }
@@ -251,7 +261,7 @@ class PeerTransportTest {
         int port = startAcceptor(createTls(authority, "node2")).getPort();
         try (Socket socket =
                 createJdkContext(authority, credentials).getSocketFactory().createSocket(LOOPBACK, port)) {
-            return exchangeHandshake(socket, new Handshake("cluster", "settings", DIALER, ACCEPTOR, 0, KEY));
+            return exchangeHandshake(socket, new Handshake("cluster", "settings", DIALER, ACCEPTOR, 0, KEY, false));
         }
     }
 

@@ -32,8 +32,8 @@ public final class ClusterFaults {
                         targets,
                         LinkCondition.parseAction(action)
                                 .orElseThrow(() -> new IllegalArgumentException(
-                                        "action=%s is not one of kill, stop, restart, pause, resume, wipe, partition, heal, delay=MS, loss=PERCENT, bandwidth=MBIT_S"
-                                                .formatted(action))));
+                                        "action=%s is not one of kill, stop, restart, pause, resume, wipe, partition, heal, %s"
+                                                .formatted(action, LinkCondition.ACTIONS))));
         }
     }
 

@@ -17,14 +17,21 @@ final class DelayedPipe extends ChannelInboundHandlerAdapter {
     private static final long TIMER_RESOLUTION_NANOS = 250_000;
 
     /** Bytes, or the end of the stream if {@code data} is null. */
-    private record Segment(long dueNanos, @Nullable ByteBuf data) {}
+    private record Segment(long dueNanos, @Nullable ByteBuf data) {
+        int getByteCount() {
+            return data == null ? 0 : data.readableBytes();
+        }
+    }
 
     private final Channel target;
     private final ProxiedLink link;
+    private final int maxSegmentBytes;
+    private final long openNanos = System.nanoTime();
     private final ArrayDeque<Segment> segments = new ArrayDeque<>();
     private long bufferedBytes;
 
-    DelayedPipe(Channel target, ProxiedLink link) {
+    DelayedPipe(Channel target, ProxiedLink link, int maxSegmentBytes) {
+        this.maxSegmentBytes = maxSegmentBytes;
         this.target = target;
         this.link = link;
     }
@@ -58,8 +65,12 @@ final class DelayedPipe extends ChannelInboundHandlerAdapter {
 
     private void deliverDueSegments(Channel source) {
         long nowNanos = System.nanoTime();
-        boolean blocked = link.isCut() || (target.isActive() && !target.isWritable());
+        boolean blocked = target.isActive() && !target.isWritable();
         while (!blocked && !segments.isEmpty() && segments.element().dueNanos() <= nowNanos) {
+            if (link.blocksStreamBytes(segments.element().getByteCount(), maxSegmentBytes, openNanos)) {
+                blocked = true;
+                break;
+            }
             ByteBuf data = segments.remove().data();
             if (data == null) {
                 target.writeAndFlush(target.alloc().buffer(0)).addListener(ChannelFutureListener.CLOSE);

@@ -14,6 +14,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.UnixChannelOption;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -130,13 +131,17 @@ public final class LinkProxy implements AutoCloseable {
                     while (dialer.pipeline().last() != null) {
                         dialer.pipeline().removeLast();
                     }
-                    addPipe(dialer, connection.channel(), link);
-                    addPipe(connection.channel(), dialer, new Link(link.to(), link.from()));
+                    // The dialer announces its limit for both directions.
+                    int maxSegmentBytes = dialer instanceof EpollSocketChannel socket
+                            ? (int) socket.tcpInfo().sndMss()
+                            : Integer.MAX_VALUE;
+                    addPipe(dialer, connection.channel(), link, maxSegmentBytes);
+                    addPipe(connection.channel(), dialer, new Link(link.to(), link.from()), maxSegmentBytes);
                 });
     }
 
-    private void addPipe(Channel source, Channel target, Link link) {
-        source.pipeline().addLast(new DelayedPipe(target, links.getLink(link)));
+    private void addPipe(Channel source, Channel target, Link link, int maxSegmentBytes) {
+        source.pipeline().addLast(new DelayedPipe(target, links.getLink(link), maxSegmentBytes));
         source.config()
                 .setAllocator(PooledByteBufAllocator.DEFAULT)
                 .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(2048, 16 << 10, 512 << 10))

@@ -15,14 +15,11 @@ final class ProxiedLink {
     private final long delayNanos;
     private volatile boolean cut;
     private volatile LinkCondition condition = LinkCondition.NORMAL;
+    private volatile long conditionStartNanos;
     private long busyUntilNanos = System.nanoTime();
 
     ProxiedLink(long delayNanos) {
         this.delayNanos = delayNanos;
-    }
-
-    boolean isCut() {
-        return cut;
     }
 
     void setCut(boolean isCut) {
@@ -30,8 +27,18 @@ final class ProxiedLink {
     }
 
     synchronized void setCondition(LinkCondition newCondition) {
+        conditionStartNanos = System.nanoTime();
         condition = newCondition;
-        busyUntilNanos = System.nanoTime();
+        busyUntilNanos = conditionStartNanos;
+    }
+
+    /** Returns whether the link now drops the next {@code byteCount} bytes of a connection, and each retransmission of them. */
+    boolean blocksStreamBytes(int byteCount, int maxSegmentBytes, long openNanos) {
+        LinkCondition current = condition;
+        int segmentBytes = Math.min(byteCount, Math.min(maxSegmentBytes, SEGMENT_BYTES));
+        return cut
+                || segmentBytes + PACKET_OVERHEAD_BYTES > current.maxSegmentBytes()
+                || (current.blocksOpenConnections() && openNanos - conditionStartNanos < 0);
     }
 
     /** Returns when bytes of a connection arrive. A connection loses nothing, so a lost segment arrives a round trip late. */
@@ -45,7 +52,10 @@ final class ProxiedLink {
 
     /** Returns when a datagram arrives, or {@link #NEVER}. */
     synchronized long transmitDatagram(int byteCount, long nowNanos) {
-        boolean lost = cut || busyUntilNanos - nowNanos > MAX_QUEUE_NANOS || isAnyPacketLost(1);
+        boolean lost = cut
+                || byteCount + PACKET_OVERHEAD_BYTES > condition.maxDatagramBytes()
+                || busyUntilNanos - nowNanos > MAX_QUEUE_NANOS
+                || isAnyPacketLost(1);
         return lost ? NEVER : passQueue(byteCount, 1, nowNanos) + getDelayNanos();
     }
 

@@ -200,8 +200,16 @@ public final class NodeMetrics {
                 () -> transport.getMetrics().lossyPeerCount());
         addGauge(
                 "peer_udp_blocked_links",
-                "Connected peers in other sites that no datagram reaches",
+                "Connected peers in other sites that no full-size datagram reaches",
                 () -> transport.getMetrics().datagramBlockedPeerCount());
+        addGauge(
+                "peer_tcp_blocked_links",
+                "Peers that only datagrams reach",
+                () -> transport.getMetrics().streamBlockedPeerCount());
+        addCounter(
+                "peer_tcp_timeouts",
+                "Connections to peers that were replaced because they delivered nothing",
+                () -> transport.getMetrics().streamTimeoutCount());
         addGauge(
                 "peer_backlog_seconds",
                 "How long new entries wait for the fullest link to another site",

@@ -10,16 +10,12 @@ final class CarrierSelector {
     /** Traffic returns to the stream gradually, because the kernel's congestion window has shrunk meanwhile. */
     private static final long RETURN_NANOS = 20_000 * SessionLimits.MILLISECOND_NANOS;
 
-    /** Exceeds the longest round trip by the time of a dozen probes. */
-    private static final long DATAGRAM_TIMEOUT_NANOS = 600 * SessionLimits.MILLISECOND_NANOS;
-
+    private final CarrierMonitor monitor;
     private long lossNanos;
     private double streamCredit;
-    private boolean datagramAnswered;
-    private boolean awaitingAnswer;
-    private long firstUnansweredNanos;
 
-    CarrierSelector(long nowNanos) {
+    CarrierSelector(CarrierMonitor monitor, long nowNanos) {
+        this.monitor = monitor;
         lossNanos = nowNanos - HOLD_NANOS - RETURN_NANOS;
     }
 
@@ -27,30 +23,17 @@ final class CarrierSelector {
         lossNanos = nowNanos;
     }
 
-    void recordSentDatagram(long nowNanos) {
-        if (!awaitingAnswer) {
-            awaitingAnswer = true;
-            firstUnansweredNanos = nowNanos;
-        }
-    }
-
-    void recordReceivedDatagram() {
-        datagramAnswered = true;
-        awaitingAnswer = false;
-    }
-
-    /** Returns whether datagrams reach the peer and its answers return. A firewall or a proxy can block them. */
-    boolean hasDatagramPath(long nowNanos) {
-        return datagramAnswered && !(awaitingAnswer && nowNanos - firstUnansweredNanos > DATAGRAM_TIMEOUT_NANOS);
+    void startReturnToStream(long nowNanos) {
+        lossNanos = nowNanos - HOLD_NANOS;
     }
 
     boolean isLinkLossy(long nowNanos) {
-        return nowNanos - lossNanos < HOLD_NANOS + RETURN_NANOS;
+        return nowNanos - lossNanos < HOLD_NANOS + RETURN_NANOS || !monitor.isStreamOpen();
     }
 
     /** Returns whether any data packets travel as datagrams. */
     boolean usesDatagrams(long nowNanos) {
-        return isLinkLossy(nowNanos) && hasDatagramPath(nowNanos);
+        return isLinkLossy(nowNanos) && monitor.passesFullSizeDatagrams(nowNanos);
     }
 
     Carrier selectCarrier(long nowNanos) {

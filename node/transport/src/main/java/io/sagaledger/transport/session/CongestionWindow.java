@@ -102,11 +102,16 @@ final class CongestionWindow {
         round.hasLoss |= newLostCount > 0;
     }
 
-    /** Records an acknowledgement of {@code byteCount} bytes, with the times of {@link QueueDelayEstimator#recordSample}. */
-    void recordDelivery(long byteCount, long rttNanos, long transitNanos, long nowNanos) {
+    /**
+     * Records an acknowledgement of {@code byteCount} bytes, with the times of {@link QueueDelayEstimator#recordSample}.
+     *
+     * @param retransmitting whether the packet may have waited for a retransmission by TCP, so that its delay shows no queue
+     */
+    void recordDelivery(long byteCount, long rttNanos, long transitNanos, boolean retransmitting, long nowNanos) {
         round.deliveredBytes += byteCount;
         round.rttNanos = Math.min(round.rttNanos, rttNanos);
-        round.queueDelayNanos = Math.min(round.queueDelayNanos, delays.recordSample(rttNanos, transitNanos));
+        round.queueDelayNanos =
+                Math.min(round.queueDelayNanos, retransmitting ? 0 : delays.recordSample(rttNanos, transitNanos));
         if (nowNanos - round.startNanos >= Math.max(delays.getBaseRttNanos(), MIN_ROUND_NANOS)) {
             adjustWindow(nowNanos);
             routeDelays.recordRound(round.queueDelayNanos, round.rttNanos, nowNanos);

@@ -7,19 +7,26 @@ import org.jspecify.annotations.Nullable;
 
 /** The packets that are neither acknowledged nor lost. A packet is lost when one that was sent well after it is acknowledged. */
 final class FlightTracker {
-    record SentPacket(long number, Carrier carrier, long sendNanos, int byteCount, List<Fragment> fragments) {}
+    record SentPacket(long number, Carrier carrier, long sendNanos, int byteCount, List<Fragment> fragments) {
+        /** Every other numbered datagram leaves room for a header. */
+        boolean isSizeProbe() {
+            return carrier == Carrier.DATAGRAM && byteCount == carrier.getMaxPacketBytes();
+        }
+    }
 
     /**
      * What one acknowledgement revealed.
      *
      * @param newest the last packet that it acknowledges, or null if that was known before
+     * @param lostCount excludes size probes, as does {@code lostDatagramCount}, because their loss is no reason to use datagrams
      */
     record Progress(
             @Nullable SentPacket newest,
             long deliveredBytes,
             int deliveredDatagramCount,
             int lostDatagramCount,
-            int lostCount) {}
+            int lostCount,
+            boolean deliveredSizeProbe) {}
 
     /** Lets the parity of a packet's group arrive first. */
     private static final long REORDERING_NANOS = 2 * ParityEncoder.MAX_GROUP_NANOS;
@@ -52,6 +59,26 @@ final class FlightTracker {
         return flightBytes;
     }
 
+    /** Returns the send time of the newest acknowledged packet. */
+    long getNewestDeliveredNanos() {
+        return newestDeliveredNanos;
+    }
+
+    /** Removes the packets of a stream that was closed. */
+    void removeStreamPackets(Consumer<Fragment> onLost) {
+        for (ArrayDeque<SentPacket> queue : List.of(overtakenPackets, packets)) {
+            for (int remaining = queue.size(); remaining > 0; remaining--) {
+                SentPacket packet = queue.removeFirst();
+                if (packet.carrier() == Carrier.STREAM) {
+                    removeFromFlight(packet);
+                    packet.fragments().forEach(onLost);
+                } else {
+                    queue.add(packet);
+                }
+            }
+        }
+    }
+
     boolean hasFragments() {
         return fragmentCount > 0;
     }
@@ -66,6 +93,7 @@ final class FlightTracker {
         SentPacket newestDatagram = null;
         int deliveredDatagramCount = 0;
         long deliveredBytes = 0;
+        boolean deliveredSizeProbe = false;
         long end = acknowledged.getEnd();
         while (!packets.isEmpty() && packets.getFirst().number() < end) {
             SentPacket packet = packets.removeFirst();
@@ -74,6 +102,7 @@ final class FlightTracker {
                 newest = packet;
                 newestDatagram = packet.carrier() == Carrier.DATAGRAM ? packet : newestDatagram;
                 deliveredBytes += packet.byteCount();
+                deliveredSizeProbe |= packet.isSizeProbe();
                 deliveredDatagramCount += packet.carrier() == Carrier.DATAGRAM ? 1 : 0;
             } else {
                 overtakenPackets.add(packet);
@@ -87,17 +116,19 @@ final class FlightTracker {
             if (acknowledged.contains(packet.number())) {
                 recordDelivery(packet);
                 deliveredBytes += packet.byteCount();
+                deliveredSizeProbe |= packet.isSizeProbe();
                 deliveredDatagramCount += datagram ? 1 : 0;
             } else if (newest != null && isLost(packet, newest, newestDatagram, usesDatagrams)) {
                 removeFromFlight(packet);
                 packet.fragments().forEach(onLost);
-                lostCount++;
-                lostDatagramCount += datagram ? 1 : 0;
+                lostCount += packet.isSizeProbe() ? 0 : 1;
+                lostDatagramCount += datagram && !packet.isSizeProbe() ? 1 : 0;
             } else {
                 overtakenPackets.add(packet);
             }
         }
-        return new Progress(newest, deliveredBytes, deliveredDatagramCount, lostDatagramCount, lostCount);
+        return new Progress(
+                newest, deliveredBytes, deliveredDatagramCount, lostDatagramCount, lostCount, deliveredSizeProbe);
     }
 
     private boolean isLost(

@@ -11,5 +11,8 @@ final class PacketType {
     /** The exclusive or of a group of data packets. */
     static final int PARITY = 3;
 
+    /** In a data packet, this byte in the position of a fragment's lane code starts padding, which fills the packet. */
+    static final byte PADDING = 0x7f;
+
     private PacketType() {}
 }

@@ -67,7 +67,7 @@ public final class SessionReceiver {
         }
         switch (type) {
             case PacketType.DATA -> {
-                while (packet.hasRemaining()) {
+                while (packet.hasRemaining() && packet.getArray()[packet.getPosition()] != PacketType.PADDING) {
                     assemblers.get(readLaneCode(packet)).readFragment(packet);
                 }
             }

@@ -27,11 +27,15 @@ public final class SessionSender {
     private static final long COALESCING_NANOS = 4 * SessionLimits.MILLISECOND_NANOS;
     private static final int UNRELIABLE_HEADER_BYTES = 24;
 
+    /** How long after a loss the packets of the stream can still be delayed by it. */
+    private static final long STREAM_RECOVERY_NANOS = 1_000 * SessionLimits.MILLISECOND_NANOS;
+
     private final PacketSink sink;
     private final SendQueue queue = new SendQueue();
     private final FlightTracker flight;
     private final ParityEncoder parity = new ParityEncoder();
     private final ByteWriter packet = new ByteWriter();
+    private final CarrierMonitor monitor;
     private final CarrierSelector carriers;
     private final DatagramPacer pacer;
 
@@ -41,6 +45,9 @@ public final class SessionSender {
     private long nextPacketNumber;
     private long streamSendNanos;
     private long datagramSendNanos;
+    private long sizeProbeSendNanos;
+    private boolean padsNextDatagram;
+    private long streamRecoveryEndNanos;
     private long dataSendNanos;
     private long rttNanos;
     private long recoveredPacketCount;
@@ -51,10 +58,13 @@ public final class SessionSender {
         this.sink = sink;
         window = wideArea ? new CongestionWindow(nowNanos) : null;
         flight = new FlightTracker(nowNanos);
-        carriers = new CarrierSelector(nowNanos);
+        monitor = new CarrierMonitor(nowNanos);
+        carriers = new CarrierSelector(monitor, nowNanos);
         pacer = new DatagramPacer(nowNanos);
         streamSendNanos = nowNanos;
         datagramSendNanos = nowNanos;
+        sizeProbeSendNanos = nowNanos;
+        streamRecoveryEndNanos = nowNanos;
     }
 
     /** Queues {@code payload}, which must not change afterwards. */
@@ -71,43 +81,104 @@ public final class SessionSender {
      * duplicated. Returns false, having sent nothing, if it is too large or datagrams do not reach the peer.
      */
     public boolean trySendUnreliableFrame(int laneCode, int worker, byte[] payload, long nowNanos) {
-        if (!carriers.hasDatagramPath(nowNanos)
+        if (!monitor.passesSmallDatagrams(nowNanos)
                 || payload.length > Carrier.DATAGRAM.getMaxPacketBytes() - UNRELIABLE_HEADER_BYTES) {
             return false;
         }
+        sendUnreliableFrame(Carrier.DATAGRAM, laneCode, worker, payload, nowNanos);
+        if (monitor.isDatagramAnswerOverdue(nowNanos) && sink.isStreamWritable()) {
+            sendUnreliableFrame(Carrier.STREAM, laneCode, worker, payload, nowNanos);
+        }
+        return true;
+    }
+
+    private void sendUnreliableFrame(Carrier carrier, int laneCode, int worker, byte[] payload, long nowNanos) {
         beginPacket(PacketType.UNRELIABLE_FRAME);
         packet.writeByte(laneCode);
         packet.writeVarLong(worker);
         packet.writeBytes(payload);
-        sendPacket(Carrier.DATAGRAM, List.of(), nowNanos);
-        return true;
+        sendPacket(carrier, List.of(), nowNanos);
     }
 
-    /** Sends a probe on each carrier that has been idle for {@code idleNanos}. */
-    public void sendKeepalives(long idleNanos, long nowNanos) {
-        if (nowNanos - streamSendNanos >= idleNanos && sink.isStreamWritable()) {
+    /** Probes the stream if it has been idle for {@code intervalNanos}, and full-size datagrams once per such interval. */
+    public void sendKeepalives(long intervalNanos, long nowNanos) {
+        if (!sink.isStreamWritable()) {
+            // The packets that fill the buffer still need an answer.
+            monitor.recordSentPacket(Carrier.STREAM, nowNanos);
+        } else if (nowNanos - streamSendNanos >= intervalNanos) {
             sendProbe(Carrier.STREAM, nowNanos);
         }
-        if (nowNanos - datagramSendNanos >= idleNanos && window != null) {
+        if (window != null && (nowNanos - sizeProbeSendNanos >= intervalNanos || monitor.needsSizeProbe(nowNanos))) {
+            // On a busy link the next data packet is the probe, because an extra one could overflow the network's
+            // queue.
+            padsNextDatagram = !padsNextDatagram && !queue.isEmpty() && carriers.usesDatagrams(nowNanos);
+            if (!padsNextDatagram) {
+                sendSizeProbe(nowNanos);
+            }
+        }
+    }
+
+    private void padToSizeProbe(long nowNanos) {
+        sizeProbeSendNanos = nowNanos;
+        padsNextDatagram = false;
+        monitor.recordSentSizeProbe(nowNanos);
+        while (packet.size() < Carrier.DATAGRAM.getMaxPacketBytes()) {
+            packet.writeByte(PacketType.PADDING);
+        }
+    }
+
+    private void sendSizeProbe(long nowNanos) {
+        beginPacket(PacketType.DATA);
+        padToSizeProbe(nowNanos);
+        sendPacket(Carrier.DATAGRAM, List.of(), nowNanos);
+        if (!monitor.passesFullSizeDatagrams(nowNanos)) {
+            // Small datagrams can still carry the unreliable frames.
             sendProbe(Carrier.DATAGRAM, nowNanos);
         }
     }
 
+    /** Returns whether the receiver answers datagrams but not the stream, which the caller should then replace. */
+    public boolean isStreamStalled() {
+        return monitor.isStreamStalled();
+    }
+
+    /** Returns whether the receiver answers datagrams of any size, so that the session can outlive its stream. */
+    public boolean isAnsweringDatagrams(long nowNanos) {
+        return monitor.passesSmallDatagrams(nowNanos);
+    }
+
+    /** Queues the unacknowledged content of the stream again. The sink must not be writable until {@link #onStreamOpened}. */
+    public void onStreamClosed() {
+        monitor.setStreamOpen(false);
+        flight.removeStreamPackets(queue::addLostFragment);
+    }
+
+    /** Reports a new stream, which has carried a handshake of full-size segments. */
+    public void onStreamOpened(long nowNanos) {
+        monitor.setStreamOpen(true);
+        carriers.startReturnToStream(nowNanos);
+    }
+
+    /** Returns whether the receiver has acknowledged a packet that was sent after {@code sendNanos}. */
+    public boolean hasDeliveredSince(long sendNanos) {
+        return flight.getNewestDeliveredNanos() - sendNanos > 0;
+    }
+
     /** Reports that the kernel has retransmitted a segment of the stream. */
     public void onStreamLoss(long nowNanos) {
+        streamRecoveryEndNanos = nowNanos + STREAM_RECOVERY_NANOS;
         carriers.recordLoss(nowNanos);
     }
 
     /** Throws MalformedDataException if {@code encoded} cannot be decoded. */
     public void onAcknowledgement(Carrier carrier, ByteReader encoded, long nowNanos) {
         Acknowledgement acknowledgement = Acknowledgement.readFrom(encoded);
-        boolean hadDatagramPath = carriers.hasDatagramPath(nowNanos);
+        boolean hadDatagramPath = monitor.passesFullSizeDatagrams(nowNanos);
         boolean usedDatagrams = carriers.usesDatagrams(nowNanos);
-        if (carrier == Carrier.DATAGRAM) {
-            carriers.recordReceivedDatagram();
-        }
         FlightTracker.Progress progress =
                 flight.applyAcknowledgement(acknowledgement.packetNumbers(), usedDatagrams, queue::addLostFragment);
+        monitor.recordAcknowledgement(
+                carrier, progress.deliveredSizeProbe(), flight.getNewestDeliveredNanos(), nowNanos);
         long recoveredCount = Math.max(0, acknowledgement.recoveredPacketCount() - recoveredPacketCount);
         recoveredPacketCount += recoveredCount;
         // Probes that a firewall discards are no evidence of loss, and neither is a late stream while it regains its
@@ -121,8 +192,13 @@ public final class SessionSender {
         FlightTracker.SentPacket newest = progress.newest();
         if (newest != null && window != null) {
             rttNanos = nowNanos - newest.sendNanos();
+            boolean retransmitting = !hadDatagramPath && nowNanos - streamRecoveryEndNanos < 0;
             window.recordDelivery(
-                    progress.deliveredBytes(), rttNanos, acknowledgement.clockNanos() - newest.sendNanos(), nowNanos);
+                    progress.deliveredBytes(),
+                    rttNanos,
+                    acknowledgement.clockNanos() - newest.sendNanos(),
+                    retransmitting,
+                    nowNanos);
         }
     }
 
@@ -190,11 +266,16 @@ public final class SessionSender {
                 Carrier.DATAGRAM.getMaxPacketBytes() - ParityEncoder.HEADER_BYTES,
                 Carrier.STREAM.getMaxPacketBytes());
         beginPacket(PacketType.DATA);
-        sendPacket(carrier, queue.fillPacket(packet, (int) maxBytes), nowNanos);
+        List<Fragment> fragments = queue.fillPacket(packet, (int) maxBytes);
+        boolean sizeProbe = carrier == Carrier.DATAGRAM && padsNextDatagram;
+        if (sizeProbe) {
+            padToSizeProbe(nowNanos);
+        }
+        sendPacket(carrier, fragments, nowNanos);
         if (carrier == Carrier.DATAGRAM) {
             pacer.recordDatagram(packet.size(), getWindowBytes(), rttNanos, nowNanos);
             // On a full link, parity would take capacity from data.
-            if (!isLinkFull(nowNanos)) {
+            if (!isLinkFull(nowNanos) && !sizeProbe) {
                 parity.addPacket(packetNumber, packet, nowNanos);
             }
             if (parity.isGroupFull(lossRate)) {
@@ -213,7 +294,7 @@ public final class SessionSender {
         if (!(isWindowFull() && !queue.isEmpty()) && !(flight.hasFragments() && carriers.isLinkLossy(nowNanos))) {
             return Long.MAX_VALUE;
         }
-        Carrier carrier = carriers.hasDatagramPath(nowNanos) ? Carrier.DATAGRAM : Carrier.STREAM;
+        Carrier carrier = monitor.passesSmallDatagrams(nowNanos) ? Carrier.DATAGRAM : Carrier.STREAM;
         long idleNanos = nowNanos - (carrier == Carrier.DATAGRAM ? datagramSendNanos : streamSendNanos);
         if (idleNanos < PROBE_INTERVAL_NANOS) {
             return PROBE_INTERVAL_NANOS - idleNanos;
@@ -239,10 +320,10 @@ public final class SessionSender {
         flight.addPacket(new FlightTracker.SentPacket(nextPacketNumber++, carrier, nowNanos, packet.size(), fragments));
         if (carrier == Carrier.DATAGRAM) {
             datagramSendNanos = nowNanos;
-            carriers.recordSentDatagram(nowNanos);
         } else {
             streamSendNanos = nowNanos;
         }
+        monitor.recordSentPacket(carrier, nowNanos);
         sink.sendPacket(carrier, packet);
     }
 
@@ -264,6 +345,7 @@ public final class SessionSender {
     }
 
     public SessionStatus getStatus(long nowNanos) {
-        return new SessionStatus(carriers.hasDatagramPath(nowNanos), carriers.usesDatagrams(nowNanos));
+        return new SessionStatus(
+                monitor.isStreamOpen(), monitor.passesFullSizeDatagrams(nowNanos), carriers.usesDatagrams(nowNanos));
     }
 }

@@ -3,9 +3,10 @@ package io.sagaledger.transport.session;
 /**
  * The state of the sending end of a session.
  *
- * @param hasDatagramPath whether datagrams pass in both directions
- * @param usesDatagrams whether data travels as datagrams, because packets were lost recently
+ * @param hasStream whether the session has a TCP connection
+ * @param hasDatagramPath whether full-size datagrams reach the receiver, and its datagrams return
+ * @param usesDatagrams whether data travels as datagrams, because packets were lost recently or there is no stream
  */
-public record SessionStatus(boolean hasDatagramPath, boolean usesDatagrams) {
-    public static final SessionStatus NONE = new SessionStatus(false, false);
+public record SessionStatus(boolean hasStream, boolean hasDatagramPath, boolean usesDatagrams) {
+    public static final SessionStatus NONE = new SessionStatus(false, false, false);
 }

@@ -14,11 +14,12 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class PacketFormatTest {
-    private static final String PROBE = "0100";
+    private static final String SIZE_PROBE = "0100" + "7f".repeat(1_198);
+    private static final String PROBE = "0101";
     private static final String ACKNOWLEDGEMENT = "010001000000000000000000";
-    private static final String DATA = "0101010002000200020708";
-    private static final String PARITY = "0301010000000b0b" + DATA;
-    private static final String UNRELIABLE_FRAME = "020204000109";
+    private static final String DATA = "0102010002000200020708";
+    private static final String PARITY = "0302010000000b0b" + DATA;
+    private static final String UNRELIABLE_FRAME = "020304000109";
     private static final long LATER_NANOS = 20 * SessionLimits.MILLISECOND_NANOS;
 
     private final List<String> sentPackets = new ArrayList<>();
@@ -46,14 +47,14 @@ class PacketFormatTest {
         sender.flushOutput(LATER_NANOS);
         sender.trySendUnreliableFrame(4, 0, new byte[] {9}, LATER_NANOS);
 
-        assertThat(sentPackets).containsExactly(PROBE, DATA, PARITY, UNRELIABLE_FRAME);
+        assertThat(sentPackets).containsExactly(SIZE_PROBE, PROBE, DATA, PARITY, UNRELIABLE_FRAME);
     }
 
     @Test
     void receiverAcknowledgesAndRecoversLostPacketFromParity() {
         SessionReceiver receiver = createReceiver();
 
-        for (String packet : List.of(PROBE, PARITY, UNRELIABLE_FRAME, DATA)) {
+        for (String packet : List.of(SIZE_PROBE, PROBE, PARITY, UNRELIABLE_FRAME, DATA)) {
             receiver.onPacket(Carrier.DATAGRAM, parsePacket(packet), 0);
         }
 

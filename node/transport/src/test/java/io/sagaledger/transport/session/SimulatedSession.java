@@ -2,6 +2,7 @@ package io.sagaledger.transport.session;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -15,6 +16,15 @@ final class SimulatedSession {
     static final int HEARTBEAT_LANE = 4;
 
     private static final int PACKET_OVERHEAD_BYTES = 60;
+    private static final int ETHERNET_SEGMENT_BYTES = 1_440;
+
+    private static final int STREAM_BUFFER_BYTES = 1 << 20;
+
+    /** Drops packets without notice. A dropped segment blocks its stream until the filter passes its retransmission. */
+    interface PacketFilter {
+        /** {@code streamIndex} counts the session's streams from 0. {@code packetBytes} includes the network's headers. */
+        boolean dropsPacket(Carrier carrier, boolean fromSender, int streamIndex, int packetBytes);
+    }
 
     record Delivery(int laneCode, int worker, byte[] payload, long nanos) {}
 
@@ -33,6 +43,8 @@ final class SimulatedSession {
     double duplicateProbability;
     boolean datagramsBlocked;
     boolean streamBlocked;
+    PacketFilter filter = (_, _, _, _) -> false;
+    int streamIndex;
 
     /** Of the direction from the sender; 0 for no limit. */
     long bytesPerSecond;
@@ -44,18 +56,22 @@ final class SimulatedSession {
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::sequence));
     private final SessionReceiver receiver;
+    private final Direction forward = new Direction(true);
+    private final Direction backward = new Direction(false);
+    private int segmentBytes = ETHERNET_SEGMENT_BYTES;
+    private boolean streamOpen = true;
     private long eventCount;
     private long busyUntilNanos;
     private long timerNanos = Long.MAX_VALUE;
 
     SimulatedSession(long seed) {
         random = new SplittableRandom(seed);
-        sender = new SessionSender(new Direction(true), true, 0);
+        sender = new SessionSender(forward, true, 0);
         receiver = new SessionReceiver(
-                new Direction(false),
+                backward,
                 (laneCode, worker, payload) -> deliveries.add(new Delivery(laneCode, worker, payload, nowNanos)),
                 getReceiverNanos());
-        repeatTask(100 * MILLISECOND, Long.MAX_VALUE, () -> sender.sendKeepalives(375 * MILLISECOND, nowNanos));
+        repeatTask(100 * MILLISECOND, Long.MAX_VALUE, this::maintainSession);
         runFor(1_000);
     }
 
@@ -78,6 +94,34 @@ final class SimulatedSession {
         nowNanos = endNanos;
     }
 
+    private void maintainSession() {
+        sender.sendKeepalives(375 * MILLISECOND, nowNanos);
+        forward.transmitStreamBuffer();
+        backward.transmitStreamBuffer();
+        if (sender.isStreamStalled()) {
+            streamOpen = false;
+            streamIndex++;
+            forward.discardStreamBuffer();
+            backward.discardStreamBuffer();
+            sender.onStreamClosed();
+            dialStream(SegmentLimit.NONE.selectAfterTimeout(true));
+        }
+    }
+
+    /** A handshake with TLS takes three round trips, and has full-size segments in both directions. */
+    private void dialStream(SegmentLimit limit) {
+        segmentBytes = Math.min(ETHERNET_SEGMENT_BYTES, limit.getMaxBytes());
+        if (streamBlocked || forward.dropsSegment(segmentBytes) || backward.dropsSegment(segmentBytes)) {
+            scheduleEvent(nowNanos + 3_850 * MILLISECOND, () -> dialStream(limit.selectAfterTimeout(false)));
+            return;
+        }
+        scheduleEvent(nowNanos + 100 * MILLISECOND + 6 * oneWayNanos, () -> {
+            streamOpen = true;
+            sender.onStreamOpened(nowNanos);
+            flushSender();
+        });
+    }
+
     /** The receiver's clock has another origin, and runs 0.1% faster. */
     private long getReceiverNanos() {
         return Long.MIN_VALUE / 3 + nowNanos + nowNanos / 1_000;
@@ -97,6 +141,8 @@ final class SimulatedSession {
 
     private final class Direction implements PacketSink {
         private final boolean fromSender;
+        private final ArrayDeque<byte[]> streamBuffer = new ArrayDeque<>();
+        private long streamBufferBytes;
         private long streamArrivalNanos;
 
         Direction(boolean fromSender) {
@@ -105,7 +151,7 @@ final class SimulatedSession {
 
         @Override
         public boolean isStreamWritable() {
-            return true;
+            return streamOpen && streamBufferBytes < STREAM_BUFFER_BYTES;
         }
 
         @Override
@@ -115,7 +161,39 @@ final class SimulatedSession {
                         "packet size=%d exceeds the limit of carrier=%s".formatted(packet.size(), carrier));
             }
             byte[] bytes = packet.toByteArray();
-            Consumer<Long> deliverAt = nanos -> scheduleEvent(nanos, () -> deliverPacket(carrier, bytes));
+            if (carrier == Carrier.STREAM) {
+                streamBuffer.add(bytes);
+                streamBufferBytes += bytes.length;
+                transmitStreamBuffer();
+            } else if (!filter.dropsPacket(carrier, fromSender, streamIndex, bytes.length + PACKET_OVERHEAD_BYTES)) {
+                transmitPacket(carrier, bytes);
+            }
+        }
+
+        boolean dropsSegment(int byteCount) {
+            return filter.dropsPacket(
+                    Carrier.STREAM, fromSender, streamIndex, Math.min(byteCount, segmentBytes) + PACKET_OVERHEAD_BYTES);
+        }
+
+        void transmitStreamBuffer() {
+            while (!streamBuffer.isEmpty() && !dropsSegment(streamBuffer.element().length)) {
+                streamBufferBytes -= streamBuffer.element().length;
+                transmitPacket(Carrier.STREAM, streamBuffer.remove());
+            }
+        }
+
+        void discardStreamBuffer() {
+            streamBuffer.clear();
+            streamBufferBytes = 0;
+        }
+
+        private void transmitPacket(Carrier carrier, byte[] bytes) {
+            int sendStreamIndex = streamIndex;
+            Consumer<Long> deliverAt = nanos -> scheduleEvent(nanos, () -> {
+                if (carrier == Carrier.DATAGRAM || sendStreamIndex == streamIndex) {
+                    deliverPacket(carrier, bytes);
+                }
+            });
             boolean overflows = fromSender && busyUntilNanos - nowNanos > maxQueueNanos;
             boolean lost = overflows || random.nextDouble() < lossProbability;
             long arrivalNanos = (overflows ? nowNanos : passBottleneck(carrier, bytes.length))

@@ -21,8 +21,8 @@ public record Fault(double atSeconds, String action, List<String> targets) {
             throw new IllegalArgumentException("at_s=%s must be a number of at least 0".formatted(atSeconds));
         }
         if (!ACTIONS.contains(action) && LinkCondition.parseAction(action).isEmpty()) {
-            throw new IllegalArgumentException("action=%s is not one of %s, delay=MS, loss=PERCENT or bandwidth=MBIT_S"
-                    .formatted(action, ACTIONS));
+            throw new IllegalArgumentException(
+                    "action=%s is not one of %s, %s".formatted(action, ACTIONS, LinkCondition.ACTIONS));
         }
         if (targets.isEmpty() && !action.equals("heal")) {
             throw new IllegalArgumentException("action=%s requires a target".formatted(action));

@@ -87,6 +87,9 @@ public final class FaultSchedule {
             case FLAPPING -> network.flapLinks();
             case PACKET_LOSS -> network.losePackets();
             case BANDWIDTH_LIMIT -> network.limitBandwidth();
+            case TCP_FAILURE -> network.blockTcp();
+            case UDP_FAILURE -> network.blockUdp();
+            case MTU_LIMIT -> network.limitPacketSize();
             case SICK_NODE -> network.degradeNode();
             case FAILURE_DURING_TAKEOVER -> hosts.killDuringTakeover();
             case FAILURE_DURING_CATCH_UP -> hosts.killDuringCatchUp();

@@ -69,6 +69,28 @@ final class NetworkFaults {
                 new LinkCondition(0, 0, context.random().nextDouble(0.5, 1)));
     }
 
+    /** Blocks the open connections of all links, or new ones too. */
+    void blockTcp() throws IOException, InterruptedException {
+        applyAction(sites, context.random().nextBoolean() ? "block-connections" : "tcp-mtu=0");
+    }
+
+    /** Blocks the datagrams of one site, or the large datagrams of all, while loss makes the nodes prefer datagrams. */
+    void blockUdp() throws IOException, InterruptedException {
+        if (context.random().nextBoolean()) {
+            applyAction(context.getSite(0), "udp-mtu=0+loss=0.1");
+        } else {
+            applyAction(sites, "udp-mtu=1200+loss=1");
+        }
+    }
+
+    void limitPacketSize() throws IOException, InterruptedException {
+        applyAction(sites, "mtu=1400");
+    }
+
+    private void applyAction(List<String> targets, String action) throws IOException, InterruptedException {
+        applyCondition(targets, LinkCondition.parseAction(action).orElseThrow());
+    }
+
     /** Makes one node slow or lossy, or stalls it in cycles. */
     void degradeNode() throws IOException, InterruptedException {
         List<ClusterFile.Node> candidates = context.cluster().resolveTargets(context.getSite(0));

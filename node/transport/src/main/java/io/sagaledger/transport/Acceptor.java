@@ -1,0 +1,46 @@
+package io.sagaledger.transport;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Sets up the connections that peers dial, and keeps their sessions. Used on the event loop. */
+final class Acceptor extends ChannelInitializer<Channel> {
+    private final TransportConfig config;
+    private final DatagramEndpoint endpoint;
+    private final FrameReceiver frames;
+    private final Map<DatagramHeader, InboundSession> sessions = new HashMap<>();
+
+    Acceptor(TransportConfig config, DatagramEndpoint endpoint, FrameReceiver frames) {
+        this.config = config;
+        this.endpoint = endpoint;
+        this.frames = frames;
+    }
+
+    @Override
+    protected void initChannel(Channel channel) {
+        if (config.tls() != null) {
+            channel.pipeline().addLast(config.tls().createAcceptorHandler(channel.alloc()));
+        }
+        channel.pipeline().addLast(new StreamRecordDecoder(), new InboundConnection(config, this, channel));
+    }
+
+    /** Returns null if {@code handshake} resumes a session that does not exist, or starts one that does. */
+    @Nullable
+    InboundSession openSession(Handshake handshake, Channel connection) {
+        DatagramHeader header = handshake.getDialerHeader();
+        InboundSession existing = sessions.get(header);
+        if (handshake.resumesSession()) {
+            return existing != null && existing.tryResume(handshake, connection) ? existing : null;
+        }
+        if (existing != null) {
+            return null;
+        }
+        var session = new InboundSession(
+                config, endpoint, frames, handshake, connection, closed -> sessions.remove(header, closed));
+        sessions.put(header, session);
+        return session;
+    }
+}
