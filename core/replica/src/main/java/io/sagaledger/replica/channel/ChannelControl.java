@@ -7,8 +7,10 @@ import io.sagaledger.codec.MalformedDataException;
 /** A logged step in the reconciliation of the channels with {@code peerShard}. */
 public sealed interface ChannelControl {
     int SUSPEND_CODE = 1;
-    int FINDINGS_CODE = 2;
-    int RESUME_CODE = 3;
+    int LEVEL_2_FINDINGS_CODE = 2;
+    int LEVEL_2_RESUME_CODE = 3;
+    int FINDINGS_CODE = 4;
+    int RESUME_CODE = 5;
 
     int peerShard();
 
@@ -33,6 +35,14 @@ public sealed interface ChannelControl {
                         peerShard,
                         ChannelPosition.readFrom(reader),
                         ChannelPosition.readFrom(reader),
+                        reader.readVarLong());
+            case LEVEL_2_FINDINGS_CODE ->
+                new Findings(peerShard, ChannelPosition.readWithoutOrigin(reader), reader.readBytes());
+            case LEVEL_2_RESUME_CODE ->
+                new Resume(
+                        peerShard,
+                        ChannelPosition.readWithoutOrigin(reader),
+                        ChannelPosition.readWithoutOrigin(reader),
                         reader.readVarLong());
             default -> throw new MalformedDataException("unknown channel control code=" + code);
         };

@@ -9,8 +9,10 @@ import io.sagaledger.codec.ByteWriter;
  * @param peerGeneration the peer's newest generation that the shard knows
  * @param divergenceMillis the log time after which one of the two may have lost its entries
  */
-public record ChannelPosition(long generation, long peerGeneration, Mark sent, Mark applied, long divergenceMillis) {
-    static final ChannelPosition INITIAL = new ChannelPosition(0, 0, new Mark(0, 0), new Mark(0, 0), 0);
+public record ChannelPosition(
+        long generation, long peerGeneration, Mark sent, Mark applied, long divergenceMillis, ChannelOrigin origin) {
+    static final ChannelPosition INITIAL =
+            new ChannelPosition(0, 0, new Mark(0, 0), new Mark(0, 0), 0, ChannelOrigin.ZERO);
 
     /** More messages than an abandoned generation can have sent. */
     private static final long SEQUENCE_JUMP = 1L << 32;
@@ -25,22 +27,33 @@ public record ChannelPosition(long generation, long peerGeneration, Mark sent, M
             writer.writeVarLong(sequence);
             writer.writeVarLong(epoch);
         }
-
-        boolean exceeds(Mark other) {
-            return sequence > other.sequence || epoch > other.epoch;
-        }
     }
 
     public static ChannelPosition readFrom(ByteReader reader) {
+        return readWithoutOrigin(reader).withOrigin(ChannelOrigin.readFrom(reader));
+    }
+
+    /** Reads the encoding of level 2. */
+    static ChannelPosition readWithoutOrigin(ByteReader reader) {
         return new ChannelPosition(
                 reader.readVarLong(),
                 reader.readVarLong(),
                 Mark.readFrom(reader),
                 Mark.readFrom(reader),
-                reader.readVarLong());
+                reader.readVarLong(),
+                ChannelOrigin.ZERO);
+    }
+
+    ChannelPosition withOrigin(ChannelOrigin newOrigin) {
+        return new ChannelPosition(generation, peerGeneration, sent, applied, divergenceMillis, newOrigin);
     }
 
     public void writeTo(ByteWriter writer) {
+        writeWithoutOrigin(writer);
+        origin.writeTo(writer);
+    }
+
+    void writeWithoutOrigin(ByteWriter writer) {
         writer.writeVarLong(generation);
         writer.writeVarLong(peerGeneration);
         sent.writeTo(writer);
@@ -54,11 +67,30 @@ public record ChannelPosition(long generation, long peerGeneration, Mark sent, M
     }
 
     /**
-     * Returns whether one shard applied a message that the other no longer knows. That includes a shard that forgot messages which its
-     * peer has trimmed, because it then also forgot the message that acknowledged them.
+     * Returns whether one shard applied a message that the other no longer knows, or forgot one that the other has trimmed. If an
+     * acknowledgement trimmed it, the shard also forgot the message that carried the acknowledgement.
      */
     public boolean showsLoss(ChannelPosition peer) {
-        return applied.exceeds(peer.sent) || peer.applied.exceeds(sent);
+        return contradictsSender(peer) || peer.contradictsSender(this);
+    }
+
+    private boolean contradictsSender(ChannelPosition sender) {
+        return getAppliedCount() > sender.getSentCount()
+                || getAppliedCount() < sender.origin.sentCount()
+                || applied.epoch > sender.sent.epoch;
+    }
+
+    private long getSentCount() {
+        return origin.sentCount() + sent.sequence - origin.sequence();
+    }
+
+    long getAppliedCount() {
+        return origin.appliedCount() + applied.sequence - origin.sequence();
+    }
+
+    /** Returns this shard's sequence of the last message that {@code peer} has applied. */
+    long getSequenceAppliedBy(ChannelPosition peer) {
+        return origin.sequence() + peer.getAppliedCount() - origin.sentCount();
     }
 
     /** Returns the sequence after which both channels resume. Abandoned messages that are still in transit then count as duplicates. */

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.Snapshot;
+import io.sagaledger.replica.machine.FeatureLevel;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -127,19 +128,19 @@ public final class ChannelState {
                         peerGeneration,
                         new ChannelPosition.Mark(outboxes.getLastSequence(peer), epochs.sent()[peer]),
                         new ChannelPosition.Mark(appliedSequences[peer], epochs.applied()[peer]),
-                        divergenceMillis));
+                        divergenceMillis,
+                        suspensions.getOrigin(peer)));
     }
 
     /** Continues both channels with new sequences. The messages that the peer has not applied are kept unless there was a loss. */
-    public void applyResumption(ChannelControl.Resume resumption) {
+    public void applyResumption(ChannelControl.Resume resumption, int featureLevel) {
         int peer = resumption.peerShard();
+        ChannelPosition local = resumption.local();
+        boolean hasLoss = local.showsLoss(resumption.peer());
         MessageQueue unapplied = outboxes.loadQueue(peer).copy();
-        unapplied.trimThrough(
-                resumption.local().showsLoss(resumption.peer())
-                        ? unapplied.getLastSequence()
-                        : resumption.peer().applied().sequence());
+        unapplied.trimThrough(hasLoss ? unapplied.getLastSequence() : local.getSequenceAppliedBy(resumption.peer()));
 
-        appliedSequences[peer] = resumption.local().selectResumeSequence(resumption.peer());
+        appliedSequences[peer] = local.selectResumeSequence(resumption.peer());
         outboxes.trimThrough(peer, appliedSequences[peer]);
         for (long sequence = unapplied.getTrimmedSequence() + 1; sequence <= unapplied.getLastSequence(); sequence++) {
             ByteReader message = unapplied.get(sequence);
@@ -147,8 +148,15 @@ public final class ChannelState {
             messageBuffer.writeRaw(message.getArray(), message.getPosition(), message.getRemaining());
             outboxes.appendMessage(peer, messageBuffer);
         }
-        epochs.applied()[peer] = 0;
-        suspensions.resumePeer(peer);
+        if (hasLoss || featureLevel < FeatureLevel.LEVEL_3) {
+            epochs.applied()[peer] = 0;
+            suspensions.resumePeer(peer, ChannelOrigin.ZERO);
+        } else {
+            suspensions.resumePeer(
+                    peer,
+                    new ChannelOrigin(
+                            appliedSequences[peer], resumption.peer().getAppliedCount(), local.getAppliedCount()));
+        }
     }
 
     public long computeHash() {
@@ -175,6 +183,7 @@ public final class ChannelState {
         chunk.writeVarLongs(appliedSequences);
         suspensions.writeTo(chunk);
         epochs.writeTo(chunk);
+        suspensions.writeOrigins(chunk);
         chunkSink.accept(chunk);
         for (int destination = 0; destination < appliedSequences.length; destination++) {
             chunk.clear();
@@ -192,6 +201,9 @@ public final class ChannelState {
                 : new ChannelSuspensions(appliedSequences.length);
         EpochMarks epochs =
                 marks.hasRemaining() ? EpochMarks.readFrom(marks) : EpochMarks.createInitial(appliedSequences.length);
+        if (marks.hasRemaining()) {
+            suspensions.readOrigins(marks);
+        }
         ChannelState state = new ChannelState(appliedSequences, _ -> MessageQueue.readFrom(chunks.get()));
         state.suspensions = suspensions;
         state.epochs = epochs;

@@ -13,6 +13,8 @@ import java.util.List;
 public final class ChannelSuspensions {
     private final ChannelPosition[] positions;
     private final BitSet suspendedPeers;
+    /** By peer, the origin since the last resumption. A position keeps the origin that it had at its suspension. */
+    private final ChannelOrigin[] origins;
 
     ChannelSuspensions(int groupCount) {
         this(new ChannelPosition[groupCount], new BitSet());
@@ -22,21 +24,47 @@ public final class ChannelSuspensions {
     private ChannelSuspensions(ChannelPosition[] positions, BitSet suspendedPeers) {
         this.positions = positions;
         this.suspendedPeers = suspendedPeers;
+        origins = new ChannelOrigin[positions.length];
+        Arrays.fill(origins, ChannelOrigin.ZERO);
     }
 
     static ChannelSuspensions readFrom(ByteReader reader) {
         return new ChannelSuspensions(
-                reader.readList(ChannelPosition::readFrom).toArray(ChannelPosition[]::new),
+                reader.readList(ChannelPosition::readWithoutOrigin).toArray(ChannelPosition[]::new),
                 BitSet.valueOf(reader.readBytes()));
     }
 
     void writeTo(ByteWriter writer) {
-        writer.writeList(List.of(positions), ChannelPosition::writeTo);
+        writer.writeList(List.of(positions), ChannelPosition::writeWithoutOrigin);
         writer.writeBytes(suspendedPeers.toByteArray());
     }
 
+    void readOrigins(ByteReader reader) {
+        for (int peer = 0; peer < positions.length; peer++) {
+            origins[peer] = ChannelOrigin.readFrom(reader);
+            positions[peer] = positions[peer].withOrigin(ChannelOrigin.readFrom(reader));
+        }
+    }
+
+    /** Writes nothing before the first suspension. */
+    void writeOrigins(ByteWriter writer) {
+        if (Arrays.stream(positions).allMatch(ChannelPosition.INITIAL::equals)) {
+            return;
+        }
+        for (int peer = 0; peer < positions.length; peer++) {
+            origins[peer].writeTo(writer);
+            positions[peer].origin().writeTo(writer);
+        }
+    }
+
     ChannelSuspensions copy() {
-        return new ChannelSuspensions(positions.clone(), (BitSet) suspendedPeers.clone());
+        var copy = new ChannelSuspensions(positions.clone(), (BitSet) suspendedPeers.clone());
+        System.arraycopy(origins, 0, copy.origins, 0, origins.length);
+        return copy;
+    }
+
+    ChannelOrigin getOrigin(int peer) {
+        return origins[peer];
     }
 
     public ChannelPosition getPosition(int peer) {
@@ -65,12 +93,14 @@ public final class ChannelSuspensions {
                         current.peerGeneration(),
                         previous.sent(),
                         previous.applied(),
-                        Math.min(previous.divergenceMillis(), current.divergenceMillis()))
+                        Math.min(previous.divergenceMillis(), current.divergenceMillis()),
+                        previous.origin())
                 : current;
         suspendedPeers.set(peer);
     }
 
-    void resumePeer(int peer) {
+    void resumePeer(int peer, ChannelOrigin origin) {
+        origins[peer] = origin;
         suspendedPeers.clear(peer);
     }
 

@@ -29,7 +29,7 @@ record ChannelControlApplier(
     private void applyResumption(ChannelControl.Resume resumption) {
         // As for a message: no cut may contain this resumption without the peer's suspension.
         cutAdvancer.accept(resumption.peerCutNumber());
-        channels.applyResumption(resumption);
+        channels.applyResumption(resumption, machine.getFeatureLevel());
         observer.onChannelsResumed(resumption.peerShard());
         if (resumption.local().showsLoss(resumption.peer())) {
             machine.getChannelReconciler().applyChannelReset(resumption.peerShard());
