@@ -21,7 +21,7 @@ import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.FindRefundPayer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
-import io.sagaledger.model.operation.transfer.GetTransfer;
+import io.sagaledger.model.operation.transfer.GetRefundOriginal;
 import io.sagaledger.model.operation.transfer.ListHolds;
 import io.sagaledger.replica.machine.Principal;
 import java.net.http.HttpResponse;
@@ -117,7 +117,7 @@ class AuthorizationTest extends GatewayTestBase {
         String route = "POST " + TRANSFER_PATH + "/refunds";
         assertThat(sendRequest(PAYER_TOKEN, route, "{'amount':1}").status()).isEqualTo(403);
         assertThat(sendRequest(PAYEE_TOKEN, route, "{'amount':1}").status()).isEqualTo(200);
-        backend.override = request -> request instanceof GetTransfer ? HELD_TRANSFER : null;
+        backend.override = request -> request instanceof GetRefundOriginal ? HELD_TRANSFER : null;
         assertThat(sendRequest(PAYER_TOKEN, route, "{'amount':1}").status()).isEqualTo(403);
         assertThat(sendRequest(PAYEE_TOKEN, route, "{'amount':1}").status()).isEqualTo(409);
         assertThat(backend.requests).filteredOn(CreateRefund.class::isInstance).hasSize(1);
@@ -129,7 +129,7 @@ class AuthorizationTest extends GatewayTestBase {
         var notFound = new Response.Problem(ErrorCode.TRANSFER_NOT_FOUND, "");
         List<Response> responsesByShard = new CopyOnWriteArrayList<>(List.of(notFound, notFound, notFound));
         backend.override = request -> switch (request) {
-            case GetTransfer _ -> notFound;
+            case GetRefundOriginal _ -> notFound;
             case FindRefundPayer find -> responsesByShard.get(find.shard());
             default -> null;
         };
@@ -151,14 +151,14 @@ class AuthorizationTest extends GatewayTestBase {
     void refusesRefundOfARefundUnlessItIsARetry() throws Exception {
         String route = "POST " + TRANSFER_PATH + "/refunds";
         Response refund = FakeBackend.createTransfer(TransferKind.REFUND, "key", TransferState.COMPLETED, 2, null);
-        backend.override = request -> request instanceof GetTransfer
+        backend.override = request -> request instanceof GetRefundOriginal
                 ? refund
                 : request instanceof FindTransfer ? Problems.TRANSFER_NOT_FOUND : null;
         assertThat(sendRequest(PAYEE_TOKEN, route, "{'amount':1}").getText("code"))
                 .isEqualTo("invalid_state");
         assertThat(backend.requests).noneMatch(CreateRefund.class::isInstance);
 
-        backend.override = request -> request instanceof GetTransfer ? refund : null;
+        backend.override = request -> request instanceof GetRefundOriginal ? refund : null;
         assertThat(sendRequest(PAYEE_TOKEN, route, "{'amount':1}").status()).isEqualTo(200);
     }
 
@@ -198,7 +198,8 @@ class AuthorizationTest extends GatewayTestBase {
 
     @Test
     void confirmsLocalReadsThatAreTooStale() throws Exception {
-        backend.override = request -> request instanceof GetTransfer read && !read.confirmed() ? HELD_TRANSFER : null;
+        backend.override =
+                request -> request instanceof GetRefundOriginal read && !read.confirmed() ? HELD_TRANSFER : null;
         assertThat(sendRequest(PAYEE_TOKEN, "POST " + TRANSFER_PATH + "/refunds", "{'amount':1}")
                         .status())
                 .isEqualTo(200);

@@ -12,6 +12,7 @@ import io.sagaledger.engine.issuance.IssuanceClaim;
 import io.sagaledger.engine.level1.Level1Migration;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.MessageCodec;
+import io.sagaledger.engine.reconciliation.CreditRepeater;
 import io.sagaledger.engine.reconciliation.PaymentReconciler;
 import io.sagaledger.engine.runtime.CutCombiner;
 import io.sagaledger.engine.saga.SagaEngine;
@@ -19,6 +20,7 @@ import io.sagaledger.engine.saga.StepDefinition;
 import io.sagaledger.engine.saga.StepKind;
 import io.sagaledger.engine.state.MachineContext;
 import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.model.Losses;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.SagaStatistics;
@@ -54,6 +56,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     private final UpdateKeys updateKeys;
     private final OperationHandlers handlers;
     private final Prefetcher prefetcher;
+    private final CreditRepeater creditRepeater;
     private final PaymentReconciler reconciler;
 
     public PaymentMachine(MachineState state, HistoryWriter historyWriter) {
@@ -65,7 +68,8 @@ public final class PaymentMachine implements ReplicatedStateMachine {
         updateKeys = new UpdateKeys(state);
         handlers = new OperationHandlers(state, history, engine, keys);
         prefetcher = new Prefetcher(state);
-        reconciler = new PaymentReconciler(state, engine);
+        creditRepeater = new CreditRepeater(state, history);
+        reconciler = new PaymentReconciler(state, engine, creditRepeater);
     }
 
     @Override
@@ -80,6 +84,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
         }
         if (context.getRules().shrinksTables() && getShrinkPeriod(context.getTimeMillis()) != previousShrinkPeriod) {
             state.sagas.shrinkTables();
+            state.losses.removeExpiredRepairs();
             state.refunds.evictIdleCounters(history, MAX_EVICTIONS_PER_SHRINK);
         }
     }
@@ -140,6 +145,8 @@ public final class PaymentMachine implements ReplicatedStateMachine {
             case Message.SettingsChange(Request.SettingsWrite write) -> state.settings.applyChange(write);
             case Message.SettingsSnapshot(Settings snapshot) -> state.settings.applySnapshot(snapshot);
             case Message.SettingsConfirmation(long version) -> state.settings.applyConfirmation(sourceShard, version);
+            case Message.RepeatCredit(Losses.Transfer credit) -> creditRepeater.applyRequest(credit);
+            case Message.RepeatResult result -> creditRepeater.applyResult(result);
             case Message.QuotaRequest request -> state.quotaPools.applyRequest(sourceShard, request);
             case Message.QuotaGrant grant -> state.quotaAllowances.applyGrant(grant);
             case Message.QuotaRecall recall -> state.quotaAllowances.applyRecall(recall);

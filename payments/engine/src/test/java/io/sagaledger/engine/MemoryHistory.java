@@ -19,6 +19,11 @@ final class MemoryHistory implements HistoryWriter, HistoryReader {
     private long firstOffset = 1;
     private long nextOffset = 1;
 
+    void truncateRecords(long endOffset) {
+        records.tailMap(endOffset).clear();
+        nextOffset = endOffset;
+    }
+
     void dropAllRecords() {
         records.clear();
         firstOffset = nextOffset;

@@ -24,6 +24,7 @@ import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.GetRefundTotal;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.ChannelReconciler;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.KeyUsage;
@@ -127,6 +128,47 @@ final class TestCluster {
     void startEpoch(long newEpoch) {
         epoch = newEpoch;
         IntStream.range(0, owners.size()).forEach(shard -> applyEntry(shard, _ -> {}));
+    }
+
+    /** Returns an action that makes {@code shard} lose the entries from now on, and starts a generation. */
+    Runnable prepareRollback(int shard) {
+        List<Runnable> rollbacks = List.of(
+                owners.get(shard).prepareRollback(), followers.get(shard).prepareRollback());
+        advanceTime(1_000);
+        return () -> {
+            rollbacks.forEach(Runnable::run);
+            advanceTime(60_000);
+            epoch = timeMillis;
+            changeOwners();
+        };
+    }
+
+    /** Discards the messages between the shards of {@link #PAYER} and {@link #PAYEE}, and reconciles the two as their owners would. */
+    void reconcileShards() {
+        for (int shard : new int[] {0, 1}) {
+            int peer = 1 - shard;
+            TestReplica owner = owners.get(shard);
+            owner.outbox.removeIf(message -> message.destination() == peer);
+            for (long startMillis = 0; startMillis != ChannelReconciler.END_OF_TIME; ) {
+                byte[] description = owners.get(peer)
+                        .machine
+                        .getChannelReconciler()
+                        .describeEffects(shard, startMillis)
+                        .apply(owners.get(peer).history)
+                        .get();
+                ChannelReconciler.Comparison comparison = owner.machine
+                        .getChannelReconciler()
+                        .compareEffects(peer, startMillis, description)
+                        .apply(owner.history);
+                applyEntry(
+                        shard,
+                        replica -> replica.machine
+                                .getChannelReconciler()
+                                .applyFindings(peer, new ByteReader(comparison.findings())));
+                startMillis = comparison.endMillis();
+            }
+            applyEntry(shard, replica -> replica.machine.getChannelReconciler().applyChannelReset(peer));
+        }
     }
 
     void expireSagas() {

@@ -49,7 +49,20 @@ final class TestReplica {
     }
 
     void restartFromSnapshot() {
+        restoreMachine(encodeChunks(machine.takeSnapshot()));
+    }
+
+    /** Returns an action that discards everything that the replica applies from now on. */
+    Runnable prepareRollback() {
         ArrayDeque<ByteReader> chunks = encodeChunks(machine.takeSnapshot());
+        long endOffset = history.getNextOffset();
+        return () -> {
+            history.truncateRecords(endOffset);
+            restoreMachine(chunks);
+        };
+    }
+
+    private void restoreMachine(ArrayDeque<ByteReader> chunks) {
         MachineState state = createState();
         state.restore(new ChunkReader(chunks::remove));
         assertThat(chunks).isEmpty();

@@ -2,6 +2,7 @@ package io.sagaledger.model;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,17 +23,34 @@ public record Losses(long count, Map<String, Long> missingAmounts, List<Transfer
      *
      * @param debitMissing true if the payee was credited and the payer not debited, false for the reverse
      * @param timeMillis the time of the credit
+     * @param payer 0 if only the lost side knew it; {@code payerParticipantId} is then unknown too
      */
     public record Transfer(
-            TransferId id, boolean debitMissing, long payee, String currency, long amount, long timeMillis) {
+            TransferId id,
+            boolean debitMissing,
+            long payee,
+            String currency,
+            long amount,
+            long timeMillis,
+            long payer,
+            int payerParticipantId,
+            int payeeParticipantId) {
+        public static final Comparator<Transfer> ORDER = Comparator.<Transfer>comparingLong(
+                        transfer -> transfer.id.sequence())
+                .thenComparingLong(transfer -> transfer.id.keyHash())
+                .thenComparing(Transfer::debitMissing);
+
         public static Transfer readFrom(ByteReader reader) {
             return new Transfer(
                     TransferId.readFrom(reader),
                     reader.readBoolean(),
                     reader.readVarLong(),
-                    reader.readString(),
+                    reader.readString().intern(),
                     reader.readVarLong(),
-                    reader.readVarLong());
+                    reader.readVarLong(),
+                    reader.readVarLong(),
+                    (int) reader.readSignedVarLong(),
+                    (int) reader.readSignedVarLong());
         }
 
         public void writeTo(ByteWriter writer) {
@@ -42,6 +60,14 @@ public record Losses(long count, Map<String, Long> missingAmounts, List<Transfer
             writer.writeString(currency);
             writer.writeVarLong(amount);
             writer.writeVarLong(timeMillis);
+            writer.writeVarLong(payer);
+            writer.writeSignedVarLong(payerParticipantId);
+            writer.writeSignedVarLong(payeeParticipantId);
+        }
+
+        public Transfer toMissingCredit() {
+            return new Transfer(
+                    id, false, payee, currency, amount, timeMillis, payer, payerParticipantId, payeeParticipantId);
         }
 
         public long getMissingAmount() {

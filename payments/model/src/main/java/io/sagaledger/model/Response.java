@@ -85,6 +85,27 @@ public sealed interface Response extends MachineResponse, View {
             return principal.isOperator() || (payer != 0 && payee != 0 && principal.canAccess(payerParticipantId));
         }
 
+        public Transfer withId(TransferId newId) {
+            return new Transfer(
+                    newId,
+                    kind,
+                    key,
+                    payer,
+                    payee,
+                    payerParticipantId,
+                    payeeParticipantId,
+                    amount,
+                    fee,
+                    currency,
+                    state,
+                    capturedAmount,
+                    reason,
+                    deadlineMillis,
+                    reference,
+                    refundOf,
+                    steps);
+        }
+
         public boolean isVisibleTo(Principal principal) {
             return principal.isOperator()
                     || kind.isVisibleTo(

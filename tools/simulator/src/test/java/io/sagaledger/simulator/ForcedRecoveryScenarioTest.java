@@ -62,16 +62,14 @@ class ForcedRecoveryScenarioTest {
     }
 
     @Test
-    void listsDebitWhoseCreditWasLost() {
+    void repeatsLostCredit() {
         Runnable reconnect = isolateSurvivors();
-        Response.Transfer lost = scenario.executeTransfer("s1n2", scenario.createTransfer(intact, rolledBack, 30));
+        scenario.executeTransfer("s1n2", scenario.createTransfer(intact, rolledBack, 30));
         forceRecovery(reconnect);
 
-        assertThat(readLosses().transfers())
-                .extracting(Losses.Transfer::id, Losses.Transfer::debitMissing)
-                .containsExactly(tuple(lost.id(), false));
         scenario.executeTransfer("s3n2", scenario.createTransfer(intact, rolledBack, 7));
-        assertBalanceChanges(7, -37);
+        assertBalanceChanges(37, -37);
+        assertThat(readLosses().count()).isZero();
     }
 
     @Test
@@ -130,7 +128,7 @@ class ForcedRecoveryScenarioTest {
         scenario.runUntil(() -> attempts.stream().allMatch(Operation::isDone), Scenario.TIMEOUT_NANOS);
         assertThat(scenario.executeTransfer("s3n2", request).state()).isEqualTo(TransferState.COMPLETED);
         assertThat(scenario.executeTransfer("s3n2", sweep).state()).isEqualTo(TransferState.COMPLETED);
-        assertBalanceChanges(30, -31);
+        assertBalanceChanges(31, -31);
     }
 
     @ParameterizedTest

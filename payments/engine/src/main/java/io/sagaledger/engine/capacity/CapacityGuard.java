@@ -166,6 +166,7 @@ public final class CapacityGuard {
                 + (long) ledger.getProfileCount() * PROFILE_BYTES
                 + (long) ledger.getCreationTermsCount() * CREATION_TERMS_BYTES
                 + (long) ledger.getCurrencyCount() * CURRENCY_BYTES
+                + state.losses.estimateHeapBytes()
                 + state.refunds.getCounts().getTotal() * REFUND_COUNTER_BYTES;
     }
 

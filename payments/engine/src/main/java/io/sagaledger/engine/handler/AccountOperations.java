@@ -110,6 +110,7 @@ final class AccountOperations {
                 request.openingBalance());
         context.getStateHash().add(request.account(), ((long) request.currency().hashCode() << Integer.SIZE) + ownerId);
         hashLimits(account, request.limits());
+        state.losses.recordAccountCreation(request.account());
         if (request.openingBalance() > 0) {
             account.depositFunds(request.openingBalance());
             history.appendEntry(account, AccountEntry.Type.OPENING, request.openingBalance(), null);

@@ -38,7 +38,7 @@ final class CutQueries {
     }
 
     ApplyResult captureAudit(Caller caller, GetAudit query) {
-        long inFlightCount = state.sagas.getInFlightCount();
+        long inFlightCount = state.sagas.getInFlightCount() + state.losses.getSentRepeatCount();
         Map<String, Long> collectedFees = state.collectedFees.copyAmounts();
         Losses losses = state.losses.getLosses(query.deep());
         if (!query.deep()) {

@@ -30,6 +30,7 @@ import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.FindRefundPayer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
+import io.sagaledger.model.operation.transfer.GetRefundOriginal;
 import io.sagaledger.model.operation.transfer.GetRefundTotal;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.model.operation.transfer.ListEvents;
@@ -88,6 +89,7 @@ public final class OperationHandlers {
         addHandler(Deposit.SPEC, issuance::applyDeposit);
         addHandler(Withdraw.SPEC, issuance::applyWithdrawal);
         addHandler(GetTransfer.SPEC, transfers::getTransfer);
+        addHandler(GetRefundOriginal.SPEC, transfers::getRefundOriginal);
         addHandler(FindTransfer.SPEC, transfers::findTransfer);
         addHandler(FindRefundPayer.SPEC, refunds::findRefundPayer);
         addHandler(GetRefundTotal.SPEC, refunds::getRefundTotal);

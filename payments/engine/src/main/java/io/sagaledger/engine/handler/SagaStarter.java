@@ -4,6 +4,7 @@ import io.sagaledger.engine.capacity.QuotaId;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.history.SagaDetails;
 import io.sagaledger.engine.level1.Level1Definitions;
+import io.sagaledger.engine.reconciliation.LostDebits;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.saga.SagaDefinition;
 import io.sagaledger.engine.saga.SagaEngine;
@@ -153,6 +154,10 @@ final class SagaStarter {
     private ApplyResult runSaga(Caller caller, Request.KeyedWrite request, Saga saga) {
         saga.request = request;
         saga.startedByOperator = caller.principal().isOperator();
+        ApplyResult bookedResult = state.losses.isEmpty() ? null : LostDebits.answerBookedRetry(saga, state, history);
+        if (bookedResult != null) {
+            return bookedResult;
+        }
         engine.runSaga(saga);
         return TransferResults.awaitState(caller, saga, request::isAnsweredIn);
     }

@@ -3,6 +3,7 @@ package io.sagaledger.engine.handler;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.history.TransferRecords;
+import io.sagaledger.engine.reconciliation.RefundOriginals;
 import io.sagaledger.engine.saga.PartyFilter;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.state.MachineState;
@@ -13,6 +14,7 @@ import io.sagaledger.model.Problems;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.transfer.FindTransfer;
+import io.sagaledger.model.operation.transfer.GetRefundOriginal;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.model.operation.transfer.ListHolds;
@@ -54,6 +56,11 @@ final class TransferQueries {
                             : Problems.TRANSFER_NOT_FOUND);
         }
         return showIfVisible(saga, principal);
+    }
+
+    ApplyResult getRefundOriginal(Caller caller, GetRefundOriginal request) {
+        return RefundOriginals.readOriginal(
+                request.id(), state.losses, id -> getTransfer(caller, new GetTransfer(id, request.confirmed())));
     }
 
     private static ApplyResult showIfVisible(@Nullable TransferRecord transfer, Principal principal) {

@@ -24,9 +24,9 @@ public final class CreditWindow {
     private static final int MAX_CREDIT_COUNT = 10_000;
     private static final long SEARCH_PRECISION_BYTES = 16_384;
 
-    /** A credit entry has no {@code currency}. */
+    /** A credit entry has no {@code transfer}. */
     public record Credit(
-            TransferId id, long payee, @Nullable String currency, long amount, long timeMillis) {}
+            TransferId id, long payee, @Nullable TransferRecord transfer, long amount, long timeMillis) {}
 
     private final HistoryReader history;
     private final long startMillis;
@@ -69,11 +69,7 @@ public final class CreditWindow {
                 Stamp credit = transfer.findStep(Step.Name.CREDIT);
                 if (credit != null && transfer.reason == null && sharding.getShard(transfer.payee) == payeeShard) {
                     window.addCredit(new Credit(
-                            transfer.id,
-                            transfer.payee,
-                            transfer.currency,
-                            transfer.capturedAmount,
-                            credit.timeMillis()));
+                            transfer.id, transfer.payee, transfer, transfer.capturedAmount, credit.timeMillis()));
                 }
             }
             return true;

@@ -3,6 +3,7 @@ package io.sagaledger.engine.message;
 import io.sagaledger.engine.capacity.QuotaId;
 import io.sagaledger.engine.issuance.IssuanceClaim;
 import io.sagaledger.engine.state.Stamp;
+import io.sagaledger.model.Losses;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Settings;
@@ -37,6 +38,14 @@ public sealed interface Message {
             int payeeParticipantId,
             Stamp stamp)
             implements Message {}
+
+    /** Asks the payee's shard to execute again a {@code credit} that it has lost. */
+    record RepeatCredit(Losses.Transfer credit) implements Message {}
+
+    /** Answers a {@link RepeatCredit} with the time of the new credit, or {@link #REFUSED}. */
+    record RepeatResult(TransferId id, long creditMillis) implements Message {
+        public static final long REFUSED = 0;
+    }
 
     /** Replicates a change that the control shard has applied. */
     record SettingsChange(Request.SettingsWrite write) implements Message {}

@@ -7,6 +7,7 @@ import io.sagaledger.engine.capacity.QuotaId;
 import io.sagaledger.engine.issuance.IssuanceClaim;
 import io.sagaledger.engine.level1.Level1Requests;
 import io.sagaledger.engine.state.Stamp;
+import io.sagaledger.model.Losses;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Settings;
@@ -34,6 +35,8 @@ public final class MessageCodec {
     private static final int QUOTA_GRANT = 22;
     private static final int QUOTA_RECALL = 23;
     private static final int QUOTA_RETURN = 24;
+    private static final int REPEAT_CREDIT = 30;
+    private static final int REPEAT_RESULT = 31;
 
     private MessageCodec() {}
 
@@ -44,6 +47,15 @@ public final class MessageCodec {
             case Message.SettingsChange(Request.SettingsWrite write) -> {
                 writer.writeByte(SETTINGS_CHANGE);
                 write.writeTo(writer);
+            }
+            case Message.RepeatCredit(Losses.Transfer credit) -> {
+                writer.writeByte(REPEAT_CREDIT);
+                credit.writeTo(writer);
+            }
+            case Message.RepeatResult(TransferId id, long creditMillis) -> {
+                writer.writeByte(REPEAT_RESULT);
+                id.writeTo(writer);
+                writer.writeVarLong(creditMillis);
             }
             case Message.QuotaRequest(QuotaId id) -> {
                 writer.writeByte(QUOTA_REQUEST);
@@ -105,6 +117,8 @@ public final class MessageCodec {
             case STEP_REPLY -> readStepReply(reader.readCode(Step.Name.CODES), reader);
             case SETTINGS_CHANGE -> toSettingsChange(Operations.readRequest(reader));
             case LEVEL_1_SETTINGS_CHANGE -> toSettingsChange(Level1Requests.readWrite(reader));
+            case REPEAT_CREDIT -> new Message.RepeatCredit(Losses.Transfer.readFrom(reader));
+            case REPEAT_RESULT -> new Message.RepeatResult(TransferId.readFrom(reader), reader.readVarLong());
             case QUOTA_REQUEST -> new Message.QuotaRequest(QuotaId.readFrom(reader));
             case QUOTA_GRANT -> new Message.QuotaGrant(QuotaId.readFrom(reader), reader.readVarLong());
             case QUOTA_RECALL -> new Message.QuotaRecall(QuotaId.readFrom(reader), reader.readVarLong());

@@ -5,39 +5,39 @@ import io.sagaledger.engine.history.CreditWindow;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.saga.SagaEngine;
+import io.sagaledger.engine.state.LevelRules;
+import io.sagaledger.engine.state.Loss;
 import io.sagaledger.engine.state.MachineContext;
 import io.sagaledger.engine.state.MachineState;
-import io.sagaledger.engine.state.UnmatchedCredit;
-import io.sagaledger.engine.step.CreditStep;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.Step;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferState;
 import io.sagaledger.replica.machine.ChannelReconciler;
 import io.sagaledger.replica.machine.HistoryReader;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Reconciles a payer's shard with the credits that a payee's shard has executed for it. A credit whose saga is still in flight completes
- * that saga. Every other credit that only one of the two knows is recorded as a loss.
+ * that saga. Every other credit that only one of the two knows is recorded as a {@link Loss}.
  */
 public final class PaymentReconciler implements ChannelReconciler {
-    /** Identifies a credit on both shards. The id cannot, because a retry that completes a forgotten transfer gets a new one. */
-    private record CreditKey(long keyHash, long payee, long amount, long timeMillis) {}
-
     private final MachineState state;
     private final MachineContext context;
     private final SagaEngine engine;
+    private final CreditRepeater creditRepeater;
 
-    public PaymentReconciler(MachineState state, SagaEngine engine) {
+    public PaymentReconciler(MachineState state, SagaEngine engine, CreditRepeater creditRepeater) {
+        this.creditRepeater = creditRepeater;
         this.state = state;
         this.engine = engine;
         context = state.context;
@@ -46,21 +46,23 @@ public final class PaymentReconciler implements ChannelReconciler {
     @Override
     public long selectStartMillis(int peerShard, long divergenceMillis) {
         long oldestMillis = state.sagas.getStatistics().oldestActiveMillis();
-        return Math.max(
-                0,
-                Math.min(divergenceMillis, oldestMillis == 0 ? END_OF_TIME : oldestMillis)
-                        - CreditWindow.TIME_MARGIN_MILLIS);
+        long startMillis = Math.min(divergenceMillis, oldestMillis == 0 ? END_OF_TIME : oldestMillis);
+        for (Loss loss : state.losses.listByPeer(peerShard, known -> known.state() == Loss.State.REPEAT_SENT)) {
+            startMillis = Math.min(startMillis, loss.transfer().timeMillis());
+        }
+        return Math.max(0, startMillis - CreditWindow.TIME_MARGIN_MILLIS);
     }
 
     @Override
     public Function<HistoryReader, Supplier<byte[]>> describeEffects(int peerShard, long startMillis) {
         if (involvesControlShard(peerShard)) {
             Settings settings = isControlShard(peerShard) ? state.settings.getSettings() : null;
-            return _ -> new PeerReport(END_OF_TIME, List.of(), Map.of(), settings)::toBytes;
+            return _ -> new PeerReport(startMillis, END_OF_TIME, List.of(), Map.of(), settings)::toBytes;
         }
         return history -> {
             CreditWindow window = CreditWindow.readReceivedCredits(history, peerShard, startMillis);
             return () -> new PeerReport(
+                            startMillis,
                             window.getEndMillis(),
                             window.getCredits().stream()
                                     .map(this::describeCredit)
@@ -71,12 +73,20 @@ public final class PaymentReconciler implements ChannelReconciler {
         };
     }
 
-    private UnmatchedCredit describeCredit(CreditWindow.Credit credit) {
+    private Loss describeCredit(CreditWindow.Credit credit) {
         Account payee = state.ledger.getAccount(credit.payee());
-        return new UnmatchedCredit(
+        return new Loss(
                 new Losses.Transfer(
-                        credit.id(), true, credit.payee(), payee.getCurrency(), credit.amount(), credit.timeMillis()),
-                payee.getParticipantId());
+                        credit.id(),
+                        true,
+                        credit.payee(),
+                        payee.getCurrency(),
+                        credit.amount(),
+                        credit.timeMillis(),
+                        0,
+                        Response.Transfer.UNKNOWN_PARTICIPANT,
+                        payee.getParticipantId()),
+                Loss.State.OPEN);
     }
 
     @Override
@@ -85,13 +95,14 @@ public final class PaymentReconciler implements ChannelReconciler {
             return _ -> new Comparison(description, END_OF_TIME);
         }
         return history -> {
-            PeerReport report = PeerReport.readFrom(new ByteReader(description));
+            PeerReport report = PeerReport.readFrom(new ByteReader(description), LevelRules.LEVEL_3);
             CreditWindow settled = CreditWindow.readSettledCredits(
                     history, context.getSharding(), context.getShard(), peerShard, startMillis, report.endMillis());
             return new Comparison(
                     new PeerReport(
+                                    startMillis,
                                     settled.getEndMillis(),
-                                    findUnmatchedCredits(report, settled),
+                                    CreditComparison.findUnmatchedCredits(report.credits(), settled, history),
                                     report.sentFees(),
                                     null)
                             .toBytes(),
@@ -99,49 +110,63 @@ public final class PaymentReconciler implements ChannelReconciler {
         };
     }
 
-    private static List<UnmatchedCredit> findUnmatchedCredits(PeerReport report, CreditWindow settled) {
-        Map<CreditKey, UnmatchedCredit> executed = new LinkedHashMap<>();
-        for (UnmatchedCredit credit : report.credits()) {
-            Losses.Transfer transfer = credit.transfer();
-            if (transfer.timeMillis() < settled.getEndMillis()) {
-                executed.put(
-                        new CreditKey(
-                                transfer.id().keyHash(), transfer.payee(), transfer.amount(), transfer.timeMillis()),
-                        credit);
-            }
-        }
-        List<UnmatchedCredit> unmatched = new ArrayList<>();
-        for (CreditWindow.Credit credit : settled.getCredits()) {
-            if (executed.remove(
-                            new CreditKey(credit.id().keyHash(), credit.payee(), credit.amount(), credit.timeMillis()))
-                    == null) {
-                unmatched.add(new UnmatchedCredit(
-                        new Losses.Transfer(
-                                credit.id(),
-                                false,
-                                credit.payee(),
-                                Objects.requireNonNull(credit.currency()),
-                                credit.amount(),
-                                credit.timeMillis()),
-                        Response.Transfer.UNKNOWN_PARTICIPANT));
-            }
-        }
-        unmatched.addAll(executed.values());
-        return unmatched;
-    }
-
     @Override
     public void applyFindings(int peerShard, ByteReader findings) {
-        PeerReport report = PeerReport.readFrom(findings);
+        PeerReport report = PeerReport.readFrom(findings, context.getRules());
         if (report.settings() != null && state.settings.recoverSettings(report.settings())) {
             context.broadcastMessage(new Message.SettingsSnapshot(state.settings.getSettings()));
         }
         reconcileFees(peerShard, report.sentFees());
         state.losses.setReconciling(peerShard, true);
-        for (UnmatchedCredit credit : report.credits()) {
-            state.losses.addCredit(
-                    credit, state.sagas.findCurrentStep(credit.transfer().id()) != null);
+        if (context.getRules().repairsLosses()) {
+            recordVanishedCredits(peerShard, report);
+            report.credits().forEach(this::recordFinding);
+        } else {
+            report.credits()
+                    .forEach(loss -> state.losses.addLevel2Loss(
+                            loss, state.sagas.findCurrentStep(loss.transfer().id()) != null));
         }
+    }
+
+    private void recordFinding(Loss finding) {
+        Loss known = state.losses.findLoss(
+                finding.transfer().id(), finding.transfer().debitMissing());
+        if (known == null
+                || (finding.state() == Loss.State.REPEATED
+                        && (known.state() == Loss.State.REPEAT_PENDING || known.state() == Loss.State.REPEAT_SENT))) {
+            state.losses.putLoss(finding);
+        }
+    }
+
+    /** Updates the losses that rest on a credit in the window of {@code report} which a further recovery has removed from the peer. */
+    private void recordVanishedCredits(int peerShard, PeerReport report) {
+        Set<TransferId> executedIds = report.credits().stream()
+                .filter(finding -> finding.state() != Loss.State.REPEAT_PENDING)
+                .map(finding -> finding.transfer().id())
+                .collect(Collectors.toSet());
+        List<Loss> vanished = state.losses.listByPeer(peerShard, loss -> {
+            long creditMillis = getUnmatchedCreditMillis(loss);
+            return creditMillis >= report.startMillis()
+                    && creditMillis < report.endMillis()
+                    && !executedIds.contains(loss.transfer().id());
+        });
+        for (Loss loss : vanished) {
+            switch (loss.state()) {
+                case OPEN -> state.losses.removeLoss(loss);
+                case REPEATED -> state.losses.putLoss(loss.withState(Loss.State.OPEN, 0));
+                default -> recordFinding(new Loss(loss.transfer().toMissingCredit(), Loss.State.OPEN));
+            }
+        }
+    }
+
+    /** Returns the time of the payee's credit entry if there is one that no transfer record matches, and otherwise -1. */
+    private static long getUnmatchedCreditMillis(Loss loss) {
+        if (loss.state() == Loss.State.REPEATED) {
+            return loss.stateValue();
+        }
+        return loss.transfer().debitMissing() && loss.state() != Loss.State.RETRIED
+                ? loss.transfer().timeMillis()
+                : -1;
     }
 
     /** Fees that never arrived go to this shard's fee account. Those that the peer no longer knows to have sent now exist twice. */
@@ -174,19 +199,34 @@ public final class PaymentReconciler implements ChannelReconciler {
         } else if (isControlShard(peerShard)) {
             state.allowance.forgetPendingClaims();
         } else {
+            creditRepeater.sendRequests(peerShard);
             completeCreditedSagas(peerShard);
             engine.repeatRequests(peerShard);
+            if (context.getRules().repairsLosses()) {
+                repeatPayeeLookups(peerShard);
+            }
         }
     }
 
     /** The payee has the money, so the saga passed every earlier step, even if this shard has lost that. */
     private void completeCreditedSagas(int peerShard) {
-        for (UnmatchedCredit credit : state.losses.listMissingDebits()) {
-            Saga saga = context.getSharding().getShard(credit.transfer().payee()) == peerShard
-                    ? state.sagas.findByKeyHash(credit.transfer().id().keyHash())
-                    : null;
-            if (saga != null && CreditStep.canReuseCredit(saga, credit, context.getTimeMillis())) {
+        for (Loss loss : state.losses.listByPeer(peerShard, known -> known.state() == Loss.State.OPEN)) {
+            Saga saga = state.sagas.findByKeyHash(loss.transfer().id().keyHash());
+            if (saga != null && LostDebits.matchesSaga(loss, saga, context)) {
                 engine.skipToStep(saga, Step.Name.CREDIT);
+            }
+        }
+    }
+
+    /** A hold from level 1 is held while it asks for its payee's participant, so it is not among the sagas that the engine repeats. */
+    private void repeatPayeeLookups(int peerShard) {
+        for (int slot = 1; slot < state.sagas.getSlotLimit(); slot++) {
+            Saga hold = state.sagas.findBySlot(slot);
+            if (hold != null
+                    && hold.state == TransferState.HELD
+                    && hold.isResolvingPayee()
+                    && context.getSharding().getShard(hold.payee) == peerShard) {
+                engine.runSaga(hold);
             }
         }
     }

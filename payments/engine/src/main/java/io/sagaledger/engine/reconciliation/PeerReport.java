@@ -2,7 +2,8 @@ package io.sagaledger.engine.reconciliation;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
-import io.sagaledger.engine.state.UnmatchedCredit;
+import io.sagaledger.engine.state.LevelRules;
+import io.sagaledger.engine.state.Loss;
 import io.sagaledger.model.Settings;
 import java.util.List;
 import java.util.Map;
@@ -15,22 +16,25 @@ import org.jspecify.annotations.Nullable;
  * @param settings present in a report for the control shard, which may have lost changes
  */
 record PeerReport(
+        long startMillis,
         long endMillis,
-        List<UnmatchedCredit> credits,
+        List<Loss> credits,
         Map<String, Long> sentFees,
         @Nullable Settings settings) {
-    static PeerReport readFrom(ByteReader reader) {
+    static PeerReport readFrom(ByteReader reader, LevelRules rules) {
         return new PeerReport(
+                rules.repairsLosses() ? reader.readVarLong() : 0,
                 reader.readVarLong(),
-                reader.readList(UnmatchedCredit::readFrom),
+                reader.readList(rules.repairsLosses() ? Loss::readFrom : Loss::readLevel2),
                 reader.readMap(ByteReader::readVarLong),
                 reader.readNullable(Settings::readFrom));
     }
 
     byte[] toBytes() {
         ByteWriter writer = new ByteWriter();
+        writer.writeVarLong(startMillis);
         writer.writeVarLong(endMillis);
-        writer.writeList(credits, UnmatchedCredit::writeTo);
+        writer.writeList(credits, Loss::writeTo);
         writer.writeMap(sentFees, (total, target) -> target.writeVarLong(total));
         writer.writeNullable(settings, Settings::writeTo);
         return writer.toByteArray();

@@ -80,7 +80,12 @@ public final class SagaRow {
     }
 
     static TransferState getState(Row row) {
-        return Objects.requireNonNull(getStep(row).waitingState());
+        TransferState state = getStep(row).waitingState();
+        if (state == null) {
+            throw new IllegalArgumentException(
+                    "a saga row waits for the local step=" + getStep(row).name());
+        }
+        return state;
     }
 
     static boolean canExpire(Row row) {

@@ -68,6 +68,11 @@ public enum LevelRules {
 
     // Recovery
 
+    /** Returns whether a lost credit is repeated, and every loss is remembered, without a limit of count or age, until it is repaired. */
+    public boolean repairsLosses() {
+        return isAtLeast(LEVEL_3);
+    }
+
     // Identifiers
 
     /** Returns whether counters jump in a new generation, beyond the values that lost entries can have issued. */

@@ -2,36 +2,49 @@ package io.sagaledger.engine.state;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.ChunkReader;
+import io.sagaledger.codec.SnapshotPart;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.TransferId;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What recoveries have lost of one shard's log, and of the transfers that its accounts paid to other shards. */
 public final class LossTable {
-    /** About 20 MB of heap. Further transfers only count towards the totals. */
-    private static final int MAX_STORED_COUNT = 100_000;
+    /** Level 2 added further transfers only to the totals. */
+    private static final int LEVEL_2_MAX_STORED_COUNT = 100_000;
 
     private static final int MAX_LISTED_COUNT = 2_000;
     private static final int MAX_GAP_COUNT = 16;
+    private static final int HEAP_BYTES_PER_LOSS = 240;
+    private static final long REPAIR_RETENTION_MILLIS = (RefundCounters.REFUND_WINDOW_DAYS + 1) * 86_400_000L;
 
     private final MachineContext context;
-    /** By the hash of the transfer's key, under which a retry finds them. */
-    private final Map<Long, UnmatchedCredit> missingDebits = new LinkedHashMap<>();
+    /** By the hash of the transfer's key, under which a retry finds them. The lists are immutable. */
+    private final Map<Long, List<Loss>> lossesByKeyHash = new LinkedHashMap<>();
 
-    private final Map<TransferId, UnmatchedCredit> missingCredits = new LinkedHashMap<>();
     private final Map<String, Long> missingAmounts = new TreeMap<>();
     private final List<Losses.Gap> gaps = new ArrayList<>();
     /** The peers whose findings are being logged. A credit that was reused meanwhile could be logged again. */
     private final BitSet reconcilingShards = new BitSet();
 
-    private long count;
+    private final NewAccounts newAccounts = new NewAccounts();
+
+    private long listedCount;
+    private int storedCount;
+    private int sentRepeatCount;
+    /** When no refund can refer to a repeated or retried transfer any more. */
+    private long repairExpiryMillis = Long.MAX_VALUE;
+    /** Null after a change. */
+    private @Nullable List<Loss> cachedLosses;
 
     LossTable(MachineContext context) {
         this.context = context;
@@ -42,29 +55,121 @@ public final class LossTable {
             gaps.removeFirst();
         }
         gaps.add(new Losses.Gap(context.getShard(), startMillis, endMillis));
-    }
-
-    /** Records {@code credit} unless it is known. One whose saga is {@code inFlight} is stored beyond the limit, because that needs it. */
-    public void addCredit(UnmatchedCredit credit, boolean inFlight) {
-        Losses.Transfer transfer = credit.transfer();
-        UnmatchedCredit known = transfer.debitMissing()
-                ? missingDebits.get(transfer.id().keyHash())
-                : missingCredits.get(transfer.id());
-        if (known != null && known.transfer().equals(transfer)) {
-            return;
-        }
-        changeTotals(transfer, 1);
-        if (inFlight || missingDebits.size() + missingCredits.size() < MAX_STORED_COUNT) {
-            storeCredit(credit);
+        if (context.getRules().repairsLosses()) {
+            newAccounts.startGeneration(startMillis, endMillis);
         }
     }
 
-    private void storeCredit(UnmatchedCredit credit) {
-        TransferId id = credit.transfer().id();
-        if (credit.transfer().debitMissing()) {
-            missingDebits.put(id.keyHash(), credit);
-        } else {
-            missingCredits.put(id, credit);
+    public void recordAccountCreation(long account) {
+        newAccounts.recordCreation(account);
+    }
+
+    /** Returns whether {@code account} is known to be the one that had its id when a lost entry credited it at {@code creditMillis}. */
+    public boolean isOriginalAccount(long account, long creditMillis) {
+        return gaps.reversed().stream()
+                .filter(gap -> gap.startMillis() <= creditMillis)
+                .limit(1)
+                .anyMatch(gap -> newAccounts.existedBefore(account, gap.startMillis()));
+    }
+
+    /** This is the only check that a payment makes on a shard that has lost nothing. */
+    public boolean isEmpty() {
+        return storedCount == 0;
+    }
+
+    public List<Loss> listByKeyHash(long keyHash) {
+        return lossesByKeyHash.getOrDefault(keyHash, List.of());
+    }
+
+    public @Nullable Loss findLoss(TransferId id, boolean debitMissing) {
+        for (Loss loss : listByKeyHash(id.keyHash())) {
+            if (loss.transfer().id().equals(id) && loss.transfer().debitMissing() == debitMissing) {
+                return loss;
+            }
+        }
+        return null;
+    }
+
+    /** Returns all losses, for reading on any thread. Their order can differ between replicas. */
+    public List<Loss> captureLosses() {
+        if (cachedLosses == null) {
+            cachedLosses = streamLosses().toList();
+        }
+        return cachedLosses;
+    }
+
+    /** Returns the losses of payees on {@code peerShard} that satisfy {@code filter}, in the same order on every replica. */
+    public List<Loss> listByPeer(int peerShard, Predicate<Loss> filter) {
+        Stream<Loss> losses = streamLosses().filter(filter).filter(loss -> getPeerShard(loss) == peerShard);
+        return (context.getRules().repairsLosses()
+                        ? losses.sorted(Comparator.comparing(Loss::transfer, Losses.Transfer.ORDER))
+                        : losses)
+                .toList();
+    }
+
+    private Stream<Loss> streamLosses() {
+        return lossesByKeyHash.values().stream().mapMulti(List::forEach);
+    }
+
+    /** Stores {@code loss}, in place of the one with the same id and missing side. */
+    public void putLoss(Loss loss) {
+        Loss previous = findLoss(loss.transfer().id(), loss.transfer().debitMissing());
+        if (previous != null) {
+            changeTotals(previous, -1);
+        }
+        changeTotals(loss, 1);
+        replaceLoss(loss.transfer().id().keyHash(), previous, loss);
+        context.getStateHash().add(loss.state().getCode(), loss.stateValue());
+        repairExpiryMillis = context.getTimeMillis() + REPAIR_RETENTION_MILLIS;
+    }
+
+    public void removeLoss(Loss loss) {
+        changeTotals(loss, -1);
+        replaceLoss(loss.transfer().id().keyHash(), loss, null);
+    }
+
+    /** Level 2 stored one missing debit per key hash, and beyond its limit only a loss whose saga was {@code inFlight}. */
+    public void addLevel2Loss(Loss loss, boolean inFlight) {
+        TransferId id = loss.transfer().id();
+        Loss previous = loss.transfer().debitMissing()
+                ? listByKeyHash(id.keyHash()).stream()
+                        .filter(known -> known.transfer().debitMissing())
+                        .findFirst()
+                        .orElse(null)
+                : findLoss(id, false);
+        if (previous == null || !previous.transfer().equals(loss.transfer())) {
+            changeTotals(loss, 1);
+            if (inFlight || storedCount < LEVEL_2_MAX_STORED_COUNT) {
+                replaceLoss(id.keyHash(), previous, loss);
+            }
+        }
+    }
+
+    private void replaceLoss(long keyHash, @Nullable Loss previous, @Nullable Loss next) {
+        List<Loss> losses = new ArrayList<>(listByKeyHash(keyHash));
+        if (previous != null) {
+            losses.remove(previous);
+            countStored(previous, -1);
+        }
+        if (next != null) {
+            losses.add(next);
+            countStored(next, 1);
+        }
+        lossesByKeyHash.compute(keyHash, (_, _) -> losses.isEmpty() ? null : List.copyOf(losses));
+        cachedLosses = null;
+    }
+
+    private void countStored(Loss loss, int sign) {
+        storedCount += sign;
+        sentRepeatCount += loss.state() == Loss.State.REPEAT_SENT ? sign : 0;
+    }
+
+    public void removeExpiredRepairs() {
+        if (context.getTimeMillis() >= repairExpiryMillis) {
+            repairExpiryMillis = Long.MAX_VALUE;
+            captureLosses().stream()
+                    .filter(loss -> loss.state() == Loss.State.REPEATED || loss.state() == Loss.State.RETRIED)
+                    .forEach(this::removeLoss);
         }
     }
 
@@ -72,28 +177,29 @@ public final class LossTable {
         reconcilingShards.set(peerShard, reconciling);
     }
 
-    public @Nullable UnmatchedCredit findMissingDebit(long keyHash) {
-        UnmatchedCredit credit = missingDebits.isEmpty() ? null : missingDebits.get(keyHash);
-        return credit == null
-                        || reconcilingShards.get(
-                                context.getSharding().getShard(credit.transfer().payee()))
-                ? null
-                : credit;
+    /** Returns whether findings may be about to change {@code loss}. */
+    public boolean isReconciling(Loss loss) {
+        return reconcilingShards.get(getPeerShard(loss));
     }
 
-    public List<UnmatchedCredit> listMissingDebits() {
-        return List.copyOf(missingDebits.values());
+    private int getPeerShard(Loss loss) {
+        return context.getSharding().getShard(loss.transfer().payee());
     }
 
-    /** Removes a credit for which the payer is being debited after all. */
-    public void removeMissingDebit(UnmatchedCredit credit) {
-        missingDebits.remove(credit.transfer().id().keyHash());
-        changeTotals(credit.transfer(), -1);
+    /** Returns the number of repeated credits that await their result. */
+    public int getSentRepeatCount() {
+        return sentRepeatCount;
     }
 
-    private void changeTotals(Losses.Transfer transfer, int sign) {
-        count += sign;
-        addMissingAmount(transfer.currency(), sign * transfer.getMissingAmount());
+    public long estimateHeapBytes() {
+        return (long) storedCount * HEAP_BYTES_PER_LOSS;
+    }
+
+    private void changeTotals(Loss loss, int sign) {
+        if (loss.isListed()) {
+            listedCount += sign;
+            addMissingAmount(loss.transfer().currency(), sign * loss.transfer().getMissingAmount());
+        }
     }
 
     public void addMissingAmount(String currency, long amount) {
@@ -104,31 +210,67 @@ public final class LossTable {
 
     public Losses getLosses(boolean listsTransfers) {
         return new Losses(
-                count,
+                listedCount,
                 new TreeMap<>(missingAmounts),
-                streamCredits()
-                        .limit(listsTransfers ? MAX_LISTED_COUNT : 0)
-                        .map(UnmatchedCredit::transfer)
+                streamLosses()
+                        .filter(Loss::isListed)
+                        .limit(listsTransfers ? Math.min(listedCount, MAX_LISTED_COUNT) : 0)
+                        .map(Loss::transfer)
                         .toList(),
                 List.copyOf(gaps));
     }
 
-    private Stream<UnmatchedCredit> streamCredits() {
-        return Stream.concat(missingCredits.values().stream(), missingDebits.values().stream());
-    }
-
+    /** Writes the totals. Level 2 stores the losses with them, missing credits first. */
     void writeTo(ByteWriter writer) {
         getLosses(false).writeTo(writer);
         writer.writeBytes(reconcilingShards.toByteArray());
-        writer.writeList(streamCredits().toList(), UnmatchedCredit::writeTo);
+        writer.writeList(
+                context.getRules().repairsLosses()
+                        ? List.<Loss>of()
+                        : streamLosses()
+                                .sorted(Comparator.comparing(
+                                        loss -> loss.transfer().debitMissing()))
+                                .toList(),
+                Loss::writeLevel2);
     }
 
     void restore(ByteReader reader) {
         Losses totals = Losses.readFrom(reader);
         reconcilingShards.or(BitSet.valueOf(reader.readBytes()));
-        count = totals.count();
+        listedCount = totals.count();
         missingAmounts.putAll(totals.missingAmounts());
         gaps.addAll(totals.gaps());
-        reader.readList(UnmatchedCredit::readFrom).forEach(this::storeCredit);
+        reader.readList(Loss::readLevel2).forEach(this::restoreLoss);
+    }
+
+    /** Captures what {@link #writeTo} omits, which is nothing before level 3. */
+    SnapshotPart takeSnapshot() {
+        if (!context.getRules().repairsLosses()) {
+            return _ -> {};
+        }
+        List<Loss> losses = captureLosses();
+        return SnapshotPart.concatenateParts(
+                SnapshotPart.encodeItem(writer -> {
+                    writer.writeVarLong(repairExpiryMillis);
+                    writer.writeVarLong(losses.size());
+                }),
+                chunks -> losses.forEach(loss -> loss.writeTo(chunks.beginItem())),
+                newAccounts.takeSnapshot());
+    }
+
+    void restoreLosses(ChunkReader chunks) {
+        if (!context.getRules().repairsLosses()) {
+            return;
+        }
+        ByteReader header = chunks.beginItem();
+        repairExpiryMillis = header.readVarLong();
+        for (int remainingCount = header.readVarInt(); remainingCount > 0; remainingCount--) {
+            restoreLoss(Loss.readFrom(chunks.beginItem()));
+        }
+        newAccounts.restore(chunks);
+    }
+
+    private void restoreLoss(Loss loss) {
+        replaceLoss(loss.transfer().id().keyHash(), null, loss);
     }
 }

@@ -119,6 +119,7 @@ public final class MachineState {
                 ledger.takeSnapshot(),
                 sagas.takeSnapshot(),
                 refunds.takeSnapshot(),
+                losses.takeSnapshot(),
                 cancelNotices.takeSnapshot());
         return chunkSink -> {
             ChunkWriter chunks = new ChunkWriter(chunkSink);
@@ -168,6 +169,7 @@ public final class MachineState {
         ledger.restore(chunks, format.getProfileFormat());
         sagas.restore(chunks, format);
         refunds.restore(chunks);
+        losses.restoreLosses(chunks);
         cancelNotices.restore(chunks);
     }
 

@@ -32,6 +32,7 @@ import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.FindRefundPayer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
+import io.sagaledger.model.operation.transfer.GetRefundOriginal;
 import io.sagaledger.model.operation.transfer.GetRefundTotal;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.model.operation.transfer.ListEvents;
@@ -62,6 +63,7 @@ public final class Operations {
             GetAccount.SPEC,
             ListEntries.SPEC,
             GetTransfer.SPEC,
+            GetRefundOriginal.SPEC,
             FindTransfer.SPEC,
             ListEvents.SPEC,
             GetSettings.SPEC,

@@ -41,7 +41,7 @@ final class RefundCall {
 
     /** A terminal transfer never changes, so a local read of one is sufficient. */
     private void readOriginal(boolean confirmed) {
-        call.submitRequest(call.getPrincipal(), new GetTransfer(originalId, confirmed), response -> {
+        call.submitRequest(call.getPrincipal(), new GetRefundOriginal(originalId, confirmed), response -> {
             if (response instanceof Response.Transfer original
                     && (confirmed || original.state().isTerminal())) {
                 refundOriginal(original);
@@ -74,7 +74,7 @@ final class RefundCall {
                         key,
                         original.payer(),
                         amount,
-                        originalId,
+                        original.id(),
                         original.capturedAmount(),
                         finishedAtMillis,
                         total));

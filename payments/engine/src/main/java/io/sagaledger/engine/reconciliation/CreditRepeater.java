@@ -1,0 +1,48 @@
+package io.sagaledger.engine.reconciliation;
+
+import io.sagaledger.engine.history.HistoryAppender;
+import io.sagaledger.engine.message.Message;
+import io.sagaledger.engine.state.Loss;
+import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.ledger.Account;
+import io.sagaledger.model.AccountEntry;
+import io.sagaledger.model.Losses;
+
+/** Executes a lost credit again: at most once per transfer, and only on the account that had received it. */
+public record CreditRepeater(MachineState state, HistoryAppender history) {
+    /** Runs on the payer's shard when its channels with {@code peerShard} are reset, which discards the unanswered requests. */
+    void sendRequests(int peerShard) {
+        for (Loss loss : state.losses.listByPeer(peerShard, known -> known.state() == Loss.State.REPEAT_SENT)) {
+            state.losses.putLoss(loss.withState(Loss.State.OPEN, 0));
+        }
+        for (Loss loss : state.losses.listByPeer(peerShard, known -> known.state() == Loss.State.REPEAT_PENDING)) {
+            state.losses.putLoss(loss.withState(Loss.State.REPEAT_SENT, 0));
+            state.context.sendMessage(peerShard, new Message.RepeatCredit(loss.transfer()));
+        }
+    }
+
+    /** Runs on the payee's shard. */
+    public void applyRequest(Losses.Transfer credit) {
+        Account payee = state.ledger.findAccount(credit.payee());
+        long creditMillis = Message.RepeatResult.REFUSED;
+        if (payee != null
+                && payee.getParticipantId() == credit.payeeParticipantId()
+                && payee.checkCredit(credit.currency()) == null
+                && state.losses.isOriginalAccount(credit.payee(), credit.timeMillis())) {
+            payee.creditFunds(credit.amount());
+            history.appendEntry(payee, AccountEntry.Type.CREDIT, credit.amount(), credit.id());
+            creditMillis = state.context.getTimeMillis();
+        }
+        state.context.sendMessage(credit.id().shard(), new Message.RepeatResult(credit.id(), creditMillis));
+    }
+
+    public void applyResult(Message.RepeatResult result) {
+        Loss loss = state.losses.findLoss(result.id(), false);
+        if (loss == null || loss.state() != Loss.State.REPEAT_SENT) {
+            throw new IllegalStateException("%s answers no request, because loss=%s".formatted(result, loss));
+        }
+        state.losses.putLoss(loss.withState(
+                result.creditMillis() == Message.RepeatResult.REFUSED ? Loss.State.OPEN : Loss.State.REPEATED,
+                result.creditMillis()));
+    }
+}

@@ -1,0 +1,227 @@
+package io.sagaledger.engine;
+
+import static io.sagaledger.engine.TestCluster.PAYEE;
+import static io.sagaledger.engine.TestCluster.PAYER;
+import static io.sagaledger.engine.TestCluster.assertProblem;
+import static io.sagaledger.engine.TestCluster.createRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.engine.message.Message;
+import io.sagaledger.engine.message.MessageCodec;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Losses;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Step;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferState;
+import io.sagaledger.model.api.Field;
+import io.sagaledger.model.operation.cluster.GetAudit;
+import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.CreateRefund;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.replica.machine.FeatureLevel;
+import io.sagaledger.replica.machine.Principal;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The shard of a transfer's payer or payee loses entries. */
+class LossTest {
+    private static final int PAYER_SHARD = 0;
+    private static final int PAYEE_SHARD = 1;
+    private static final CreateTransfer REQUEST = createRequest("key", PAYEE, 30, false);
+
+    private TestCluster cluster = new TestCluster();
+
+    @BeforeEach
+    void createAccountsAtLatestLevel() {
+        activateLatestLevel();
+        createAccounts();
+    }
+
+    @Test
+    void creditsOnceWhenALostDebitIsRetriedAfterAYear() {
+        loseTransfer(PAYER_SHARD);
+        cluster.advanceTime(Duration.ofDays(365).toMillis());
+
+        assertThat(cluster.runSaga(REQUEST).state()).isEqualTo(TransferState.COMPLETED);
+        assertTransferredOnce();
+    }
+
+    @Test
+    void creditsOnceWhenALostDebitFollows100000Others() {
+        cluster = new TestCluster(20);
+        createAccountsAtLatestLevel();
+        Runnable rollback = cluster.prepareRollback(PAYER_SHARD);
+        cluster.applyEntry(PAYEE_SHARD, replica -> {
+            var message = new ByteWriter();
+            for (int index = 0; index < 100_000; index++) {
+                message.clear();
+                var id = new TransferId(PAYER_SHARD, 10 + index, 10 + index);
+                MessageCodec.writeMessage(
+                        new Message.StepRequest(Step.Name.CREDIT, PAYEE, 1, id, PAYER, "EUR", 1), message);
+                replica.machine.applyMessage(PAYER_SHARD, new ByteReader(message.toByteArray()));
+            }
+            replica.outbox.clear();
+        });
+        cluster.runSaga(REQUEST);
+        recoverCluster(rollback);
+
+        cluster.runSaga(REQUEST);
+
+        cluster.assertBalances(PAYEE, 101_030, 0);
+        assertThat(readLosses().count()).isEqualTo(100_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void countsRefundsOfTheLostIdAgainstItsRetry(boolean retriesBeforeReconciliation) {
+        Runnable rollback = cluster.prepareRollback(PAYER_SHARD);
+        cluster.runSaga(createRequest("declined", PAYEE, 5_000, false));
+        Response.Transfer lost = cluster.runSaga(REQUEST);
+        var firstRefund = (Response.Transfer) refundTransfer(lost.id(), "first", 20);
+        rollback.run();
+        if (retriesBeforeReconciliation) {
+            cluster.submitRequest(REQUEST);
+        }
+        recoverCluster(() -> {});
+        Response.Transfer retried = cluster.runSaga(REQUEST);
+
+        assertThat(((Response.Transfer) refundTransfer(retried.id(), "second", 11)).reason())
+                .isEqualTo(Reason.REFUND_EXCEEDS_CAPTURED);
+        assertThat(((Response.Transfer) refundTransfer(retried.id(), "third", 10)).reason())
+                .isNull();
+        assertThat(refundTransfer(lost.id(), "first", 20)).isEqualTo(firstRefund);
+        cluster.assertBalances(PAYER, 1_000, 0);
+        cluster.assertBalances(PAYEE, 1_000, 0);
+    }
+
+    @Test
+    void repeatsALostCreditWhichCanThenBeRefunded() {
+        Response.Transfer transfer = loseTransfer(PAYEE_SHARD);
+
+        assertTransferredOnce();
+        assertThat(((Response.Transfer) refundTransfer(transfer.id(), "refund", 30)).state())
+                .isEqualTo(TransferState.COMPLETED);
+    }
+
+    @Test
+    void listsACreditThatIsLostTwiceAndRefusesItsRefund() {
+        Runnable secondRollback = cluster.prepareRollback(PAYEE_SHARD);
+        Response.Transfer transfer = loseTransfer(PAYEE_SHARD);
+        recoverCluster(secondRollback);
+
+        cluster.assertBalances(PAYEE, 1_000, 0);
+        assertListedWithoutRefund(transfer);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void repeatsOnceWhenThePayersShardLosesTheResult(boolean forgetsTheLoss) {
+        Runnable rollback = cluster.prepareRollback(PAYEE_SHARD);
+        cluster.runSaga(REQUEST);
+        Runnable payerRollback = cluster.prepareRollback(PAYER_SHARD);
+        rollback.run();
+        cluster.reconcileShards();
+        cluster.deliverMessage(PAYER_SHARD);
+
+        recoverCluster(forgetsTheLoss ? payerRollback : () -> {});
+
+        assertTransferredOnce();
+    }
+
+    @Test
+    void doesNotCreditAnAccountThatReusesTheIdOfALostOne() {
+        long payee = TestCluster.findAccountId(PAYEE_SHARD, PAYEE + 1);
+        Runnable rollback = cluster.prepareRollback(PAYEE_SHARD);
+        cluster.createAccount(payee, null, 0);
+        Response.Transfer transfer = cluster.runSaga(createRequest("key", payee, 30, false));
+        rollback.run();
+        recoverCluster(() -> cluster.createAccount(payee, null, 0));
+
+        cluster.assertBalances(payee, 0, 0);
+        assertListedWithoutRefund(transfer);
+    }
+
+    @Test
+    void creditsARetryAfterAFurtherRecoveryLostTheSurvivingCredit() {
+        Runnable payeeRollback = cluster.prepareRollback(PAYEE_SHARD);
+        loseTransfer(PAYER_SHARD);
+        recoverCluster(payeeRollback);
+
+        cluster.runSaga(REQUEST);
+
+        assertTransferredOnce();
+    }
+
+    @Test
+    void repeatsTheLostPayeeLookupOfAMigratedHold() {
+        cluster = TestCluster.createAtLevel1();
+        createAccounts();
+        Response.Transfer hold = cluster.runSaga(createRequest("key", PAYEE, 30, true));
+        recoverCluster(this::activateLatestLevel);
+
+        cluster.awaitResponse(Principal.OPERATOR, new AcceptHold(hold.id(), 0));
+
+        assertTransferredOnce();
+    }
+
+    private void activateLatestLevel() {
+        for (int shard = 0; shard < TestCluster.SHARDING.getGroupCount(); shard++) {
+            if (cluster.getOwner(shard).machine.getFeatureLevel() < FeatureLevel.LATEST) {
+                cluster.applyEntry(shard, replica -> replica.machine.activateFeatureLevel(FeatureLevel.LATEST));
+            }
+        }
+    }
+
+    private void createAccounts() {
+        cluster.createAccount(PAYER, null, 1_000);
+        cluster.createAccount(PAYEE, null, 1_000);
+    }
+
+    private Response.Transfer loseTransfer(int shard) {
+        Runnable rollback = cluster.prepareRollback(shard);
+        // Takes a sequence, so that a retry of REQUEST gets another id.
+        cluster.runSaga(createRequest("declined", PAYEE, 5_000, false));
+        Response.Transfer transfer = cluster.runSaga(REQUEST);
+        recoverCluster(rollback);
+        return transfer;
+    }
+
+    private void recoverCluster(Runnable fault) {
+        fault.run();
+        cluster.reconcileShards();
+        cluster.deliverAllMessages();
+    }
+
+    private Response refundTransfer(TransferId id, String key, long amount) {
+        return (Response) new TestRouteCall(
+                        cluster,
+                        Principal.OPERATOR,
+                        CreateRefund.SPEC,
+                        Map.of(Field.ID, id.toApiString(), Field.KEY, key, Field.AMOUNT, amount))
+                .awaitResult();
+    }
+
+    private Losses readLosses() {
+        return ((Response.Audit) cluster.queryCut(new GetAudit(true))).losses();
+    }
+
+    private void assertListedWithoutRefund(Response.Transfer transfer) {
+        assertThat(readLosses().transfers()).extracting(Losses.Transfer::id).containsExactly(transfer.id());
+        assertProblem(refundTransfer(transfer.id(), "refund", 30), ErrorCode.INVALID_STATE);
+    }
+
+    private void assertTransferredOnce() {
+        cluster.assertBalances(PAYER, 970, 0);
+        cluster.assertBalances(PAYEE, 1_030, 0);
+        assertThat(readLosses().count()).isZero();
+        assertThat(cluster.auditTotals()).isEqualTo(2_000);
+    }
+}

@@ -1,0 +1,81 @@
+package io.sagaledger.engine;
+
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.View;
+import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.OperationSpec;
+import io.sagaledger.model.api.RequestFields;
+import io.sagaledger.model.api.RouteCall;
+import io.sagaledger.replica.machine.Principal;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Runs the handler of a route against a {@link TestCluster}, as a gateway would. */
+final class TestRouteCall implements RouteCall {
+    private final TestCluster cluster;
+    private final Principal caller;
+    private final ArrayDeque<Runnable> submissions = new ArrayDeque<>();
+    private View result;
+
+    TestRouteCall(TestCluster cluster, Principal caller, OperationSpec<?> spec, Map<Field, Object> values) {
+        this.cluster = cluster;
+        this.caller = caller;
+        spec.routes().getFirst().handler().executeRoute(createFields(values), this);
+    }
+
+    /** Executes the oldest request that the handler has submitted. */
+    void executeNextRequest() {
+        submissions.remove().run();
+    }
+
+    View awaitResult() {
+        while (result == null) {
+            executeNextRequest();
+        }
+        return result;
+    }
+
+    private static RequestFields createFields(Map<Field, Object> values) {
+        InvocationHandler handler = (proxy, method, arguments) -> method.isDefault()
+                ? InvocationHandler.invokeDefault(proxy, method, arguments)
+                : switch (method.getName()) {
+                    case "getShardCount" -> TestCluster.SHARDING.shardCount();
+                    case "getKeySpelling" -> values.get(Field.KEY);
+                    case "hasValue", "hasObject", "isPresent" -> values.containsKey((Field) arguments[0]);
+                    default -> values.get((Field) arguments[0]);
+                };
+        return (RequestFields) Proxy.newProxyInstance(
+                RequestFields.class.getClassLoader(), new Class<?>[] {RequestFields.class}, handler);
+    }
+
+    @Override
+    public Principal getPrincipal() {
+        return caller;
+    }
+
+    @Override
+    public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
+        submissions.add(() -> {
+            Response response = cluster.awaitResponse(principal, request);
+            if (response == null) {
+                submitRequest(principal, request, callback);
+            } else {
+                callback.accept(response);
+            }
+        });
+    }
+
+    @Override
+    public void submitRequest(Request request) {
+        submitRequest(caller, request, this::sendView);
+    }
+
+    @Override
+    public void sendView(View view) {
+        result = view;
+    }
+}
