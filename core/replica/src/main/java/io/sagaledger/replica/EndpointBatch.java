@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record EndpointBatch(
         int participantId, MachineSettings settings, int site, long leaseExpiryNanos, List<Line> lines) {
+    /** A post is overdue after this time without a response. Its connection may be dead, so its calls are posted once more. */
+    public static final long REPEAT_DELAY_NANOS = 1_000_000_000;
+
     /** A call with the epoch that fences it. */
     public record Line(EndpointCall call, long epoch) {}
 

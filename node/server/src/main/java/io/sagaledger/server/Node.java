@@ -61,6 +61,7 @@ import io.sagaledger.storage.StoragePorts;
 import io.sagaledger.storage.StorageSizes;
 import io.sagaledger.storage.file.LocalFileSystem;
 import io.sagaledger.storage.file.MappedWitness;
+import io.sagaledger.transport.BackgroundResolver;
 import io.sagaledger.transport.EventLoops;
 import io.sagaledger.transport.Lane;
 import io.sagaledger.transport.PeerTransport;
@@ -139,7 +140,9 @@ public final class Node implements AutoCloseable {
                         .endpointIdentificationAlgorithm("HTTPS")
                         .build(),
                 ApprovalPoster.DEFAULT_TIMEOUT,
-                config.approvalHosts()::includesHost);
+                config.approvalHosts()::includesHost,
+                BackgroundResolver.INSTANCE,
+                memoryBudget);
         apiLoops = EventLoops.createGroup("api", config.tuning().apiThreadCount(), threads::getApiPollIntervalNanos);
         admission = new AdmissionController(node, topology.workerCount(), System.nanoTime());
         requests = new RequestDispatcher(topology, threads.workers, admission);

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Batches, paces and retries the calls to one participant's endpoint. */
 final class EndpointQueue {
@@ -17,15 +18,29 @@ final class EndpointQueue {
 
     private static final int MAX_SMALL_POST_CALLS = 64;
     private static final int MAX_NEW_CALLS_PER_POST = 1024;
-    private static final int MAX_CONCURRENT_POSTS = 32;
+    private static final int MAX_RECENT_POSTS = 32;
+    private static final int MAX_OPEN_POSTS = 2 * MAX_RECENT_POSTS;
     private static final long MIN_BACKOFF_NANOS = 50_000_000;
     private static final long MAX_BACKOFF_NANOS = 2_000_000_000;
     private static final int MIN_PURGE_SIZE = 4096;
+
+    private static final class Post {
+        final List<ScheduledCall> calls;
+        final long overdueNanos;
+
+        Post(List<ScheduledCall> calls, long overdueNanos) {
+            this.calls = calls;
+            this.overdueNanos = overdueNanos;
+        }
+    }
 
     private final HostContext context;
     private final int participantId;
     private final ArrayDeque<ScheduledCall> newCalls = new ArrayDeque<>();
     private final ArrayDeque<ScheduledCall> resumedCalls = new ArrayDeque<>();
+    /** The open posts that are not overdue, oldest first. */
+    private final ArrayDeque<Post> recentPosts = new ArrayDeque<>();
+
     private int openPostCount;
     private long nextPostNanos = Long.MIN_VALUE;
     private long backoffNanos = MIN_BACKOFF_NANOS;
@@ -50,13 +65,14 @@ final class EndpointQueue {
 
     /** Posts a batch if one is due, and returns when to call again. */
     long flushCalls(int maxResumedCalls) {
+        repeatOverdueCalls();
         // Behind a dead endpoint the queues stay within twice the number of pending calls.
         if (getQueuedCount() > purgeSize) {
             newCalls.removeIf(ScheduledCall::isObsolete);
             resumedCalls.removeIf(ScheduledCall::isObsolete);
             purgeSize = Math.max(MIN_PURGE_SIZE, 2 * getQueuedCount());
         }
-        if (getQueuedCount() == 0 || openPostCount >= MAX_CONCURRENT_POSTS) {
+        if (getQueuedCount() == 0 || recentPosts.size() >= MAX_RECENT_POSTS || openPostCount >= MAX_OPEN_POSTS) {
             return Long.MAX_VALUE;
         }
         if (context.getNowNanos() >= getPostDueNanos()) {
@@ -69,6 +85,17 @@ final class EndpointQueue {
             }
         }
         return getPostDueNanos();
+    }
+
+    /** An overdue post stays open, because its endpoint may only be slow. The worker's ticks make this run often enough. */
+    private void repeatOverdueCalls() {
+        while (!recentPosts.isEmpty() && context.getNowNanos() >= recentPosts.getFirst().overdueNanos) {
+            for (ScheduledCall call : recentPosts.remove().calls) {
+                if (!call.duplicate()) {
+                    resumedCalls.add(call.withDuplicate(true));
+                }
+            }
+        }
     }
 
     private long getPostDueNanos() {
@@ -98,22 +125,29 @@ final class EndpointQueue {
         openPostCount++;
         MachineSettings settings = calls.getFirst().owner().getSettings();
         var batch = new EndpointBatch(participantId, settings, context.getSite(), leaseExpiryNanos, lines);
-        context.getEnvironment().postCalls(batch, outcomes -> onResponse(calls, outcomes), () -> onFailure(calls));
+        var post = new Post(calls, context.getNowNanos() + EndpointBatch.REPEAT_DELAY_NANOS);
+        recentPosts.add(post);
+        context.getEnvironment().postCalls(batch, outcomes -> onResponse(post, outcomes), () -> onFailure(post));
     }
 
-    private void onResponse(List<ScheduledCall> calls, Function<EndpointBatch.Line, EndpointBatch.Outcome> outcomes) {
+    private void endPost(Post post, Predicate<ScheduledCall> recordAnswer) {
         openPostCount--;
-        backoffNanos = MIN_BACKOFF_NANOS;
-        for (ScheduledCall call : calls) {
-            if (!call.recordOutcome(outcomes.apply(call.createLine()))) {
-                resumedCalls.add(call);
+        boolean overdue = !recentPosts.remove(post);
+        for (ScheduledCall call : post.calls) {
+            // Only the newest copy of a call is repeated.
+            if (!recordAnswer.test(call) && (!overdue || call.duplicate())) {
+                resumedCalls.add(call.withDuplicate(false));
             }
         }
     }
 
-    private void onFailure(List<ScheduledCall> calls) {
-        openPostCount--;
-        resumedCalls.addAll(calls);
+    private void onResponse(Post post, Function<EndpointBatch.Line, EndpointBatch.Outcome> outcomes) {
+        backoffNanos = MIN_BACKOFF_NANOS;
+        endPost(post, call -> call.recordOutcome(outcomes.apply(call.createLine())));
+    }
+
+    private void onFailure(Post post) {
+        endPost(post, _ -> false);
         // Concurrent posts that fail together count as one failure.
         if (nextPostNanos <= context.getNowNanos() + POST_INTERVAL_NANOS) {
             nextPostNanos = context.getNowNanos() + backoffNanos;

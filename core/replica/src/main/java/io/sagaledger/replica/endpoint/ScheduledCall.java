@@ -3,8 +3,20 @@ package io.sagaledger.replica.endpoint;
 import io.sagaledger.replica.EndpointBatch;
 import io.sagaledger.replica.machine.EndpointCall;
 
-/** An endpoint call, and the owner under whose epoch the work on it began. */
-record ScheduledCall(CallOwner owner, EndpointCall call) {
+/**
+ * An endpoint call, and the owner under whose epoch the work on it began.
+ *
+ * @param duplicate whether an overdue post also has this call
+ */
+record ScheduledCall(CallOwner owner, EndpointCall call, boolean duplicate) {
+    ScheduledCall(CallOwner owner, EndpointCall call) {
+        this(owner, call, false);
+    }
+
+    ScheduledCall withDuplicate(boolean isDuplicate) {
+        return new ScheduledCall(owner, call, isDuplicate);
+    }
+
     EndpointBatch.Line createLine() {
         return new EndpointBatch.Line(call, owner.getEpoch());
     }

@@ -3,31 +3,23 @@ package io.sagaledger.server.approval;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.StreamReadFeature;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.engine.ApprovalTask;
 import io.sagaledger.engine.runtime.ApprovalBatch;
-import io.sagaledger.model.TransferId;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.HexFormat;
-import java.util.Map;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
-import org.jspecify.annotations.Nullable;
 
 /** The wire format of approval posts and of their responses. */
 final class ApprovalCodec {
-    private static final JsonFactory JSON = new JsonFactoryBuilder()
-            .rootValueSeparator("")
-            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-            .build();
+    private static final JsonFactory JSON =
+            new JsonFactoryBuilder().rootValueSeparator("").build();
     private static final String SIGNATURE_ALGORITHM = "HmacSHA256";
     private static final int TYPICAL_LINE_BYTES = 192;
 
@@ -72,47 +64,5 @@ final class ApprovalCodec {
         } catch (GeneralSecurityException exception) {
             throw new IllegalStateException("the JVM does not provide " + SIGNATURE_ALGORITHM, exception);
         }
-    }
-
-    /** Returns the first verdict for each transfer. Skips a line without a valid id and verdict; its saga is posted again. */
-    static Map<TransferId, ApprovalBatch.Verdict> decodeVerdicts(byte[] body) throws IOException {
-        Map<TransferId, ApprovalBatch.Verdict> verdicts = new HashMap<>();
-        try (JsonParser parser = JSON.createParser(body)) {
-            while (parser.nextToken() != null) {
-                if (!parser.isExpectedStartObjectToken()) {
-                    throw new IOException("a response line is not a JSON object");
-                }
-                readLine(parser, verdicts);
-            }
-        }
-        return verdicts;
-    }
-
-    private static void readLine(JsonParser parser, Map<TransferId, ApprovalBatch.Verdict> verdicts)
-            throws IOException {
-        TransferId id = null;
-        ApprovalBatch.Verdict verdict = null;
-        for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
-            String text = parser.nextTextValue();
-            if (text == null) {
-                parser.skipChildren();
-            } else if (field.equals("transfer_id")) {
-                id = TransferId.parse(text);
-            } else if (field.equals("verdict")) {
-                verdict = parseVerdict(text);
-            }
-        }
-        if (id != null && verdict != null) {
-            verdicts.putIfAbsent(id, verdict);
-        }
-    }
-
-    private static ApprovalBatch.@Nullable Verdict parseVerdict(String text) {
-        return switch (text) {
-            case "approved" -> ApprovalBatch.Verdict.APPROVED;
-            case "declined" -> ApprovalBatch.Verdict.DECLINED;
-            case "pending" -> ApprovalBatch.Verdict.PENDING;
-            default -> null;
-        };
     }
 }

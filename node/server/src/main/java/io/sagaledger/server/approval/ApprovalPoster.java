@@ -3,10 +3,14 @@ package io.sagaledger.server.approval;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
+import io.netty.resolver.AddressResolver;
+import io.netty.resolver.AddressResolverGroup;
 import io.sagaledger.engine.runtime.ApprovalBatch;
+import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.transport.EventLoops;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.HashMap;
@@ -32,6 +36,8 @@ public final class ApprovalPoster implements AutoCloseable {
     private final EventLoop eventLoop = group.next();
     private final SslContext sslContext;
     private final Duration timeout;
+    private final AddressResolver<InetSocketAddress> resolver;
+    private final MemoryBudget memoryBudget;
     private final Predicate<String> hostFilter;
     private final Map<String, Endpoint> endpointsByParticipant = new HashMap<>();
     private final Map<String, Long> nextWarningNanosByParticipant = new HashMap<>();
@@ -45,7 +51,14 @@ public final class ApprovalPoster implements AutoCloseable {
      * @param timeout covers a whole post, including its wait for a connection
      * @param hostFilter a post to a host that it rejects fails without a connection attempt
      */
-    public ApprovalPoster(SslContext sslContext, Duration timeout, Predicate<String> hostFilter) {
+    public ApprovalPoster(
+            SslContext sslContext,
+            Duration timeout,
+            Predicate<String> hostFilter,
+            AddressResolverGroup<InetSocketAddress> resolvers,
+            MemoryBudget memoryBudget) {
+        this.resolver = resolvers.getResolver(eventLoop);
+        this.memoryBudget = memoryBudget;
         this.sslContext = sslContext;
         this.timeout = timeout;
         this.hostFilter = hostFilter;
@@ -53,7 +66,10 @@ public final class ApprovalPoster implements AutoCloseable {
 
     /** Posts {@code batch} unless its lease expires first. Thread-safe; the result completes within the timeout. */
     public CompletableFuture<Map<TransferId, ApprovalBatch.Verdict>> postBatch(ApprovalBatch batch) {
-        ApprovalPost post = new ApprovalPost(batch, new CompletableFuture<>());
+        // An endpoint has its own share, because its participant's may be full of requests that wait for these posts.
+        MemoryBudget.Reservation memory =
+                memoryBudget.createReservation(~batch.participant().id());
+        ApprovalPost post = new ApprovalPost(batch, new CompletableFuture<>(), memory);
         postCount.increment();
         eventLoop.execute(() -> startPost(post));
         return post.result();
@@ -81,6 +97,7 @@ public final class ApprovalPoster implements AutoCloseable {
                 TimeUnit.MILLISECONDS);
         post.result().whenComplete((_, failure) -> {
             timer.cancel(false);
+            post.memory().releaseAllBytes();
             if (failure != null) {
                 reportFailure(participant.name(), failure);
             }
@@ -107,7 +124,7 @@ public final class ApprovalPoster implements AutoCloseable {
                 participant.name(),
                 (_, current) -> current != null && current.getUrl().equals(url)
                         ? current
-                        : new Endpoint(url, eventLoop, sslContext));
+                        : new Endpoint(url, eventLoop, sslContext, resolver));
     }
 
     private void reportFailure(String participant, Throwable failure) {

@@ -3,6 +3,8 @@ package io.sagaledger.server.approval;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.pool.AbstractChannelPoolHandler;
 import io.netty.channel.pool.FixedChannelPool;
@@ -11,19 +13,21 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpScheme;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.resolver.AddressResolver;
+import io.netty.util.AttributeKey;
 import io.netty.util.concurrent.Future;
 import io.sagaledger.engine.runtime.ApprovalBatch;
-import io.sagaledger.transport.BackgroundResolver;
+import io.sagaledger.replica.EndpointBatch;
 import io.sagaledger.transport.EventLoops;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Instant;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** The connections to one participant's approval URL. All methods run on the poster's event loop. */
@@ -37,13 +41,28 @@ final class Endpoint extends AbstractChannelPoolHandler {
     /** Below the keep-alive timeout of common servers, so that a post rarely races with the server's close. */
     private static final int IDLE_TIMEOUT_SECONDS = 4;
 
+    private static final int CONNECT_TIMEOUT_MILLIS = 800;
+    /** Ends just before the owner repeats the post's lines, so that they use a new connection and the next address. */
+    private static final long SUSPICION_DELAY_NANOS = EndpointBatch.REPEAT_DELAY_NANOS * 9 / 10;
+    /** The buffers of TLS and HTTP. */
+    private static final int CONNECTION_BYTES = 64 << 10;
+    /** A request line on the heap and in direct memory. */
+    private static final int LINE_BYTES = 512;
+
+    private static final AttributeKey<Origin> ORIGIN = AttributeKey.valueOf(Endpoint.class, "origin");
+
+    private record Origin(InetSocketAddress address, long poolGeneration) {}
+
     private final URI url;
     private final boolean secure;
     private final InetSocketAddress address;
     private final SslContext sslContext;
     private final FixedChannelPool pool;
+    private final AddressSelector addresses;
+    /** Connections of earlier generations are not reused. */
+    private long poolGeneration;
 
-    Endpoint(URI url, EventLoop eventLoop, SslContext sslContext) {
+    Endpoint(URI url, EventLoop eventLoop, SslContext sslContext, AddressResolver<InetSocketAddress> resolver) {
         this.url = url;
         this.sslContext = sslContext;
         secure = HttpScheme.HTTPS.name().contentEqualsIgnoreCase(url.getScheme());
@@ -53,9 +72,16 @@ final class Endpoint extends AbstractChannelPoolHandler {
         Bootstrap bootstrap = new Bootstrap()
                 .group(eventLoop)
                 .channel(EventLoops.getSocketChannelType())
-                .resolver(BackgroundResolver.INSTANCE)
-                .remoteAddress(address);
-        pool = new FixedChannelPool(bootstrap, this, MAX_CONNECTIONS, MAX_WAITING_POSTS);
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
+        addresses = new AddressSelector(resolver, address);
+        pool =
+                new FixedChannelPool(
+                        bootstrap, this, this::checkReusable, null, -1, MAX_CONNECTIONS, MAX_WAITING_POSTS) {
+                    @Override
+                    protected ChannelFuture connectChannel(Bootstrap channelBootstrap) {
+                        return openConnection(channelBootstrap);
+                    }
+                };
     }
 
     URI getUrl() {
@@ -76,13 +102,54 @@ final class Endpoint extends AbstractChannelPoolHandler {
                 .addLast(
                         new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
                         new HttpClientCodec(),
-                        new HttpObjectAggregator(MAX_RESPONSE_BYTES),
                         new EndpointConnection());
     }
 
     void sendPost(ApprovalPost post) {
+        Future<?> lookup = addresses.refreshAddresses();
+        if (addresses.hasAddress()) {
+            acquireConnection(post);
+        } else {
+            runOnSuccess(lookup, post, _ -> acquireConnection(post));
+        }
+    }
+
+    private ChannelFuture openConnection(Bootstrap bootstrap) {
+        InetSocketAddress target = addresses.getPreferredAddress();
+        ChannelFuture connected =
+                bootstrap.attr(ORIGIN, new Origin(target, poolGeneration)).connect(target);
+        return connected.addListener(_ -> {
+            if (!connected.isSuccess()) {
+                addresses.recordFailure(target);
+            }
+        });
+    }
+
+    private Future<Boolean> checkReusable(Channel channel) {
+        boolean reusable = channel.isActive() && channel.attr(ORIGIN).get().poolGeneration() == poolGeneration;
+        if (!reusable) {
+            channel.close();
+        }
+        return channel.eventLoop().newSucceededFuture(reusable);
+    }
+
+    /** The cause of one silent connection, such as a dead host or a firewall's restart, usually affects the whole pool. */
+    private void suspectConnection(Origin origin) {
+        addresses.recordFailure(origin.address());
+        poolGeneration = Math.max(poolGeneration, origin.poolGeneration() + 1);
+    }
+
+    private void acquireConnection(ApprovalPost post) {
+        long suspicionNanos = System.nanoTime() + SUSPICION_DELAY_NANOS;
         runOnSuccess(pool.acquire(), post, channel -> {
-            post.result().whenComplete((_, failure) -> releaseChannel(channel, failure == null));
+            Origin origin = channel.attr(ORIGIN).get();
+            Future<?> timer = channel.eventLoop()
+                    .schedule(
+                            () -> suspectConnection(origin), suspicionNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            post.result().whenComplete((_, failure) -> {
+                timer.cancel(false);
+                releaseChannel(channel, failure == null);
+            });
             SslHandler tls = channel.pipeline().get(SslHandler.class);
             if (tls == null) {
                 writeRequest(channel, post);
@@ -93,7 +160,7 @@ final class Endpoint extends AbstractChannelPoolHandler {
         });
     }
 
-    private static void runOnSuccess(Future<Channel> step, ApprovalPost post, Consumer<Channel> nextStep) {
+    private static <T> void runOnSuccess(Future<T> step, ApprovalPost post, Consumer<T> nextStep) {
         step.addListener(_ -> {
             if (step.isSuccess()) {
                 nextStep.accept(step.getNow());
@@ -105,6 +172,7 @@ final class Endpoint extends AbstractChannelPoolHandler {
 
     private void releaseChannel(Channel channel, boolean reusable) {
         if (!reusable) {
+            addresses.recordFailure(channel.attr(ORIGIN).get().address());
             channel.close();
         }
         pool.release(channel);
@@ -113,6 +181,10 @@ final class Endpoint extends AbstractChannelPoolHandler {
     private void writeRequest(Channel channel, ApprovalPost post) {
         if (post.result().isDone() || !channel.isActive()) {
             post.recordFailure("the connection closed before the request");
+            return;
+        }
+        if (!post.reserveOrFail(
+                CONNECTION_BYTES + (long) LINE_BYTES * post.batch().lines().size())) {
             return;
         }
         FullHttpRequest request = createRequest(post.batch());

@@ -10,10 +10,17 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.resolver.AddressResolver;
+import io.netty.resolver.AddressResolverGroup;
+import io.netty.resolver.InetNameResolver;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.Promise;
 import io.sagaledger.engine.ApprovalTask;
 import io.sagaledger.engine.runtime.ApprovalBatch;
+import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.replica.EndpointBatch;
 import io.sagaledger.transport.CertificateAuthority;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -21,6 +28,7 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -46,6 +54,8 @@ class ApprovalPosterTest {
     private record ReceivedPost(int clientPort, String signature, String body) {}
 
     private final List<ReceivedPost> posts = new CopyOnWriteArrayList<>();
+    private final List<InetAddress> hostAddresses = new CopyOnWriteArrayList<>(List.of(ANY_PORT.getAddress()));
+    private MemoryBudget memoryBudget = new MemoryBudget(128 << 20);
     private HttpServer server;
     private ApprovalPoster poster;
 
@@ -53,7 +63,7 @@ class ApprovalPosterTest {
     void startEndpoint() throws IOException {
         server = HttpServer.create(ANY_PORT, 0);
         server.start();
-        poster = new ApprovalPoster(SslContextBuilder.forClient().build(), Duration.ofMinutes(5), _ -> true);
+        poster = createPoster(SslContextBuilder.forClient().build(), Duration.ofMinutes(5), _ -> true);
     }
 
     @AfterEach
@@ -121,8 +131,68 @@ class ApprovalPosterTest {
         String body = "\uFEFF\r\n{\"verdict\":\"approved\"}\r\n\r\n"
                 + APPROVED_LINE.replace("{", "{\"score\":{\"verdict\":\"declined\"},");
 
-        assertThat(ApprovalCodec.decodeVerdicts(body.getBytes(StandardCharsets.UTF_8)))
-                .isEqualTo(Map.of(ID, ApprovalBatch.Verdict.APPROVED));
+        var parser = new VerdictParser();
+        for (byte value : body.getBytes(StandardCharsets.UTF_8)) {
+            parser.parseContent(new byte[] {value});
+        }
+
+        assertThat(parser.finishParsing()).isEqualTo(Map.of(ID, ApprovalBatch.Verdict.APPROVED));
+    }
+
+    @Test
+    void acceptsAnEmptyResponse() {
+        assertThat(poster.postBatch(createBatch("bank", serveResponse(200, ""), Long.MAX_VALUE))
+                        .join())
+                .isEmpty();
+    }
+
+    @Test
+    void usesTheNextAddressAfterARefusedConnection() throws IOException {
+        hostAddresses.addFirst(InetAddress.ofLiteral("127.0.0.2"));
+        ApprovalBatch batch = createBatch("bank", serveResponse(200, APPROVED_LINE), Long.MAX_VALUE);
+        try (var refusingSocket = new Socket()) {
+            refusingSocket.bind(new InetSocketAddress(
+                    hostAddresses.getFirst(), server.getAddress().getPort()));
+
+            assertFailure(batch, "refused");
+            assertThat(poster.postBatch(batch).join()).hasSize(1);
+        }
+    }
+
+    @Test
+    void usesTheNextAddressWhileAPostIsOverdue() throws Exception {
+        hostAddresses.addFirst(InetAddress.ofLiteral("127.0.0.2"));
+        ApprovalBatch batch = createBatch("bank", serveResponse(200, APPROVED_LINE), Long.MAX_VALUE);
+        try (var silent = new ServerSocket(server.getAddress().getPort(), 10, hostAddresses.getFirst())) {
+            var overdue = poster.postBatch(batch);
+            try (var _ = silent.accept()) {
+                Thread.sleep(Duration.ofNanos(2 * EndpointBatch.REPEAT_DELAY_NANOS));
+
+                assertThat(poster.postBatch(batch).join()).hasSize(1);
+                assertThat(overdue).isNotDone();
+            }
+        }
+    }
+
+    @Test
+    void readsAResponseThatIsLargerThanTheMemoryBudget() throws IOException {
+        memoryBudget = new MemoryBudget(1 << 20);
+        replacePoster(Duration.ofMinutes(5), _ -> true);
+        String url = serveResponse(200, APPROVED_LINE.repeat(2_000_000 / APPROVED_LINE.length()));
+
+        assertThat(poster.postBatch(createBatch("bank", url, Long.MAX_VALUE)).join())
+                .hasSize(1);
+    }
+
+    @Test
+    void failsOnALineThatExceedsTheMemoryBudgetAndReleasesItsMemory() throws IOException {
+        memoryBudget = new MemoryBudget(1 << 20);
+        replacePoster(Duration.ofMinutes(5), _ -> true);
+        String url = serveResponse(200, "{\"note\":\"" + "x".repeat(2_000_000) + "\"}");
+
+        assertFailure(createBatch("bank", url, Long.MAX_VALUE), "memory");
+        poster.close();
+        assertThat(memoryBudget.getReservedBytes()).isZero();
     }
 
     @Test
@@ -163,7 +233,7 @@ class ApprovalPosterTest {
         secureServer.setHttpsConfigurator(new HttpsConfigurator(((JdkSslContext) context).context()));
         server = secureServer;
         server.start();
-        poster = new ApprovalPoster(
+        poster = createPoster(
                 SslContextBuilder.forClient()
                         .trustManager(openText(authority.getCredentials().certificate()))
                         .build(),
@@ -176,9 +246,29 @@ class ApprovalPosterTest {
         assertFailure(createBatch("bank", url.replace("localhost", "127.0.0.1"), Long.MAX_VALUE), "Handshake");
     }
 
+    private ApprovalPoster createPoster(SslContext sslContext, Duration timeout, Predicate<String> isAllowedHost) {
+        var resolvers = new AddressResolverGroup<InetSocketAddress>() {
+            @Override
+            protected AddressResolver<InetSocketAddress> newResolver(EventExecutor executor) {
+                return new InetNameResolver(executor) {
+                    @Override
+                    protected void doResolve(String host, Promise<InetAddress> promise) {
+                        promise.trySuccess(hostAddresses.getFirst());
+                    }
+
+                    @Override
+                    protected void doResolveAll(String host, Promise<List<InetAddress>> promise) {
+                        promise.trySuccess(hostAddresses);
+                    }
+                }.asAddressResolver();
+            }
+        };
+        return new ApprovalPoster(sslContext, timeout, isAllowedHost, resolvers, memoryBudget);
+    }
+
     private void replacePoster(Duration timeout, Predicate<String> isAllowedHost) throws IOException {
         poster.close();
-        poster = new ApprovalPoster(SslContextBuilder.forClient().build(), timeout, isAllowedHost);
+        poster = createPoster(SslContextBuilder.forClient().build(), timeout, isAllowedHost);
     }
 
     private void assertFailure(ApprovalBatch batch, String expectedMessage) {

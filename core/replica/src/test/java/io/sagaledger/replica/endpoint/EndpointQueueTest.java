@@ -1,0 +1,93 @@
+package io.sagaledger.replica.endpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.replica.EndpointBatch;
+import io.sagaledger.replica.HostEnvironment;
+import io.sagaledger.replica.Stubs;
+import io.sagaledger.replica.Topology;
+import io.sagaledger.replica.machine.EndpointCall;
+import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.worker.HostContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+class EndpointQueueTest {
+    private record Call(int participantId, int number) implements EndpointCall {}
+
+    private record Post(
+            EndpointBatch batch,
+            Consumer<Function<EndpointBatch.Line, EndpointBatch.Outcome>> onResponse,
+            Runnable onFailure) {}
+
+    private final List<Post> posts = new ArrayList<>();
+    private long nowNanos;
+    private int writeCount;
+
+    @SuppressWarnings("unchecked")
+    private final HostEnvironment environment =
+            Stubs.createStub(HostEnvironment.class, (method, arguments) -> switch (method) {
+                case "getNanoTime" -> nowNanos;
+                case "postCalls" ->
+                    posts.add(new Post(
+                            (EndpointBatch) arguments[0],
+                            (Consumer<Function<EndpointBatch.Line, EndpointBatch.Outcome>>) arguments[1],
+                            (Runnable) arguments[2]));
+                default -> null;
+            });
+
+    private final CallOwner owner = Stubs.createStub(CallOwner.class, (method, _) -> switch (method) {
+        case "isActive", "hasLease", "isPending" -> true;
+        case "getEpoch", "getLeaseExpiryNanos" -> Long.MAX_VALUE;
+        case "addInternalWrite" -> writeCount++;
+        default -> null;
+    });
+    private final HostContext context =
+            new HostContext(Stubs.CONFIG, Topology.createUniform(5, 1, 1), Stubs.PROTOCOL, environment);
+    private final EndpointScheduler scheduler = new EndpointScheduler(context);
+
+    @Test
+    void repeatsAnOverdueCallOnceAndStillLogsItsLateAnswer() {
+        scheduler.addNewCall(owner, new Call(1, 0));
+        advanceTime(900);
+        assertThat(posts).hasSize(1);
+
+        advanceTime(8_000);
+        assertThat(posts).hasSize(2);
+        MachineRequest write = Stubs.createStub(MachineRequest.class, (_, _) -> null);
+        posts.getFirst().onResponse().accept(_ -> new EndpointBatch.Outcome(true, write));
+
+        assertThat(writeCount).isEqualTo(1);
+    }
+
+    @Test
+    void queuesACallOnceWhenBothOfItsPostsFail() {
+        scheduler.addNewCall(owner, new Call(1, 0));
+        advanceTime(2_000);
+        posts.forEach(post -> post.onFailure().run());
+        advanceTime(500);
+
+        assertThat(posts).hasSize(3).allMatch(post -> post.batch().lines().size() == 1);
+    }
+
+    @Test
+    void keepsPostingWhileAFullWindowIsOverdueButBoundsTheOpenPosts() {
+        for (int number = 0; number < 200; number++) {
+            scheduler.addNewCall(owner, new Call(1, number));
+            advanceTime(50);
+        }
+
+        assertThat(posts).hasSize(64);
+    }
+
+    private void advanceTime(int millis) {
+        for (int step = 0; step < millis; step++) {
+            nowNanos += 1_000_000;
+            context.readClock();
+            scheduler.flushCalls();
+        }
+    }
+}
