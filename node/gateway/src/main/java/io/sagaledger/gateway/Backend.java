@@ -6,7 +6,6 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.replica.machine.Principal;
-import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -34,12 +33,6 @@ public interface Backend {
 
     /** Returns this node's estimate of the present log time. */
     long getLogTimeMillis();
-
-    /** Returns whether {@link #admitOperation} may refuse anything at present. Called for every batch line. */
-    boolean isLimiting();
-
-    /** Decides at random whether to execute an operation that costs as much as {@code cost} transfers. Called once for each. */
-    boolean admitOperation(Principal principal, WorkClass workClass, int cost);
 
     /** Returns whether this node is worth sending requests to. */
     boolean isReady();

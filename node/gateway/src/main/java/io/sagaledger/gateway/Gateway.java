@@ -23,6 +23,7 @@ import io.sagaledger.gateway.http.FlushQueue;
 import io.sagaledger.gateway.http.InterruptionMonitor;
 import io.sagaledger.gateway.operation.GatewayContext;
 import io.sagaledger.gateway.operation.GatewayMetrics;
+import io.sagaledger.gateway.operation.ParticipantQueues;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
@@ -45,12 +46,12 @@ public final class Gateway implements AutoCloseable {
 
     private final Channel serverChannel;
     private final ChannelGroup connections;
-    private final GatewayMetrics metrics;
+    private final GatewayContext context;
 
-    private Gateway(Channel serverChannel, ChannelGroup connections, GatewayMetrics metrics) {
+    private Gateway(Channel serverChannel, ChannelGroup connections, GatewayContext context) {
         this.serverChannel = serverChannel;
         this.connections = connections;
-        this.metrics = metrics;
+        this.context = context;
     }
 
     /** Binds the address. {@code eventLoops} uses epoll or NIO and stays owned by the caller. */
@@ -79,7 +80,7 @@ public final class Gateway implements AutoCloseable {
                             .formatted(config.address(), binding.cause().getMessage()),
                     binding.cause());
         }
-        return new Gateway(binding.channel(), connections, context.metrics());
+        return new Gateway(binding.channel(), connections, context);
     }
 
     static ConnectionInitializer createInitializer(
@@ -102,7 +103,11 @@ public final class Gateway implements AutoCloseable {
     }
 
     public GatewayMetrics getMetrics() {
-        return metrics;
+        return context.metrics();
+    }
+
+    public ParticipantQueues getQueues() {
+        return context.queues();
     }
 
     public InetSocketAddress getAddress() {

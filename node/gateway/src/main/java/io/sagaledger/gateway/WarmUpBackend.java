@@ -15,7 +15,6 @@ import io.sagaledger.model.TransferState;
 import io.sagaledger.model.api.Operations;
 import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.replica.machine.Principal;
-import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -77,16 +76,6 @@ final class WarmUpBackend implements Backend {
     @Override
     public ClusterView getClusterView() {
         return new ClusterView(true, List.of());
-    }
-
-    @Override
-    public boolean isLimiting() {
-        return false;
-    }
-
-    @Override
-    public boolean admitOperation(Principal principal, WorkClass workClass, int cost) {
-        return true;
     }
 
     @Override

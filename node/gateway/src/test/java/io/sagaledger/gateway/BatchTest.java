@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.codec.http.HttpMethod;
+import io.sagaledger.gateway.operation.ParticipantQueue;
 import io.sagaledger.model.operation.account.GetAccount;
+import io.sagaledger.replica.machine.WorkClass;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
@@ -71,7 +74,7 @@ class BatchTest extends GatewayTestBase {
 
     @Test
     void overloadRefusesNewOperationsInAnyLayoutButNotDecisions() throws Exception {
-        backend.refusesNewWork = true;
+        exceedShare();
         DuplexClient batch = openBatch("");
         String verdictLine = "{'op':'submit_verdict','id':'%s','approved':true,'epoch':1}\n"
                 .formatted(FakeBackend.TRANSFER_ID.toApiString());
@@ -160,5 +163,35 @@ class BatchTest extends GatewayTestBase {
                 .collect(Collectors.toMap(
                         line -> line.get("index").asInt(),
                         line -> line.get("status").asInt()));
+    }
+
+    @Test
+    void delaysABatchWithADeclaredLengthInAnOverloadAndRepeatsWhatAShardRefuses() throws Exception {
+        exceedShare();
+        AtomicInteger attemptCount = new AtomicInteger();
+        backend.override = _ -> {
+            gateway.getQueues().forEachQueue((_, queue) -> queue.setRate(Double.POSITIVE_INFINITY));
+            return attemptCount.incrementAndGet() <= 2 ? Backend.OVERLOADED : null;
+        };
+
+        String results = sendUnchecked(buildRequest(
+                        FakeBackend.PAYER_TOKEN,
+                        "POST /v1/batch",
+                        "{'op':'create_transfer','key':'k','payer':1,'payee':2,'amount':5}\n"))
+                .body();
+
+        assertThat(MAPPER.readTree(results).get("status").asInt()).isEqualTo(200);
+        assertThat(attemptCount).hasValue(3);
+    }
+
+    /** Fills the payer's queue with 1.9 s of work. */
+    private void exceedShare() throws Exception {
+        sendRequest(FakeBackend.PAYER_TOKEN, "GET /v1/accounts/1", "");
+        backend.requests.clear();
+        gateway.getQueues().setRefusing(true);
+        gateway.getQueues().forEachQueue((_, queue) -> {
+            queue.setRate(ParticipantQueue.WRITE_COST / 1.9);
+            queue.admitOperation(WorkClass.NEW_WRITE, 0, ParticipantQueue.Source.STREAM);
+        });
     }
 }

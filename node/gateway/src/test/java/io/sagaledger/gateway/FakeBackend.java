@@ -34,7 +34,6 @@ import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.model.operation.transfer.ListHolds;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.replica.machine.Principal;
-import io.sagaledger.replica.machine.WorkClass;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -96,7 +95,7 @@ class FakeBackend implements Backend {
     volatile Settings confirmedSettings = INITIAL_SETTINGS;
     volatile boolean hasQuorum = true;
     volatile boolean caughtUp = true;
-    volatile boolean refusesNewWork;
+
     volatile Predicate<Request> deferredRequests = _ -> false;
     /** Returns null for the canned response. */
     volatile Function<Request, Response> override = _ -> null;
@@ -248,16 +247,6 @@ class FakeBackend implements Backend {
     public ClusterView getClusterView() {
         return new ClusterView(
                 hasQuorum, List.of(new ClusterView.Node(0, Release.CURRENT), new ClusterView.Node(1, null)));
-    }
-
-    @Override
-    public boolean isLimiting() {
-        return refusesNewWork;
-    }
-
-    @Override
-    public boolean admitOperation(Principal principal, WorkClass workClass, int cost) {
-        return !refusesNewWork || workClass == WorkClass.DECISION;
     }
 
     @Override

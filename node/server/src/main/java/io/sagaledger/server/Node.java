@@ -145,7 +145,7 @@ public final class Node implements AutoCloseable {
                 memoryBudget);
         apiLoops = EventLoops.createGroup("api", config.tuning().apiThreadCount(), threads::getApiPollIntervalNanos);
         admission = new AdmissionController(node, topology.workerCount(), System.nanoTime());
-        requests = new RequestDispatcher(topology, threads.workers, admission);
+        requests = new RequestDispatcher(topology, threads.workers);
         health = new HealthMonitor(config, threads, descriptions, requests, membership);
         latencies = new LatencyCollector(node, createSender(Lane.CONSOLE), health::getClusterView);
         UpgradeFinalizer finalizer = new UpgradeFinalizer(
@@ -302,7 +302,7 @@ public final class Node implements AutoCloseable {
                 new InetSocketAddress(config.self().listenHost(), config.self().peerPort()), frames);
 
         threads.consensus.startThread(consensus, (state, _) -> {
-            admission.recordLinkDelay(state.getLinkBacklogNanos(), System.nanoTime());
+            admission.recordLinkDelay(state.getLinkBacklogNanos());
             metrics.recordLinkHealth(state.isDegraded(), state.getLinkBacklogNanos());
             return state.flushOutput();
         });
@@ -346,18 +346,13 @@ public final class Node implements AutoCloseable {
                             new PaymentProtocol(Retention.createDefault(config.retentionHours())),
                             new WorkerEnvironment(worker, outputs)),
                     (host, queueDelayNanos) -> {
-                        recordWorkerDelay(hostConfig.worker(), queueDelayNanos, host.takeApplyLagNanos());
+                        // A long backlog waits in the log instead of the worker's queue.
+                        admission.recordQueueDelay(
+                                hostConfig.worker(), Math.max(queueDelayNanos, host.takeApplyLagNanos()));
                         threads.storageReads.flushTasks();
                         return host.flushOutput();
                     });
         }
-    }
-
-    /** A long backlog waits in the log instead of the worker's queue. That of a node that still catches up is no overload. */
-    private void recordWorkerDelay(int worker, long queueDelayNanos, long applyLagNanos) {
-        long delayNanos = health.isReady() ? Math.max(queueDelayNanos, applyLagNanos) : 0;
-        admission.recordQueueDelay(worker, delayNanos, System.nanoTime());
-        admission.recordUtilization(worker, health.isReady() ? threads.getUtilization(worker) : 0);
     }
 
     private void onSettings(Settings settings) {
@@ -370,8 +365,7 @@ public final class Node implements AutoCloseable {
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, health::pollHealth);
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, new ChangeLogger(health)::logChanges);
         threads.scheduleTask(Duration.ofNanos(config.tuning().auditIntervalNanos()), audit::startAudit);
-        LoadReporter reporter = new LoadReporter(node, admission, transport);
-        threads.scheduleTask(LoadReporter.INTERVAL, () -> reporter.reportLoad(membership.getMap()));
+
         RecoveryMonitor recovery = new RecoveryMonitor(threads.consensus, storage);
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, recovery::pollState);
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, this::pollFeatureLevel);
@@ -414,6 +408,10 @@ public final class Node implements AutoCloseable {
                 backend,
                 apiLoops);
         latencies.setLocalMetrics(gateway.getMetrics());
+        LoadReporter reporter = new LoadReporter(node, admission, gateway.getQueues(), transport);
+        threads.scheduleTask(
+                LoadReporter.INTERVAL,
+                () -> reporter.reportLoad(membership.getMap(), health.isReady(), health.getReplicaStatuses()));
         LOG.info(
                 "Node {} listens on host={} api_port={} peer_port={} tls={}",
                 NodeIds.format(node),

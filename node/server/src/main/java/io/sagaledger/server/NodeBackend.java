@@ -9,7 +9,6 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.replica.machine.Principal;
-import io.sagaledger.replica.machine.WorkClass;
 import io.sagaledger.server.adapter.LogClock;
 import io.sagaledger.server.admission.RequestDispatcher;
 import io.sagaledger.server.health.HealthMonitor;
@@ -94,16 +93,6 @@ final class NodeBackend implements Backend {
     @Override
     public ClusterView getClusterView() {
         return health.getClusterView();
-    }
-
-    @Override
-    public boolean isLimiting() {
-        return requests.getAdmission().isLimiting();
-    }
-
-    @Override
-    public boolean admitOperation(Principal principal, WorkClass workClass, int cost) {
-        return requests.getAdmission().admitOperation(principal.participantId(), workClass, cost);
     }
 
     @Override

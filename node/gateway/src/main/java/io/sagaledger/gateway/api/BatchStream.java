@@ -7,13 +7,20 @@ import io.sagaledger.gateway.http.ContentQueue;
 import io.sagaledger.gateway.http.Exchange;
 import io.sagaledger.gateway.http.ExchangeListener;
 import io.sagaledger.gateway.http.FlushQueue;
+import io.sagaledger.gateway.http.RequestHead;
 import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.gateway.json.Result;
 import io.sagaledger.gateway.operation.Operation;
 import io.sagaledger.gateway.operation.OperationExecutor;
+import io.sagaledger.gateway.operation.ParticipantQueue;
+import io.sagaledger.gateway.operation.RetryingSubmitter;
 import io.sagaledger.memory.MemoryBudget;
+import io.sagaledger.replica.machine.WorkClass;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One running {@code POST /v1/batch}. A line starts once the memory for its result is reserved, and each result is written
@@ -27,7 +34,15 @@ final class BatchStream implements ExchangeListener {
 
     private static final long REVOCATION_CHECK_MILLIS = 500;
 
+    private static final byte[] TRANSFER_PREFIX = "{\"op\":\"create_transfer\"".getBytes(StandardCharsets.US_ASCII);
+
     private final LoopContext context;
+    private final ParticipantQueue queue;
+    private final ParticipantQueue.Source source;
+
+    /** Null unless the batch has a declared length. */
+    private final @Nullable RetryingSubmitter retries;
+
     private final Exchange exchange;
     private final Credential credential;
     private final boolean includeSteps;
@@ -55,6 +70,11 @@ final class BatchStream implements ExchangeListener {
         this.exchange = request.exchange();
         this.credential = request.credential();
         this.includeSteps = includeSteps;
+        this.queue = context.gateway().queues().getQueue(credential.principal());
+        boolean file = exchange.getHead().contentLength() != RequestHead.UNKNOWN_LENGTH;
+        this.source = file ? ParticipantQueue.Source.FILE : ParticipantQueue.Source.STREAM;
+        this.retries =
+                file ? new RetryingSubmitter(context.backendClient(), context.eventLoop(), exchange::isClosed) : null;
         this.reservation = exchange.getMemory().getReservation();
         this.queuedInput = queuedInput;
         this.splitter = new LineSplitter(context.gateway().config().limits().maxLineBytes());
@@ -170,6 +190,9 @@ final class BatchStream implements ExchangeListener {
         if (lineCount - resultCount >= MAX_OUTSTANDING_LINES || !reservation.hasRoom(requiredBytes)) {
             return false;
         }
+        if (retries != null && (retries.hasWaitingRequests() || !queue.hasOperationCapacity())) {
+            return false;
+        }
         try {
             return tryStartOperation(splitter.getLineBytes(), splitter.getLineLength());
         } catch (RuntimeException exception) {
@@ -183,9 +206,12 @@ final class BatchStream implements ExchangeListener {
             int maxLineBytes = context.gateway().config().limits().maxLineBytes();
             throw ApiException.of(413, "line_too_long", "the line exceeds " + maxLineBytes + " bytes");
         }
-        OverloadFilter filter = context.overloadFilter();
-        Operation peekedOperation = revoked ? null : filter.peekOperation(bytes, length);
-        if (peekedOperation != null && filter.shouldRefuse(credential.principal(), peekedOperation)) {
+        // Parsing would be most of the cost of a refusal.
+        if (queue.isLimited()
+                && !revoked
+                && Arrays.equals(
+                        bytes, 0, Math.min(length, TRANSFER_PREFIX.length), TRANSFER_PREFIX, 0, TRANSFER_PREFIX.length)
+                && queue.checkBacklog(WorkClass.NEW_WRITE, source) == ParticipantQueue.Outcome.REFUSED) {
             sendResult(lineCount++, OperationExecutor.OVERLOADED);
             return true;
         }
@@ -197,12 +223,18 @@ final class BatchStream implements ExchangeListener {
             throw ApiException.of(Credential.INVALID_TOKEN);
         }
         Operation operation = Operation.resolveBatchLine(fields);
-        if (peekedOperation == null && filter.shouldRefuse(credential.principal(), operation)) {
-            sendResult(lineCount++, OperationExecutor.OVERLOADED);
-            return true;
-        }
         requiredBytes = ResultSize.estimateBytes(operation, fields, length, includeSteps);
-        return tryExecuteOperation(operation, fields);
+        if (!reservation.hasRoom(requiredBytes)) {
+            return false;
+        }
+        return switch (queue.admitOperation(operation.spec().workClass(), length, source)) {
+            case ADMITTED -> tryExecuteOperation(operation, fields);
+            case DELAYED -> false;
+            case REFUSED -> {
+                sendResult(lineCount++, OperationExecutor.OVERLOADED);
+                yield true;
+            }
+        };
     }
 
     private boolean tryExecuteOperation(Operation operation, Fields fields) {
@@ -216,7 +248,14 @@ final class BatchStream implements ExchangeListener {
         };
         try {
             context.executor()
-                    .executeOperation(operation, fields, exchange, credential.principal(), listener, lineCount);
+                    .executeOperation(
+                            retries == null ? context.backendClient() : retries,
+                            operation,
+                            fields,
+                            exchange,
+                            credential.principal(),
+                            listener,
+                            lineCount);
         } catch (RuntimeException exception) {
             reservation.releaseBytes(resultBytes);
             throw exception;

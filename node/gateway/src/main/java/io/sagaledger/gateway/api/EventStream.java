@@ -8,11 +8,12 @@ import io.sagaledger.gateway.http.FlushQueue;
 import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.json.JsonOutput;
 import io.sagaledger.gateway.json.LedgerJson;
-import io.sagaledger.gateway.operation.Admission;
+import io.sagaledger.gateway.operation.ParticipantQueue;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.transfer.ListEvents;
+import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -43,30 +44,31 @@ final class EventStream implements ExchangeListener {
     private final LoopContext context;
     private final Exchange exchange;
     private final Credential credential;
-    private final Admission.Quota quota;
+    private final ParticipantQueue queue;
     private final long[] offsets;
     private final int[] checksums;
     private final List<ShardPoller> pollers;
     private final FlushQueue.Flush flush;
     private final Future<?> timer;
-    /** The first shard to poll, which is the one that last found no memory, so that busy shards cannot starve it. */
+    /** The first shard to poll, which is the one that last had to wait, so that busy shards cannot starve it. */
     private int firstShard;
 
-    private boolean waitingForMemory;
+    private int pendingPageCount;
+    private boolean waitingForCapacity;
     private long tick;
     private long lastCursorTick;
 
     EventStream(
             LoopContext context,
             ApiRequest request,
-            Admission.Quota quota,
+            ParticipantQueue queue,
             long[] offsets,
             int[] checksums,
             long[] endOffsets) {
         this.context = context;
         this.exchange = request.exchange();
         this.credential = request.credential();
-        this.quota = quota;
+        this.queue = queue;
         this.offsets = offsets;
         this.checksums = checksums;
         this.pollers = IntStream.range(0, offsets.length)
@@ -96,7 +98,7 @@ final class EventStream implements ExchangeListener {
     @Override
     public void onClose() {
         timer.cancel(false);
-        quota.releaseEventStream();
+        queue.releaseEventStream();
     }
 
     private void onTick() {
@@ -110,7 +112,7 @@ final class EventStream implements ExchangeListener {
             flush.scheduleFlush();
         }
         pollShards();
-        if (tick % LEASE_RENEWAL_TICKS == 0 && (isWaitingForClient() || waitingForMemory)) {
+        if (tick % LEASE_RENEWAL_TICKS == 0 && (isWaitingForClient() || waitingForCapacity)) {
             pollers.forEach(ShardPoller::renewLease);
         }
     }
@@ -120,13 +122,15 @@ final class EventStream implements ExchangeListener {
     }
 
     private void pollShards() {
-        waitingForMemory = false;
+        waitingForCapacity = false;
         for (int count = 0; count < pollers.size(); count++) {
             ShardPoller poller = pollers.get((firstShard + count) % pollers.size());
             if (poller.isDue()) {
-                if (!exchange.getMemory().getReservation().tryReserve(PAGE_MEMORY_BYTES)) {
+                if (pendingPageCount >= queue.getMaxEventPageCount()
+                        || queue.checkBacklog(WorkClass.READ, poller.getSource()) != ParticipantQueue.Outcome.ADMITTED
+                        || !exchange.getMemory().getReservation().tryReserve(PAGE_MEMORY_BYTES)) {
                     firstShard = poller.shard;
-                    waitingForMemory = true;
+                    waitingForCapacity = true;
                     return;
                 }
                 poller.requestPage();
@@ -218,8 +222,14 @@ final class EventStream implements ExchangeListener {
                     && !isWaitingForClient();
         }
 
+        /** A replay, whose pages are full, uses only what the participant's other work leaves of its share. */
+        ParticipantQueue.Source getSource() {
+            return pollIntervalTicks == 0 ? ParticipantQueue.Source.FILE : ParticipantQueue.Source.STREAM;
+        }
+
         void requestPage() {
             pageInFlight = true;
+            pendingPageCount++;
             Request request = new ListEvents(shard, offsets[shard], PAGE_TRANSFER_COUNT, false);
             context.backendClient().submitRequest(credential.principal(), request, this::onResponse);
         }
@@ -280,6 +290,7 @@ final class EventStream implements ExchangeListener {
 
         private void schedulePoll(int intervalTicks) {
             pageInFlight = false;
+            pendingPageCount--;
             pollIntervalTicks = Math.min(intervalTicks, MAX_POLL_INTERVAL_TICKS);
             nextPollTick = tick + pollIntervalTicks;
             pollShards();

@@ -2,7 +2,7 @@ package io.sagaledger.gateway.api;
 
 import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.json.Fields;
-import io.sagaledger.gateway.operation.Admission;
+import io.sagaledger.gateway.operation.ParticipantQueue;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.api.Field;
@@ -23,7 +23,7 @@ final class EventStreamOpener {
 
     private final LoopContext context;
     private final ApiRequest request;
-    private final Admission.Quota quota;
+    private final ParticipantQueue queue;
     private final boolean follow;
     private final boolean startsAtEnd;
     private final @Nullable EventCursor resumedCursor;
@@ -40,7 +40,7 @@ final class EventStreamOpener {
         int shardCount = context.gateway().config().shardCount();
         this.context = context;
         this.request = request;
-        this.quota = context.gateway().admission().getQuota(request.credential().principal());
+        this.queue = context.gateway().queues().getQueue(request.credential().principal());
         this.follow = fields.getBooleanOrDefault(Field.FOLLOW, true);
         this.startsAtEnd = CURSOR_NOW.equals(cursor);
         this.resumedCursor = cursor == null || startsAtEnd
@@ -57,7 +57,7 @@ final class EventStreamOpener {
     }
 
     private void sendProbes() {
-        quota.acquireEventStream();
+        queue.acquireEventStream();
         request.exchange().suspendIdleTimeout();
         // Events are read as the operator, so no shard would refuse a token whose revocation this node has yet to
         // apply.
@@ -105,13 +105,13 @@ final class EventStreamOpener {
             context.responder().sendResult(request.exchange(), refusal);
         }
         if (request.exchange().isClosed()) {
-            quota.releaseEventStream();
+            queue.releaseEventStream();
             return;
         }
         if (follow) {
             Arrays.fill(endOffsets, EventStream.NO_END_OFFSET);
         }
-        new EventStream(context, request, quota, startOffsets, startChecksums, endOffsets).startStreaming();
+        new EventStream(context, request, queue, startOffsets, startChecksums, endOffsets).startStreaming();
     }
 
     private @Nullable ApiException findRefusal() {

@@ -19,14 +19,13 @@ record LoopContext(
         BackendClient backendClient,
         Authenticator authenticator,
 
-        OverloadFilter overloadFilter,
         OperationExecutor executor,
         FieldParser parser,
         Fields fields,
         JsonOutput output,
         Responder responder) {
     static LoopContext create(GatewayContext gateway, EventExecutor eventLoop, FlushQueue flushQueue) {
-        BackendClient client = new BackendClient(gateway.backend(), eventLoop, flushQueue);
+        BackendClient client = new BackendClient(gateway.backend(), gateway.queues(), eventLoop, flushQueue);
 
         JsonOutput output = new JsonOutput();
         return new LoopContext(
@@ -35,8 +34,7 @@ record LoopContext(
                 flushQueue,
                 client,
                 new Authenticator(gateway.config().operatorTokenHash(), gateway.settings(), client),
-                new OverloadFilter(gateway.backend()),
-                new OperationExecutor(gateway, client),
+                new OperationExecutor(gateway),
                 new FieldParser(),
                 new Fields(gateway.config().shardCount()),
                 output,

@@ -7,6 +7,7 @@ import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.gateway.operation.Operation;
 import io.sagaledger.gateway.operation.OperationExecutor;
+import io.sagaledger.gateway.operation.ParticipantQueue;
 import io.sagaledger.model.IdempotencyKeys;
 import io.sagaledger.model.api.Field;
 import java.nio.charset.StandardCharsets;
@@ -30,7 +31,10 @@ final class OperationEndpoint {
     void serveRequest(ApiRequest request) {
         Exchange exchange = request.exchange();
         BodyAggregator.readBody(context, exchange, body -> {
-            if (context.overloadFilter().shouldRefuse(request.credential().principal(), operation)) {
+            ParticipantQueue queue =
+                    context.gateway().queues().getQueue(request.credential().principal());
+            if (queue.admitOperation(operation.spec().workClass(), body.length, ParticipantQueue.Source.SINGLE_REQUEST)
+                    != ParticipantQueue.Outcome.ADMITTED) {
                 context.responder().sendResult(exchange, OperationExecutor.OVERLOADED);
                 return;
             }
@@ -53,7 +57,13 @@ final class OperationEndpoint {
         try {
             context.executor()
                     .executeOperation(
-                            operation, fields, exchange, request.credential().principal(), listener, 0);
+                            context.backendClient(),
+                            operation,
+                            fields,
+                            exchange,
+                            request.credential().principal(),
+                            listener,
+                            0);
         } catch (RuntimeException exception) {
             memory.getReservation().releaseBytes(operationBytes);
             throw exception;

@@ -17,29 +17,43 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Submits the requests of one event loop, and returns their responses to that event loop in batches. */
-public final class BackendClient {
+public final class BackendClient implements RequestSubmitter {
     private static final Logger LOGGER = LoggerFactory.getLogger(BackendClient.class);
 
     private static final int MAX_RESPONSES_PER_DRAIN = 4_096;
 
     private final Backend backend;
+    private final ParticipantQueues queues;
     private final EventExecutor eventLoop;
     private final FlushQueue.Flush backendFlush;
-    /** Bounded by {@link Admission}. */
+    /** Bounded by the memory budget. */
     private final MpscUnboundedArrayQueue<Call> answeredCalls = new MpscUnboundedArrayQueue<>(MAX_RESPONSES_PER_DRAIN);
 
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
 
-    public BackendClient(Backend backend, EventExecutor eventLoop, FlushQueue flushQueue) {
+    public BackendClient(Backend backend, ParticipantQueues queues, EventExecutor eventLoop, FlushQueue flushQueue) {
+        this.queues = queues;
         this.backend = backend;
         this.eventLoop = eventLoop;
         this.backendFlush = flushQueue.createFlush(backend::flushRequests);
     }
 
-    /** Calls {@code callback} exactly once, on the event loop, and never during this call. */
+    @Override
     public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
-        backend.submitRequest(principal, request, new Call(callback));
+        backend.submitRequest(
+                principal,
+                request,
+                new Call(request.getWorkClass().isWrite() ? callback : chargeRead(principal, callback)));
         backendFlush.scheduleFlush();
+    }
+
+    private Consumer<Response> chargeRead(Principal principal, Consumer<Response> callback) {
+        ParticipantQueue queue = queues.getQueue(principal);
+        queue.chargeRead();
+        return response -> {
+            queue.chargeRecords(response);
+            callback.accept(response);
+        };
     }
 
     private void scheduleDrain() {

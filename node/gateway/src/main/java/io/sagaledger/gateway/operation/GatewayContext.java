@@ -6,11 +6,15 @@ import java.util.function.IntSupplier;
 
 /** The state that all event loops of a gateway share. */
 public record GatewayContext(
-        GatewayConfig config, Backend backend, SettingsCache settings, Admission admission, GatewayMetrics metrics) {
+        GatewayConfig config,
+        Backend backend,
+        SettingsCache settings,
+        ParticipantQueues queues,
+        GatewayMetrics metrics) {
     public static GatewayContext create(GatewayConfig config, Backend backend, IntSupplier connectionCount) {
-        Admission admission = new Admission(config.limits());
+        ParticipantQueues queues = new ParticipantQueues(config.limits(), System::nanoTime);
         GatewayMetrics metrics =
-                new GatewayMetrics(connectionCount, admission::getOutstandingCount, config.memoryBudget());
-        return new GatewayContext(config, backend, new SettingsCache(backend), admission, metrics);
+                new GatewayMetrics(connectionCount, queues::getOutstandingCount, config.memoryBudget());
+        return new GatewayContext(config, backend, new SettingsCache(backend), queues, metrics);
     }
 }

@@ -26,7 +26,6 @@ public final class OperationExecutor {
     public static final Result OVERLOADED = EncodedProblem.encodeProblem(Backend.OVERLOADED);
 
     private final GatewayContext gateway;
-    private final BackendClient client;
 
     /** Receives results on the event loop. */
     @FunctionalInterface
@@ -34,9 +33,8 @@ public final class OperationExecutor {
         void onResult(long index, Result result);
     }
 
-    public OperationExecutor(GatewayContext gateway, BackendClient client) {
+    public OperationExecutor(GatewayContext gateway) {
         this.gateway = gateway;
-        this.client = client;
     }
 
     /**
@@ -45,6 +43,7 @@ public final class OperationExecutor {
      * @throws ApiException if the operation is refused, in which case nothing was submitted
      */
     public void executeOperation(
+            RequestSubmitter client,
             Operation operation,
             Fields fields,
             Exchange exchange,
@@ -54,15 +53,15 @@ public final class OperationExecutor {
         if (operation.getAccess() == Access.OPERATOR && !principal.isOperator()) {
             throw ApiException.of(ErrorCode.FORBIDDEN, operation.route().methodAndPath() + " needs the operator token");
         }
-        Execution execution = new Execution(operation, principal, listener, index);
-        execution.quota.acquireOperation(execution.startNanos);
+        Execution execution = new Execution(client, operation, principal, listener, index);
+        execution.queue.acquireOperation(execution.startNanos, client instanceof RetryingSubmitter);
         try {
             RouteCall call = operation.isFenced()
                     ? FencedCall.create(execution, fields, exchange, gateway.backend())
                     : execution;
             operation.route().handler().executeRoute(fields, call);
         } catch (RuntimeException exception) {
-            execution.quota.releaseOperation();
+            execution.queue.releaseOperation();
             throw exception;
         }
     }
@@ -89,19 +88,26 @@ public final class OperationExecutor {
 
     /** One admitted operation. */
     private final class Execution implements RouteCall, Consumer<Response> {
+        private final RequestSubmitter client;
         private final Operation operation;
         private final Principal principal;
         private final ResultListener listener;
         private final long index;
-        private final Admission.Quota quota;
+        private final ParticipantQueue queue;
         private final long startNanos = System.nanoTime();
 
-        Execution(Operation operation, Principal principal, ResultListener listener, long index) {
+        Execution(
+                RequestSubmitter client,
+                Operation operation,
+                Principal principal,
+                ResultListener listener,
+                long index) {
+            this.client = client;
             this.operation = operation;
             this.principal = principal;
             this.listener = listener;
             this.index = index;
-            this.quota = gateway.admission().getQuota(principal);
+            this.queue = gateway.queues().getQueue(principal);
         }
 
         @Override
@@ -132,7 +138,7 @@ public final class OperationExecutor {
 
         @Override
         public void sendView(View view) {
-            quota.releaseOperation();
+            queue.releaseOperation();
             listener.onResult(index, toResult(view, principal));
         }
     }

@@ -2,29 +2,53 @@ package io.sagaledger.server.admission;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import java.util.List;
 
 /**
- * What a node tells the others while any node sees an overload or a surge.
+ * What a node tells the others while any node is congested.
  *
- * @param overloaded whether its delays have lasted longer than a burst, or it is refusing because of such delays
- * @param surging whether one of its participants asks for much more than usual
- * @param linkDelayMicros how long its entries wait for its fullest link to another site
+ * @param congested whether the node has a backlog or proposes a limit, and therefore needs the others' reports
+ * @param settling whether it is compiling its code or has just seen a change of owner, whose backlog ends by itself
+ * @param workerDelaysNanos empty if the node is not ready, because the backlog of a catch-up is no overload
+ * @param usages its heaviest participants
+ * @param proposal the output of its {@link ShareController}
  */
 record LoadReport(
-        boolean overloaded,
-        boolean surging,
-        long[] workerDelaysMicros,
-        long[] workerUtilizationPercents,
-        long linkDelayMicros,
-        Demands demands) {
+        boolean congested,
+        boolean settling,
+        long[] workerDelaysNanos,
+        long linkDelayNanos,
+        List<Usage> usages,
+        Share proposal) {
+    static final int MAX_USAGE_COUNT = 64;
+
+    /**
+     * One participant at one node.
+     *
+     * @param rate the admitted cost per second
+     * @param throttled whether it has recently asked for more
+     */
+    record Usage(int participantId, long rate, boolean throttled) {
+        void writeTo(ByteWriter writer) {
+            writer.writeVarLong(participantId);
+            writer.writeVarLong(rate);
+            writer.writeBoolean(throttled);
+        }
+
+        static Usage readFrom(ByteReader reader) {
+            return new Usage(reader.readVarInt(), reader.readVarLong(), reader.readBoolean());
+        }
+    }
+
     byte[] encode() {
         ByteWriter writer = new ByteWriter();
-        writer.writeBoolean(overloaded);
-        writer.writeBoolean(surging);
-        writer.writeVarLongs(workerDelaysMicros);
-        writer.writeVarLongs(workerUtilizationPercents);
-        writer.writeVarLong(linkDelayMicros);
-        demands.writeTo(writer);
+        writer.writeBoolean(congested);
+        writer.writeBoolean(settling);
+        writer.writeVarLongs(workerDelaysNanos);
+        writer.writeVarLong(linkDelayNanos);
+        writer.writeList(usages, Usage::writeTo);
+        writer.writeLong(Double.doubleToLongBits(proposal.rate()));
+        writer.writeBoolean(proposal.refusing());
         return writer.toByteArray();
     }
 
@@ -34,8 +58,8 @@ record LoadReport(
                 reader.readBoolean(),
                 reader.readBoolean(),
                 reader.readVarLongs(),
-                reader.readVarLongs(),
                 reader.readVarLong(),
-                Demands.readFrom(reader));
+                reader.readList(Usage::readFrom),
+                new Share(Double.longBitsToDouble(reader.readLong()), reader.readBoolean()));
     }
 }

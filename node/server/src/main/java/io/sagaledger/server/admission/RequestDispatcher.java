@@ -20,30 +20,24 @@ public final class RequestDispatcher {
 
     private final Topology topology;
     private final List<Actor<ShardHost>> workers;
-    private final AdmissionController admission;
+
     private volatile Settings settings = Settings.EMPTY;
 
-    public RequestDispatcher(Topology topology, List<Actor<ShardHost>> workers, AdmissionController admission) {
+    public RequestDispatcher(Topology topology, List<Actor<ShardHost>> workers) {
         this.topology = topology;
         this.workers = workers;
-        this.admission = admission;
     }
 
     /** Queues {@code request}. Follow a burst of calls with {@link #wakeWorkers}. */
     public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
         int worker = topology.getWorker(request.getShard(topology.sharding()));
-        if (admission.shouldRefuse(principal, request)
-                || !workers.get(worker)
-                        .offerTask(
-                                host -> PaymentRequests.submitRequest(host, principal, request, callback),
-                                ESTIMATED_REQUEST_BYTES,
-                                MAX_QUEUED_BYTES)) {
+        if (!workers.get(worker)
+                .offerTask(
+                        host -> PaymentRequests.submitRequest(host, principal, request, callback),
+                        ESTIMATED_REQUEST_BYTES,
+                        MAX_QUEUED_BYTES)) {
             callback.accept(Backend.OVERLOADED);
         }
-    }
-
-    public AdmissionController getAdmission() {
-        return admission;
     }
 
     public void wakeWorkers() {

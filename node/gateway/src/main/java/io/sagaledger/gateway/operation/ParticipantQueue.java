@@ -1,0 +1,211 @@
+package io.sagaledger.gateway.operation;
+
+import io.sagaledger.gateway.GatewayLimits;
+import io.sagaledger.gateway.json.ApiException;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Response;
+import io.sagaledger.replica.machine.WorkClass;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * The work of one participant at one node. The queue is virtual: it holds the cost of what was admitted, and drains at the participant's
+ * share of the cluster. Work that finds it too long waits in its connection or is refused. Without a limit it only counts. Thread-safe.
+ */
+public final class ParticipantQueue {
+    /** The cost of a write without its input bytes, which cost 1 each. Every replica applies and stores it. */
+    public static final int WRITE_COST = 1_024;
+
+    private static final int SHARD_READ_COST = WRITE_COST / 4;
+    private static final int RECORD_COST = WRITE_COST / 8;
+
+    /** How long an unused share is saved, and how far interactive work may run ahead of files, which gives it priority over them. */
+    private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** How far work that cannot wait may run ahead of the share. Decisions, which finish admitted work, get twice as much. */
+    private static final long MAX_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final int MAX_EVENT_STREAM_COUNT = 32;
+
+    private final ApiException limitExceeded = ApiException.of(
+            ErrorCode.OVERLOADED,
+            "the caller exceeds this node's participant_operations_per_s, or its share of max_outstanding_operations");
+
+    /** How work arrives, which decides whether it can wait. */
+    public enum Source {
+        /** A batch with a declared length, or a replay of events. It is never refused. */
+        FILE,
+        /** A batch of unknown length. It waits until the overload has outlasted a burst. */
+        STREAM,
+        SINGLE_REQUEST
+    }
+
+    public enum Outcome {
+        ADMITTED,
+        DELAYED,
+        REFUSED
+    }
+
+    private final boolean operator;
+    private final LongAdder usedCost = new LongAdder();
+    private final AtomicLong drainedAtNanos = new AtomicLong(Long.MIN_VALUE);
+    private final AtomicInteger eventStreamCount = new AtomicInteger();
+    private final AtomicInteger operationCount = new AtomicInteger();
+    private final ParticipantQueues node;
+    private final long nanosPerOperation;
+
+    /** When the admitted operations would have ended at exactly the configured rate (generic cell rate algorithm). */
+    private final AtomicLong theoreticalArrivalNanos = new AtomicLong(Long.MIN_VALUE);
+
+    /** 0 without a limit. */
+    private volatile double nanosPerCost;
+
+    private volatile boolean throttled;
+
+    ParticipantQueue(ParticipantQueues node, boolean operator, GatewayLimits limits) {
+        nanosPerOperation = operator ? 0 : TimeUnit.SECONDS.toNanos(1) / limits.participantOperationsPerSecond();
+        this.node = node;
+        this.operator = operator;
+    }
+
+    /** Decides whether an operation starts now, and charges a write that does. A read is charged by {@link #chargeRead}. */
+    public Outcome admitOperation(WorkClass workClass, int inputBytes, Source source) {
+        Outcome outcome = checkBacklog(workClass, source);
+        if (outcome == Outcome.ADMITTED && workClass.isWrite()) {
+            addCost(WRITE_COST + inputBytes);
+        }
+        return outcome;
+    }
+
+    /** Decides like {@link #admitOperation}, but charges nothing. */
+    public Outcome checkBacklog(WorkClass workClass, Source source) {
+        if (nanosPerCost == 0
+                || isExempt(workClass)
+                || drainedAtNanos.get() <= node.getNanoTime() + getMaxBacklogNanos(workClass, source)) {
+            return Outcome.ADMITTED;
+        }
+        if (!throttled) {
+            throttled = true;
+        }
+        return source == Source.FILE || (source == Source.STREAM && !node.isRefusing())
+                ? Outcome.DELAYED
+                : Outcome.REFUSED;
+    }
+
+    /** An operator must reach an overloaded cluster. */
+    private boolean isExempt(WorkClass workClass) {
+        return operator
+                && (workClass == WorkClass.CONTROL_READ
+                        || workClass == WorkClass.CONTROL_WRITE
+                        || workClass == WorkClass.CONTROL_CUT);
+    }
+
+    private long getMaxBacklogNanos(WorkClass workClass, Source source) {
+        if (source == Source.FILE) {
+            return 0;
+        }
+        if (workClass == WorkClass.DECISION || workClass == WorkClass.CONTROL_WRITE) {
+            return 2 * MAX_BACKLOG_NANOS;
+        }
+        return source == Source.SINGLE_REQUEST && !node.isRefusing() ? MAX_BACKLOG_NANOS : BURST_NANOS;
+    }
+
+    public boolean isLimited() {
+        return nanosPerCost != 0;
+    }
+
+    /** Charges one read of one shard. */
+    void chargeRead() {
+        addCost(SHARD_READ_COST);
+    }
+
+    /** Charges the records that a read has returned. */
+    void chargeRecords(Response response) {
+        int recordCount = switch (response) {
+            case Response.EntryPage page -> page.entries().size();
+            case Response.EventPage page -> page.transfers().size();
+            case Response.HoldPage page -> page.holds().size();
+            case Response.Accounts list -> list.accounts().size();
+            default -> 0;
+        };
+        if (recordCount > 0) {
+            addCost((long) RECORD_COST * recordCount);
+        }
+    }
+
+    private void addCost(long cost) {
+        usedCost.add(cost);
+        double currentNanosPerCost = nanosPerCost;
+        if (currentNanosPerCost != 0) {
+            long earliestNanos = node.getNanoTime() - BURST_NANOS;
+            long durationNanos = (long) (cost * currentNanosPerCost);
+            drainedAtNanos.updateAndGet(previousNanos -> Math.max(previousNanos, earliestNanos) + durationNanos);
+        }
+    }
+
+    /** {@code costPerSecond} is positive, and infinite for no limit. */
+    public void setRate(double costPerSecond) {
+        if (!isLimited()) {
+            drainedAtNanos.set(node.getNanoTime());
+        }
+        nanosPerCost = TimeUnit.SECONDS.toNanos(1) / costPerSecond;
+    }
+
+    /** Returns the cost charged since the previous call. */
+    public long takeUsedCost() {
+        return usedCost.sumThenReset();
+    }
+
+    /** Returns whether work was delayed or refused since the previous call. */
+    public boolean takeThrottled() {
+        boolean wasThrottled = throttled;
+        throttled = false;
+        return wasThrottled;
+    }
+
+    /** Returns whether the node's configured limits allow another operation. A participant may have as many outstanding as remain free. */
+    public boolean hasOperationCapacity() {
+        return hasOperationCapacity(node.getNanoTime());
+    }
+
+    private boolean hasOperationCapacity(long nowNanos) {
+        return operationCount.get() < node.getFreeOperationCount()
+                && theoreticalArrivalNanos.get() <= nowNanos + MAX_BACKLOG_NANOS - nanosPerOperation;
+    }
+
+    /** Counts an operation against the configured limits. Unless its caller has {@code waited} for them, it throws a 429 beyond them. */
+    void acquireOperation(long nowNanos, boolean waited) {
+        if (!waited && !hasOperationCapacity(nowNanos)) {
+            throw limitExceeded;
+        }
+        theoreticalArrivalNanos.updateAndGet(previousNanos -> Math.max(previousNanos, nowNanos) + nanosPerOperation);
+        operationCount.incrementAndGet();
+        node.addOutstandingOperations(1);
+    }
+
+    void releaseOperation() {
+        operationCount.decrementAndGet();
+        node.addOutstandingOperations(-1);
+    }
+
+    /** Admits an event stream, or throws a 429. */
+    public void acquireEventStream() {
+        if (eventStreamCount.incrementAndGet() > MAX_EVENT_STREAM_COUNT) {
+            releaseEventStream();
+            throw ApiException.of(
+                    ErrorCode.OVERLOADED,
+                    "the caller has %d event streams open on this node".formatted(MAX_EVENT_STREAM_COUNT));
+        }
+    }
+
+    public void releaseEventStream() {
+        eventStreamCount.decrementAndGet();
+    }
+
+    /** Returns how many pages each event stream may read at a time, so that many streams queue no more work than one. */
+    public int getMaxEventPageCount() {
+        return MAX_EVENT_STREAM_COUNT / Math.clamp(eventStreamCount.get(), 1, MAX_EVENT_STREAM_COUNT);
+    }
+}

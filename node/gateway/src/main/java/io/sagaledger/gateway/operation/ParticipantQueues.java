@@ -1,0 +1,61 @@
+package io.sagaledger.gateway.operation;
+
+import io.sagaledger.gateway.GatewayLimits;
+import io.sagaledger.replica.machine.Principal;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
+
+/** The {@link ParticipantQueue} of each participant that has used this node. Thread-safe. */
+public final class ParticipantQueues {
+    private final GatewayLimits limits;
+    private final LongSupplier nanoClock;
+    private final AtomicInteger outstandingCount = new AtomicInteger();
+    private final Map<Integer, ParticipantQueue> queuesByParticipantId = new ConcurrentHashMap<>();
+    private volatile boolean refusing;
+
+    public ParticipantQueues(GatewayLimits limits, LongSupplier nanoClock) {
+        this.limits = limits;
+        this.nanoClock = nanoClock;
+    }
+
+    public ParticipantQueue getQueue(Principal principal) {
+        ParticipantQueue queue = queuesByParticipantId.get(principal.participantId());
+        return queue != null
+                ? queue
+                : queuesByParticipantId.computeIfAbsent(
+                        principal.participantId(), _ -> new ParticipantQueue(this, principal.isOperator(), limits));
+    }
+
+    /** Passes each participant's id and queue to {@code action}. */
+    public void forEachQueue(BiConsumer<Integer, ParticipantQueue> action) {
+        queuesByParticipantId.forEach(action);
+    }
+
+    /** Sets whether an overload has outlasted a burst, so that work beyond a participant's share is refused instead of delayed. */
+    public void setRefusing(boolean refusing) {
+        this.refusing = refusing;
+    }
+
+    boolean isRefusing() {
+        return refusing;
+    }
+
+    public int getOutstandingCount() {
+        return outstandingCount.get();
+    }
+
+    int getFreeOperationCount() {
+        return limits.maxOutstandingOperations() - outstandingCount.get();
+    }
+
+    void addOutstandingOperations(int delta) {
+        outstandingCount.addAndGet(delta);
+    }
+
+    long getNanoTime() {
+        return nanoClock.getAsLong();
+    }
+}

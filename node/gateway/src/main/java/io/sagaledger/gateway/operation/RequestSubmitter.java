@@ -1,0 +1,12 @@
+package io.sagaledger.gateway.operation;
+
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.replica.machine.Principal;
+import java.util.function.Consumer;
+
+/** Passes the requests of one event loop to the backend. */
+public interface RequestSubmitter {
+    /** Calls {@code callback} exactly once, on the event loop, and never during this call. */
+    void submitRequest(Principal principal, Request request, Consumer<Response> callback);
+}

@@ -1,0 +1,86 @@
+package io.sagaledger.server.admission;
+
+import io.sagaledger.gateway.operation.ParticipantQueue;
+
+/**
+ * Finds the {@link Share} that holds the cluster's queue delay at a target, so that the heaviest participants are limited first and the
+ * cluster stays busy. It is a proportional-integral controller of the share's logarithm, so its gain does not depend on the capacity.
+ */
+final class ShareController {
+    private static final double NANOS_PER_SECOND = 1e9;
+
+    /** Twice this delay is a backlog. */
+    private static final double TARGET_SECONDS = 0.04;
+
+    /** A participant that uses more than all others together is slowed at a delay that the others hardly notice. */
+    static final double DOMINANT_TARGET_SECONDS = 0.01;
+
+    /** How long a backlog lasts before it is an overload. This exceeds a collector pause. */
+    private static final double BURST_SECONDS = 0.45;
+
+    /** The same while the nodes compile their code or take over shards. */
+    private static final double SETTLING_BURST_SECONDS = 5;
+
+    /** How long a dominant participant is delayed before it is refused. */
+    private static final double MAX_DELAYING_SECONDS = 10;
+
+    /** Both gains, per second of delay. Higher ones oscillate, because an admitted saga adds load for three commits. */
+    private static final double GAIN = 1.5;
+
+    /** Keeps the backlog with which an overload starts from winding up the integral. */
+    private static final double MAX_DECREASE_PER_SECOND = 0.4;
+
+    /**
+     * Without a queue the share's growth rate rises with the square of the time, because the delay does not show how much capacity is unused.
+     */
+    private static final double GROWTH_PER_SECOND_CUBED = 0.15;
+
+    /** The limit ends after it has throttled nobody for this long. */
+    private static final double RELEASE_SECONDS = 2;
+
+    private static final double MIN_RATE = 100.0 * ParticipantQueue.WRITE_COST;
+
+    /** The share at the target delay. */
+    private double baseRate = Double.POSITIVE_INFINITY;
+
+    /** The time with a backlog minus the time without, so that a brief drain does not hide an overload. */
+    private double backlogSeconds;
+
+    private double underloadedSeconds;
+    private double unthrottledSeconds;
+    private double remainingDelayingSeconds;
+
+    Share updateShare(ClusterLoad load, long elapsedNanos) {
+        double elapsedSeconds = elapsedNanos / NANOS_PER_SECOND;
+        double delaySeconds = load.computeDelayNanos() / NANOS_PER_SECOND;
+        boolean dominant = load.hasDominantParticipant();
+        double targetSeconds = dominant ? DOMINANT_TARGET_SECONDS : TARGET_SECONDS;
+        if (Double.isInfinite(baseRate)) {
+            backlogSeconds =
+                    Math.max(0, backlogSeconds + (delaySeconds > 2 * targetSeconds ? elapsedSeconds : -elapsedSeconds));
+            if (backlogSeconds < (load.isSettling() && !dominant ? SETTLING_BURST_SECONDS : BURST_SECONDS)) {
+                return Share.UNLIMITED;
+            }
+            startLimiting(load, dominant);
+        }
+        remainingDelayingSeconds -= elapsedSeconds;
+        underloadedSeconds = delaySeconds < targetSeconds / 2 ? underloadedSeconds + elapsedSeconds : 0;
+        unthrottledSeconds = load.isAnyParticipantThrottled() ? 0 : unthrottledSeconds + elapsedSeconds;
+        if (unthrottledSeconds > RELEASE_SECONDS) {
+            baseRate = Double.POSITIVE_INFINITY;
+            return Share.UNLIMITED;
+        }
+        double error = GAIN * (delaySeconds - targetSeconds);
+        double growthPerSecond = GROWTH_PER_SECOND_CUBED * underloadedSeconds * underloadedSeconds
+                - Math.min(error, MAX_DECREASE_PER_SECOND);
+        baseRate = Math.max(MIN_RATE, baseRate * Math.exp(growthPerSecond * elapsedSeconds));
+        return new Share(Math.max(MIN_RATE, baseRate * Math.exp(-error)), remainingDelayingSeconds < 0);
+    }
+
+    private void startLimiting(ClusterLoad load, boolean dominant) {
+        baseRate = (double) load.computeHeaviestRate();
+        remainingDelayingSeconds = dominant ? MAX_DELAYING_SECONDS : 0;
+        backlogSeconds = 0;
+        unthrottledSeconds = 0;
+    }
+}
