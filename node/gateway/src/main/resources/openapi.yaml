@@ -895,11 +895,17 @@ components:
     LocalState:
       type: object
       additionalProperties: false
-      required: [id, version, build_version, owned_shards, recovering_shards, blocked_shards]
+      required: [id, version, build_version, health, unreachable_peers, unhealthy_shards, owned_shards, recovering_shards, blocked_shards]
       properties:
         id: {type: string}
         version: {type: integer, format: int64, description: The version of this node's cluster map.}
         build_version: {type: string}
+        health:
+          type: string
+          description: The worst state of the node's replicas.
+          enum: [healthy, slow, drained, degraded, lagging, isolated, thread_stalled, disk_full, disk_stalled, recovering]
+        unreachable_peers: {type: array, items: {type: string}, description: The nodes that share a shard with this one and do not exchange frames with it.}
+        unhealthy_shards: {$ref: '#/components/schemas/ShardIds'}
         owned_shards: {$ref: '#/components/schemas/ShardIds'}
         recovering_shards: {$ref: '#/components/schemas/ShardIds'}
         blocked_shards: {$ref: '#/components/schemas/ShardIds'}

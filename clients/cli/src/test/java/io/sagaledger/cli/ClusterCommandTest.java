@@ -91,6 +91,16 @@ class ClusterCommandTest {
     }
 
     @Test
+    void reportsCutOffSitesAndRefusesToDrainAThird() throws Exception {
+        cluster.getFaults().injectFault("partition", List.of("s4", "s5"));
+        waitUntil(() -> sendRequest("s5n1", "GET", "/readyz", "").statusCode() == 503);
+
+        assertThat(runCommand("status")).isEqualTo(3);
+        assertThat(runCommand("drain", "s1")).isEqualTo(1);
+        assertThat(sendRequest("s1n1", "GET", "/v1/cluster", "").body()).doesNotContain("\"drained\":true");
+    }
+
+    @Test
     void replacesANodeAtANewAddress() throws Exception {
         URI previousUrl = getNode("s3n1").url();
         new LocalMembership(cluster).replaceNode("s3n1");

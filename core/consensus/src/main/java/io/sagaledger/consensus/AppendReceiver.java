@@ -17,7 +17,7 @@ final class AppendReceiver {
     void onAppend(int leaderSite, Message.Append append) {
         leaderCommitIndex = append.commitIndex();
         behindLeader = append.lagging();
-        if (delivery.isBacklogFull()) {
+        if (delivery.isBacklogFull() || !state.node.getHealth().canAppend()) {
             // Without a reply the leader's window fills, and it sends only probes until apply catches up.
             return;
         }
@@ -48,10 +48,7 @@ final class AppendReceiver {
     }
 
     boolean isLagging() {
-        return state.isRecovering()
-                || delivery.isAwaitingSnapshot()
-                || delivery.isBacklogFull()
-                || (behindLeader && !isCaughtUp());
+        return delivery.isAwaitingSnapshot() || delivery.isBacklogFull() || (behindLeader && !isCaughtUp());
     }
 
     /** Returns whether everything that the leader had committed at its latest append is committed here. */

@@ -258,6 +258,11 @@ public final class ConsensusNode implements ConsensusCommands {
         balancer.deferRequests();
     }
 
+    /** Sets a fault that consensus cannot observe itself, such as a full disk or a stalled thread, or {@code HEALTHY} for none. */
+    public void setProcessHealth(Health health) {
+        node.setProcessHealth(health);
+    }
+
     /** Drains this node until it stops, whatever {@link #setDrained} is given. */
     public void prepareShutdown() {
         node.markStopping();
@@ -308,6 +313,13 @@ public final class ConsensusNode implements ConsensusCommands {
      */
     public long getLinkBacklogNanos() {
         return node.links.getOverloadNanos();
+    }
+
+    /** Returns the worst state of this node and its replicas. */
+    public Health getHealth() {
+        return replicas.values().stream()
+                .map(replica -> replica.getSummary().health())
+                .reduce(node.getHealth(), Health::selectWorse);
     }
 
     public List<GroupMetrics> getMetrics() {

@@ -22,9 +22,6 @@ final class DegradationDetector {
     /** Equally full links drain at different times, so the peers' backlog counts for this long. */
     private static final long PEER_BACKLOG_NANOS = 10_000 * Timeouts.MILLISECOND_NANOS;
 
-    /** Exceeds the time in which the peers' reports show a change that affects them too. */
-    private static final long CONFIRMATION_NANOS = 600 * Timeouts.MILLISECOND_NANOS;
-
     private static final long MIN_BACKOFF_NANOS = 10_000 * Timeouts.MILLISECOND_NANOS;
     private static final long MAX_BACKOFF_NANOS = 320_000 * Timeouts.MILLISECOND_NANOS;
 
@@ -62,7 +59,7 @@ final class DegradationDetector {
         }
         if (connected.size() < NodeIds.QUORUM_SIZE - 1 || !isWorseThanPeers(connected)) {
             normalQualityNanos = time.getNanos();
-        } else if (time.hasElapsed(normalQualityNanos, CONFIRMATION_NANOS)) {
+        } else if (time.hasElapsed(normalQualityNanos, Timeouts.CONFIRMATION_NANOS)) {
             recordFault(time.getNanos());
         }
     }

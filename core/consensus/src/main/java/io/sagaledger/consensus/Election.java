@@ -18,6 +18,7 @@ final class Election {
     private final NodeTime time;
     private final FollowerLease followerLease;
     private final EntryDelivery delivery;
+    private final ReplicaMonitor monitor;
 
     private final long[] preVoteNanos = new long[SITE_COUNT];
     private final long[] extensionNanos = new long[SITE_COUNT];
@@ -28,12 +29,13 @@ final class Election {
     private int campaignCount;
     private long backoffNanos;
 
-    Election(RaftState state, FollowerLease followerLease, EntryDelivery delivery) {
+    Election(RaftState state, FollowerLease followerLease, EntryDelivery delivery, ReplicaMonitor monitor) {
         this.state = state;
         this.node = state.node;
         this.time = node.time;
         this.followerLease = followerLease;
         this.delivery = delivery;
+        this.monitor = monitor;
         restartTimer();
     }
 
@@ -78,7 +80,7 @@ final class Election {
     }
 
     private boolean canCampaign() {
-        return delivery.getHealth().canVote() && !delivery.isAwaitingSnapshot();
+        return monitor.updateHealth().canLead() && !delivery.isAwaitingSnapshot();
     }
 
     private boolean isCampaignDue() {
@@ -94,17 +96,19 @@ final class Election {
         return time.hasElapsed(firstDueNanos, delayNanos);
     }
 
-    /** Counts the sites that should campaign first: eligible sites precede other voters, then the rank decides. */
+    /** Counts the sites that should campaign first: the ownership policy decides, and then the rank. */
     private int countPrecedingSites() {
-        boolean eligible = delivery.getHealth() == ReplicaSummary.Health.ELIGIBLE;
+        Health.OwnershipPolicy policy = monitor.updateHealth().getOwnershipPolicy();
         int localRank = SuccessorOrder.getRank(state.group, node.site);
         int count = 0;
         for (int rank = 0; rank < SITE_COUNT; rank++) {
             int site = SuccessorOrder.getSite(state.group, rank);
-            boolean peerEligible = state.members.isEligible(site, QUORUM_SIZE);
-            if (state.members.canLead(site, QUORUM_SIZE)
-                    && (peerEligible == eligible ? rank < localRank : peerEligible)) {
-                count++;
+            ReplicaSummary peer = state.members.getSummary(site);
+            if (peer != null && state.members.canLead(site, QUORUM_SIZE)) {
+                int order = peer.health().getOwnershipPolicy().compareTo(policy);
+                if (order < 0 || (order == 0 && rank < localRank)) {
+                    count++;
+                }
             }
         }
         return count;
@@ -152,7 +156,7 @@ final class Election {
     }
 
     void onVoteRequest(int site, Message.VoteRequest request) {
-        if (state.getRole() == Role.LEADER || node.wal.isStalled()) {
+        if (state.getRole() == Role.LEADER || !node.getHealth().canVote()) {
             return;
         }
         if (request.preVote()) {

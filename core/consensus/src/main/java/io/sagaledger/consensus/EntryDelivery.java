@@ -4,7 +4,7 @@ import static io.sagaledger.consensus.NodeIds.SITE_COUNT;
 
 /** Supplies the state machine with committed entries, under flow control, or with a snapshot. */
 final class EntryDelivery {
-    private static final long MAX_APPLY_LAG_MILLIS = 500;
+
     private static final long CATCH_UP_AGE_MILLIS = 2_000;
     private static final int CATCH_UP_WINDOW_DIVISOR = 64;
     private static final long SNAPSHOT_RETRY_NANOS = 500 * Timeouts.MILLISECOND_NANOS;
@@ -16,6 +16,8 @@ final class EntryDelivery {
     private final NodeContext node;
     private EntryId delivered;
     private long appliedIndex;
+    private long appliedAgeMillis;
+    private long appliedNanos;
     private boolean snapshotPending;
     private long snapshotEndNanos;
 
@@ -57,7 +59,19 @@ final class EntryDelivery {
     }
 
     void onApplied(long index) {
+        long previousIndex = appliedIndex;
         appliedIndex = Math.clamp(index, appliedIndex, delivered.index());
+        if (appliedIndex > Math.max(previousIndex, state.log.getBaseIndex())) {
+            appliedAgeMillis = node.clusterClock.getTimeMillis() - state.log.getTimeMillis(appliedIndex);
+            appliedNanos = node.time.getNanos();
+        }
+    }
+
+    /** Returns how old the latest entry was when it was applied, or 0 if the log has been idle since. */
+    long getAppliedAgeMillis() {
+        return appliedIndex >= state.log.getLastIndex() && node.time.hasElapsed(appliedNanos, Timeouts.FAILURE_NANOS)
+                ? 0
+                : appliedAgeMillis;
     }
 
     void requestSnapshot(int sourceSite) {
@@ -87,7 +101,7 @@ final class EntryDelivery {
     boolean isLagging() {
         return isAwaitingSnapshot()
                 || getBacklogBytes() > node.config.unappliedBytes()
-                || getApplyLagMillis() > MAX_APPLY_LAG_MILLIS;
+                || getApplyLagMillis() > Timeouts.MAX_CURRENT_LAG_MILLIS;
     }
 
     long getApplyLagMillis() {
@@ -100,15 +114,5 @@ final class EntryDelivery {
 
     private long getBacklogBytes() {
         return state.log.countBytes(appliedIndex, state.getCommitIndex());
-    }
-
-    ReplicaSummary.Health getHealth() {
-        if (state.isRecovering()) {
-            return ReplicaSummary.Health.RECOVERING;
-        }
-        if (node.wal.isStalled()) {
-            return ReplicaSummary.Health.DISK_STALLED;
-        }
-        return isLagging() || state.isDrained() ? ReplicaSummary.Health.VOTER : ReplicaSummary.Health.ELIGIBLE;
     }
 }

@@ -2,7 +2,6 @@ package io.sagaledger.consensus;
 
 /** The leader's side of log replication to one follower: a pipeline with a byte window, rewound on rejection. */
 final class FollowerProgress {
-    private static final long MAX_CAUGHT_UP_LAG_MILLIS = 500;
 
     private final RaftState state;
     private final RaftLog log;
@@ -61,7 +60,7 @@ final class FollowerProgress {
     void sendAppends() {
         ReplicaSummary summary = state.members.getSummary(site);
         ConsensusLink link = state.members.getLink(site);
-        if (summary == null || summary.health() == ReplicaSummary.Health.RECOVERING || !link.isConnected()) {
+        if (summary == null || !summary.health().canAppend() || !link.isConnected()) {
             return;
         }
         if (!probing && sentIndex >= log.getBaseIndex()) {
@@ -96,7 +95,7 @@ final class FollowerProgress {
     private void sendSlice(LogSlice slice) {
         sendNanos = state.node.time.getNanos();
         long commitIndex = state.getCommitIndex();
-        boolean lagging = log.getTimeSpanMillis(slice.getLastIndex(), commitIndex) > MAX_CAUGHT_UP_LAG_MILLIS;
+        boolean lagging = log.getTimeSpanMillis(slice.getLastIndex(), commitIndex) > Timeouts.MAX_CURRENT_LAG_MILLIS;
         state.sendMessage(site, new Message.Append(generation, commitIndex, lagging, slice));
     }
 
@@ -105,7 +104,7 @@ final class FollowerProgress {
         ReplicaSummary summary = state.members.getSummary(site);
         boolean receiving = state.members.getLink(site).isConnected()
                 && summary != null
-                && summary.health() != ReplicaSummary.Health.DISK_STALLED;
+                && (summary.health().canAppend() || summary.health() == Health.RECOVERING);
         return receiving && ackedIndex < index ? log.countBytes(ackedIndex, index) : 0;
     }
 
@@ -114,6 +113,6 @@ final class FollowerProgress {
         return !probing
                 && ackedIndex > 0
                 && sentIndex == log.getLastIndex()
-                && log.getTimeSpanMillis(ackedIndex, sentIndex) <= MAX_CAUGHT_UP_LAG_MILLIS;
+                && log.getTimeSpanMillis(ackedIndex, sentIndex) <= Timeouts.MAX_CURRENT_LAG_MILLIS;
     }
 }

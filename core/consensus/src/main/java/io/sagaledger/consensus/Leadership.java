@@ -17,13 +17,7 @@ final class Leadership {
     /** Longer than the time in which all nodes detect a failure, so that a failed site causes no transfer. */
     private static final long CONNECTIVITY_DELAY_NANOS = 1_000 * Timeouts.MILLISECOND_NANOS;
 
-    /** Above the backlog that an overload causes before it is shed, and within the 5 s by which an expiry may be late. */
-    private static final long MAX_APPLY_LAG_MILLIS = 2_000;
-
-    /** The entries that commit after an outage span its duration, and count as lag until they are applied. */
-    private static final long APPLY_LAG_DELAY_NANOS = 500 * Timeouts.MILLISECOND_NANOS;
-
-    /** A degraded leader resigns if no follower catches up for a transfer within this time. */
+    /** A leader that should transfer its group resigns if no follower catches up for a transfer within this time. */
     private static final long HANDOVER_TIMEOUT_NANOS = 2_000 * Timeouts.MILLISECOND_NANOS;
 
     /** Bounds the checkpointed entries that are kept for a follower, in replication windows. */
@@ -38,7 +32,7 @@ final class Leadership {
     private int transferSite = NodeIds.NONE;
     private long transferStartNanos;
     private long bestConnectedNanos;
-    private long applyCurrentNanos;
+
     private long bestSuitedNanos;
 
     Leadership(RaftState state, CommitTracker commits) {
@@ -47,7 +41,7 @@ final class Leadership {
         this.commits = commits;
         lease = new LeaderLease(state);
         bestConnectedNanos = node.time.getNanos();
-        applyCurrentNanos = node.time.getNanos();
+
         bestSuitedNanos = node.time.getNanos();
         Arrays.setAll(followers, site -> new FollowerProgress(state, site));
     }
@@ -107,7 +101,7 @@ final class Leadership {
         }
     }
 
-    void onTick(long applyLagMillis) {
+    void onTick(Health.OwnershipPolicy policy) {
         if (isTransferring() && node.time.hasElapsed(transferStartNanos, TRANSFER_TIMEOUT_NANOS)) {
             transferSite = NodeIds.NONE;
         }
@@ -118,26 +112,25 @@ final class Leadership {
         } else if (node.time.hasElapsed(bestConnectedNanos, CONNECTIVITY_DELAY_NANOS)) {
             startTransfer(betterConnectedSite);
         }
-        if (!node.links.isNodeDegraded() || !hasEligibleMajority()) {
+        if (keepsGroup(policy) || !hasElectableMajority()) {
             bestSuitedNanos = node.time.getNanos();
         }
-        // A leader decides from its applied state, so a slow one would delay all sagas of the group.
-        if (applyLagMillis <= MAX_APPLY_LAG_MILLIS) {
-            applyCurrentNanos = node.time.getNanos();
-        }
-        if (node.wal.isStalled()
-                || state.isDrained()
-                || node.time.hasElapsed(applyCurrentNanos, APPLY_LAG_DELAY_NANOS)) {
+        if (!keepsGroup(policy)) {
             startTransfer(findSuccessor(QUORUM_SIZE));
         }
     }
 
-    /** Returns whether three other sites are fit to lead, so that they can elect one of them without this leader's entries. */
-    private boolean hasEligibleMajority() {
-        return IntStream.range(0, SITE_COUNT)
-                        .filter(site -> site != node.site && state.members.isEligible(site, QUORUM_SIZE))
-                        .count()
-                >= QUORUM_SIZE;
+    private static boolean keepsGroup(Health.OwnershipPolicy policy) {
+        return policy == Health.OwnershipPolicy.ACCEPT || policy == Health.OwnershipPolicy.KEEP;
+    }
+
+    /** Returns whether three other sites would keep the group, so that they can elect one of them without this leader's entries. */
+    private boolean hasElectableMajority() {
+        return Quorums.isQuorum(state.members.getSiteMask(peer -> keepsGroup(peer.getOwnershipPolicy())))
+                && IntStream.range(0, SITE_COUNT)
+                                .filter(site -> state.members.canLead(site, QUORUM_SIZE))
+                                .count()
+                        >= QUORUM_SIZE;
     }
 
     private int findSuccessor(int minSiteCount) {
@@ -172,8 +165,8 @@ final class Leadership {
         return ready;
     }
 
-    boolean hasFailed() {
-        boolean unfit = node.wal.isStalled() || node.time.hasElapsed(bestSuitedNanos, HANDOVER_TIMEOUT_NANOS);
+    boolean hasFailed(Health health) {
+        boolean unfit = !health.canLead() || node.time.hasElapsed(bestSuitedNanos, HANDOVER_TIMEOUT_NANOS);
         return lease.hasLostQuorum() || (unfit && !isTransferring());
     }
 }

@@ -81,7 +81,10 @@ final class LeadershipBalancer {
     /** A request only ever moves leadership to a lower rank, so requests cannot form a cycle. */
     private boolean shouldLead(RaftState state, int leaderSite) {
         ReplicaSummary leader = leaderSite == NodeIds.NONE ? null : state.members.getSummary(leaderSite);
-        if (leader == null || state.isDrained() || state.members.countConnectedSites() < leader.connectedSiteCount()) {
+        if (leader == null
+                || state.isDrained()
+                || node.getHealth() != Health.HEALTHY
+                || state.members.countConnectedSites() < leader.connectedSiteCount()) {
             return false;
         }
         IntPredicate isCandidate = site ->

@@ -3,6 +3,7 @@ package io.sagaledger.consensus;
 import static io.sagaledger.consensus.NodeIds.SITE_COUNT;
 
 import java.util.Arrays;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A group's member node at each site, and what is known about the remote ones. */
@@ -72,20 +73,32 @@ final class Members {
         return count;
     }
 
+    /** Returns a bit for each connected peer site whose health satisfies {@code predicate}. */
+    int getSiteMask(Predicate<Health> predicate) {
+        int mask = 0;
+        for (int site = 0; site < SITE_COUNT; site++) {
+            ReplicaSummary summary = summaries[site];
+            if (summary != null && links[site].isConnected() && predicate.test(summary.health())) {
+                mask |= 1 << site;
+            }
+        }
+        return mask;
+    }
+
     /** Returns whether the peer at {@code site} is a responsive voter connected to {@code minSiteCount} sites. */
     boolean canLead(int site, int minSiteCount) {
         ReplicaSummary summary = summaries[site];
         return summary != null
-                && summary.health().canVote()
+                && summary.health().canLead()
                 && summary.connectedSiteCount() >= minSiteCount
                 && !node.time.hasElapsed(links[site].getReceiveNanos(), Timeouts.SUSPICION_NANOS);
     }
 
-    /** Like {@link #canLead}, and the peer is neither drained nor lagging in apply. */
+    /** Like {@link #canLead}, and the peer accepts a transfer. */
     boolean isEligible(int site, int minSiteCount) {
         ReplicaSummary summary = summaries[site];
         return summary != null
-                && summary.health() == ReplicaSummary.Health.ELIGIBLE
+                && summary.health() == Health.HEALTHY
                 && canLead(site, minSiteCount)
                 && !node.isDrained(nodeIds[site]);
     }

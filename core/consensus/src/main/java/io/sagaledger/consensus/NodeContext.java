@@ -15,6 +15,7 @@ final class NodeContext {
     final SplittableRandom random;
     private Set<Integer> drainedNodes = Set.of();
     private boolean stopping;
+    private Health processHealth = Health.HEALTHY;
 
     /** The number of local replicas at the last tick, at least 1. */
     int groupCount = 1;
@@ -38,7 +39,25 @@ final class NodeContext {
         stopping = true;
     }
 
+    void setProcessHealth(Health health) {
+        processHealth = health;
+    }
+
     boolean isDrained(int node) {
-        return drainedNodes.contains(node) || (node == config.nodeId() && (stopping || links.isNodeDegraded()));
+        return drainedNodes.contains(node);
+    }
+
+    /** Returns the state that all local replicas share. */
+    Health getHealth() {
+        if (wal.isStalled()) {
+            return Health.DISK_STALLED;
+        }
+        if (processHealth != Health.HEALTHY) {
+            return processHealth;
+        }
+        if (links.isNodeDegraded()) {
+            return Health.DEGRADED;
+        }
+        return stopping || isDrained(config.nodeId()) ? Health.DRAINED : Health.HEALTHY;
     }
 }

@@ -14,6 +14,7 @@ final class RaftReplica {
     private final CommitTracker commits;
     private final AppendReceiver receiver;
     private final FollowerLease followerLease;
+    private final ReplicaMonitor monitor;
     private final Election election;
     private final ReadBarriers reads;
     private final StatusPublisher publisher;
@@ -33,9 +34,10 @@ final class RaftReplica {
         commits = new CommitTracker(state);
         receiver = new AppendReceiver(state, commits, delivery);
         followerLease = new FollowerLease(state);
-        election = new Election(state, followerLease, delivery);
+        monitor = new ReplicaMonitor(state, followerLease, delivery, receiver);
+        election = new Election(state, followerLease, delivery, monitor);
         reads = new ReadBarriers(state);
-        publisher = new StatusPublisher(state, followerLease, delivery, receiver);
+        publisher = new StatusPublisher(state, followerLease, monitor);
         recovery = state.isRecovering() ? new Recovery(state, delivery) : null;
     }
 
@@ -216,8 +218,9 @@ final class RaftReplica {
             observePeer(site);
         }
         if (leadership != null) {
-            leadership.onTick(delivery.getApplyLagMillis());
-            if (leadership.hasFailed()) {
+            Health health = monitor.updateHealth();
+            leadership.onTick(health.getOwnershipPolicy());
+            if (leadership.hasFailed(health)) {
                 becomeFollower();
             }
         } else if (recovery == null) {

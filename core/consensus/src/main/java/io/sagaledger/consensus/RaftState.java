@@ -112,9 +112,8 @@ final class RaftState {
         this.drained = drained;
     }
 
-    /** Returns whether this replica should not lead, because it or its node is drained. */
     boolean isDrained() {
-        return drained || node.isDrained(node.config.nodeId());
+        return drained;
     }
 
     boolean isRecovering() {

@@ -150,7 +150,7 @@ final class Recovery {
         ReplicaSummary summary = state.members.getSummary(site);
         return !replies.containsKey(site)
                 && summary != null
-                && summary.health() != ReplicaSummary.Health.DISK_STALLED
+                && summary.health() != Health.DISK_STALLED
                 && state.members.isConnected(site);
     }
 
@@ -178,7 +178,9 @@ final class Recovery {
     }
 
     private boolean canAcceptEntries() {
-        return !delivery.isAwaitingSnapshot() && !delivery.isBacklogFull() && !node.wal.isStalled();
+        return !delivery.isAwaitingSnapshot()
+                && !delivery.isBacklogFull()
+                && node.getHealth().canAppend();
     }
 
     void onFetchReply(Message.FetchReply reply) {

@@ -2,8 +2,6 @@ package io.sagaledger.consensus;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
-import io.sagaledger.codec.CodeTable;
-import io.sagaledger.codec.Coded;
 
 /**
  * The rarely changing state of a replica. Peers cache it, so one heartbeat per node pair reasserts it for all groups.
@@ -22,32 +20,6 @@ record ReplicaSummary(
         long releasedTerm,
         Health health,
         int connectedSiteCount) {
-    /** What a replica is able to do. */
-    enum Health implements Coded {
-        RECOVERING(0),
-        DISK_STALLED(1),
-        /** Votes and acknowledges, but is drained or lags in apply, so it leads only if no other replica can. */
-        VOTER(2),
-        ELIGIBLE(3);
-
-        static final CodeTable<Health> CODES = CodeTable.of(Health.class);
-
-        private final int code;
-
-        Health(int code) {
-            this.code = code;
-        }
-
-        @Override
-        public int getCode() {
-            return code;
-        }
-
-        boolean canVote() {
-            return this == VOTER || this == ELIGIBLE;
-        }
-    }
-
     static ReplicaSummary readFrom(ByteReader reader) {
         return new ReplicaSummary(
                 reader.readVarInt(),

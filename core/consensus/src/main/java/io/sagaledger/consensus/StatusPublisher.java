@@ -1,7 +1,5 @@
 package io.sagaledger.consensus;
 
-import static io.sagaledger.consensus.NodeIds.QUORUM_SIZE;
-
 import org.jspecify.annotations.Nullable;
 
 /** Publishes a replica's state when it changes: a summary to its peers and a status to its state machine. */
@@ -11,16 +9,14 @@ final class StatusPublisher {
 
     private final RaftState state;
     private final FollowerLease followerLease;
-    private final EntryDelivery delivery;
-    private final AppendReceiver receiver;
+    private final ReplicaMonitor monitor;
     private ReplicaSummary summary;
     private @Nullable GroupStatus publishedStatus;
 
-    StatusPublisher(RaftState state, FollowerLease followerLease, EntryDelivery delivery, AppendReceiver receiver) {
+    StatusPublisher(RaftState state, FollowerLease followerLease, ReplicaMonitor monitor) {
         this.state = state;
         this.followerLease = followerLease;
-        this.delivery = delivery;
-        this.receiver = receiver;
+        this.monitor = monitor;
         summary = createSummary();
     }
 
@@ -37,7 +33,7 @@ final class StatusPublisher {
                 state.getRole(),
                 followerLease.getLeaderSite() != NodeIds.NONE,
                 followerLease.getReleasedTerm(),
-                delivery.getHealth(),
+                monitor.updateHealth(),
                 state.members.countConnectedSites());
     }
 
@@ -50,17 +46,19 @@ final class StatusPublisher {
         } else if (followerLease.hasConnectedLeader()) {
             leaderNode = state.members.getNodeId(followerLease.getLeaderSite());
         }
-        boolean hasQuorum = summary.connectedSiteCount() >= QUORUM_SIZE || followerLease.hasConnectedLeader();
+
         // Until the end of a recovery is durable, a power loss makes this replica count as lost again.
-        boolean recovering = state.isRecovering() || !state.isDiskStateDurable();
+        Health health = state.isDiskStateDurable() ? summary.health() : Health.RECOVERING;
+        int localSiteMask = 1 << state.node.site;
         return new GroupStatus(
                 state.getTerm(),
                 leaderNode,
                 leaseExpiryNanos,
-                hasQuorum,
-                recovering,
+                monitor.hasQuorum(),
                 state.getCommitIndex(),
-                receiver.isLagging());
+                health,
+                state.members.getSiteMask(_ -> true) | localSiteMask,
+                state.members.getSiteMask(Health::canServe) | (health.canServe() ? localSiteMask : 0));
     }
 
     void publishChanges(@Nullable Leadership leadership) {
@@ -80,8 +78,9 @@ final class StatusPublisher {
         return previous.term() != current.term()
                 || previous.leaderNode() != current.leaderNode()
                 || previous.hasQuorum() != current.hasQuorum()
-                || previous.recovering() != current.recovering()
-                || previous.lagging() != current.lagging()
+                || previous.health() != current.health()
+                || previous.connectedSiteMask() != current.connectedSiteMask()
+                || previous.servingSiteMask() != current.servingSiteMask()
                 || current.leaseExpiryNanos() < previous.leaseExpiryNanos()
                 || current.leaseExpiryNanos() >= previous.leaseExpiryNanos() + MIN_RENEWAL_NANOS;
     }

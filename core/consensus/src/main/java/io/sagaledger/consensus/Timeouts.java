@@ -40,5 +40,11 @@ final class Timeouts {
     /** A disk has stalled when no sync completes for this long. */
     static final long DISK_STALL_NANOS = 2_000 * MILLISECOND_NANOS;
 
+    /** A replica is current while its log and its state machine are at most this far behind. */
+    static final long MAX_CURRENT_LAG_MILLIS = 500;
+
+    /** A lag or a bad link counts after this time, in which the peers report whether they have it too. */
+    static final long CONFIRMATION_NANOS = 600 * MILLISECOND_NANOS;
+
     private Timeouts() {}
 }

@@ -39,7 +39,7 @@ class FrameFuzzTest {
                 Role.LEADER,
                 false,
                 1,
-                ReplicaSummary.Health.VOTER,
+                Health.SLOW,
                 4);
         List<Envelope> envelopes = messages.stream()
                 .map(message -> new Envelope(0, 20_000, 2, incarnations, message))

@@ -46,7 +46,7 @@ class ReplicationTest {
         cluster.runFor(200);
 
         assertThat(cluster.sentBytes).isBetween(2_250_000L, 2_500_000L);
-        assertThat(follower.statuses.get(0).lagging()).isTrue();
+        assertThat(follower.statuses.get(0).health()).isEqualTo(Health.LAGGING);
         cluster.runUntil(cluster::isConverged);
     }
 

@@ -75,7 +75,7 @@ final class ScriptedReplica implements ConsensusListener, ConsensusClock {
     private void receiveMessage(int site, long term, Role role, Message message) {
         sequence++;
         var summary = new ReplicaSummary(
-                0, Lineage.INITIAL, term, peerIncarnations, role, false, 0, ReplicaSummary.Health.ELIGIBLE, SITE_COUNT);
+                0, Lineage.INITIAL, term, peerIncarnations, role, false, 0, Health.HEALTHY, SITE_COUNT);
         var frame = new Frame(
                 new FrameId(site, sequence, sequence),
                 frameIds[site],

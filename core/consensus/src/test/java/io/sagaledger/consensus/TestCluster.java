@@ -204,7 +204,7 @@ final class TestCluster {
     boolean isConverged() {
         return holdsForAllGroups(group -> getMemberNodes(group).stream()
                 .allMatch(node -> node.statuses.containsKey(group)
-                        && !node.statuses.get(group).lagging()
+                        && node.statuses.get(group).health().canServe()
                         && node.delivered.get(group).index() == checker.getCommitIndex(group)
                         && node.pendingReads.get(group).isEmpty()));
     }

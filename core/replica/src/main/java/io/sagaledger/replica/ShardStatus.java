@@ -10,6 +10,7 @@ import java.util.function.Function;
  *
  * @param ownerSite the site index of the owner, or -1 if it is unknown
  * @param lag committed entries that the replica has not applied
+ * @param servingSiteMask a bit for each site whose replica serves and is connected to this one
  * @param maxSupportedFeatureLevel that of the replica's node
  */
 public record ShardStatus(
@@ -21,6 +22,7 @@ public record ShardStatus(
         long lag,
         boolean recovering,
         boolean serving,
+        int servingSiteMask,
         int featureLevel,
         int maxSupportedFeatureLevel,
         MachineStatistics statistics) {
@@ -34,6 +36,7 @@ public record ShardStatus(
         writer.writeVarLong(lag);
         writer.writeBoolean(recovering);
         writer.writeBoolean(serving);
+        writer.writeByte(servingSiteMask);
         writer.writeVarLong(featureLevel);
         writer.writeVarLong(maxSupportedFeatureLevel);
         statistics.writeTo(writer);
@@ -49,6 +52,7 @@ public record ShardStatus(
                 reader.readVarLong(),
                 reader.readBoolean(),
                 reader.readBoolean(),
+                reader.readByte(),
                 reader.readVarInt(),
                 reader.readVarInt(),
                 statisticsDecoder.apply(reader));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.consensus.GroupStatus;
+import io.sagaledger.consensus.Health;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.host.ShardHost;
@@ -123,7 +124,7 @@ class FeatureLevelTest {
 
     private ShardHost startOwner(FeatureLevelConfig levels) {
         ShardHost host = startReplica(levels);
-        host.onStatusChanged(0, new GroupStatus(1, 0, Long.MAX_VALUE, true, false, 0, false));
+        host.onStatusChanged(0, new GroupStatus(1, 0, Long.MAX_VALUE, true, 0, Health.HEALTHY, 31, 31));
         applyEntry(host, "");
         return host;
     }

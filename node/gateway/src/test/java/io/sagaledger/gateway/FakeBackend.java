@@ -222,7 +222,18 @@ class FakeBackend implements Backend {
 
     private static ShardStatus createShardStatus(int shard, int ownerSite) {
         return new ShardStatus(
-                shard, 0, ownerSite, 4, true, 0, false, true, 2, 2, new SagaStatistics(1, 2, 3, 4, 5, 6, 7, 8, 0, 0));
+                shard,
+                0,
+                ownerSite,
+                4,
+                true,
+                0,
+                false,
+                true,
+                31,
+                2,
+                2,
+                new SagaStatistics(1, 2, 3, 4, 5, 6, 7, 8, 0, 0));
     }
 
     @Override

@@ -23,6 +23,11 @@ public final class ClusterMapBuilder {
     private final Set<Integer> drainedNodes;
     private final Map<Integer, ClusterMap.Move> moves;
 
+    /** The nodes that this change drains, including those that were drained before. */
+    private final Set<Integer> drainTargets = new HashSet<>();
+
+    private final Set<Integer> readdressedNodes = new HashSet<>();
+
     ClusterMapBuilder(ClusterMap base) {
         this.base = base;
         members = Arrays.stream(base.topology().members()).map(int[]::clone).toArray(int[][]::new);
@@ -40,7 +45,9 @@ public final class ClusterMapBuilder {
     /** Adds {@code node} without replicas, or changes its address. */
     public void putNode(int node, ClusterMap.Address address) {
         nodes.add(node);
-        addresses.put(node, address);
+        if (!address.equals(addresses.put(node, address))) {
+            readdressedNodes.add(node);
+        }
     }
 
     public void removeNode(int node) {
@@ -61,6 +68,7 @@ public final class ClusterMapBuilder {
     public void drainNodes(Collection<Integer> targets) {
         targets.forEach(this::checkNodeExists);
         drainedNodes.addAll(targets);
+        drainTargets.addAll(targets);
         for (int shard = 0; shard < members.length; shard++) {
             if (Arrays.stream(members[shard]).filter(drainedNodes::contains).count() > MAX_DRAINED_REPLICAS) {
                 throw new PlacementException(
@@ -117,6 +125,24 @@ public final class ClusterMapBuilder {
     void finishMove(ClusterMap.Move move) {
         if (base.isSwitched(move)) {
             moves.remove(move.shard(), move);
+        }
+    }
+
+    /** Returns the shards from which this change takes a replica, or prepares to take one. */
+    List<Integer> listAffectedShards() {
+        return IntStream.range(0, members.length)
+                .filter(shard -> Arrays.stream(members[shard])
+                        .anyMatch(node -> drainTargets.contains(node) || readdressedNodes.contains(node)))
+                .boxed()
+                .toList();
+    }
+
+    /** A new address for a node that does not work is a repair, which a shard without a majority needs most. */
+    void checkMajority(ShardHealth health) {
+        for (int node : members[health.shard()]) {
+            if (drainTargets.contains(node) || (readdressedNodes.contains(node) && health.isHealthyOn(node))) {
+                health.checkMajorityWithout(node, build());
+            }
         }
     }
 

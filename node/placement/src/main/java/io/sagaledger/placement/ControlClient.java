@@ -50,7 +50,15 @@ final class ControlClient {
         change.accept(builder);
         ClusterMap changed = builder.build();
         String expectedValue = settings.properties().get(propertyName);
-        return executeRequest(new PutProperty(propertyName, expectedValue, ClusterMapCodec.encodeText(changed)))
+        // Health is checked between the read and the compare-and-set, so no other change can invalidate the check.
+        List<CompletableFuture<ShardHealth>> queries =
+                builder.listAffectedShards().stream().map(this::queryHealth).toList();
+        return CompletableFuture.allOf(queries.toArray(CompletableFuture<?>[]::new))
+                .thenCompose(_ -> {
+                    queries.forEach(query -> builder.checkMajority(query.join()));
+                    return executeRequest(
+                            new PutProperty(propertyName, expectedValue, ClusterMapCodec.encodeText(changed)));
+                })
                 .thenApply(_ -> changed);
     }
 

@@ -56,7 +56,9 @@ final class MoveDriver {
     private boolean canAdvance(ClusterMap map, ClusterMap.Move move, ShardHealth health) {
         return map.isSwitched(move)
                 ? health.isHealthyOn(node)
-                : health.listOtherUnhealthySites(node).isEmpty() && !health.isOwnedBySite(NodeIds.getSite(node));
+                : health.listOtherUnhealthySites(node).isEmpty()
+                        && (health.hasMajorityWithout(node, map) || !health.isHealthyOn(move.source()))
+                        && !health.isOwnedBySite(NodeIds.getSite(node));
     }
 
     private static void advanceMove(ClusterMapBuilder builder, ClusterMap map, ClusterMap.Move move) {

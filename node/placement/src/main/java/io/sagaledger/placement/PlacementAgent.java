@@ -101,11 +101,18 @@ public final class PlacementAgent {
         return control.queryHealth(shard)
                 .thenCompose(health -> changeMap(builder -> {
                     List<String> unhealthySites = health.listOtherUnhealthySites(destination);
-                    if (builder.startMove(shard, destination) && !unhealthySites.isEmpty()) {
+                    if (!builder.startMove(shard, destination)) {
+                        return;
+                    }
+                    if (!unhealthySites.isEmpty()) {
                         throw new PlacementException(
                                 ErrorCode.CONFLICT,
                                 "a move needs four other healthy replicas, but shard=%d has none in sites=%s"
                                         .formatted(shard, unhealthySites));
+                    }
+                    int source = builder.getBase().topology().getNode(shard, NodeIds.getSite(destination));
+                    if (health.isHealthyOn(source)) {
+                        health.checkMajorityWithout(source, builder.getBase());
                     }
                 }));
     }

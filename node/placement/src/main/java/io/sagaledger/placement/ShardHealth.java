@@ -1,6 +1,7 @@
 package io.sagaledger.placement;
 
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.model.ErrorCode;
 import io.sagaledger.replica.ShardStatus;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -22,6 +23,49 @@ record ShardHealth(int shard, List<ShardStatus> replicas) {
         return replicas.stream().noneMatch(replica -> NodeIds.getSite(replica.node()) == site)
                 && !isOwnedBySite(site)
                 && replicas.stream().filter(ShardHealth::isHealthy).count() >= NodeIds.QUORUM_SIZE;
+    }
+
+    /** Returns whether three healthy replicas that are neither drained nor moving reach each other without the site of {@code node}. */
+    boolean hasMajorityWithout(int node, ClusterMap map) {
+        return hasConnectedSubset(listRemainingReplicas(node, map), NodeIds.QUORUM_SIZE);
+    }
+
+    void checkMajorityWithout(int node, ClusterMap map) {
+        if (!hasMajorityWithout(node, map)) {
+            List<String> remainingNodes = listRemainingReplicas(node, map).stream()
+                    .map(replica -> NodeIds.format(replica.node()))
+                    .toList();
+            throw new PlacementException(
+                    ErrorCode.INVALID_STATE,
+                    "taking node=%s out of service would leave shard=%d without a working majority: three replicas must reach each other, and only nodes=%s serve and are neither drained nor moving"
+                            .formatted(NodeIds.format(node), shard, remainingNodes));
+        }
+    }
+
+    private List<ShardStatus> listRemainingReplicas(int node, ClusterMap map) {
+        ClusterMap.Move move = map.moves().get(shard);
+        return replicas.stream()
+                .filter(replica -> isHealthy(replica) && NodeIds.getSite(replica.node()) != NodeIds.getSite(node))
+                .filter(replica -> map.hasReplica(shard, replica.node())
+                        && !map.drainedNodes().contains(replica.node()))
+                .filter(replica -> move == null || move.source() != replica.node())
+                .toList();
+    }
+
+    private static boolean hasConnectedSubset(List<ShardStatus> candidates, int size) {
+        return size == 0
+                || candidates.stream()
+                        .anyMatch(first -> hasConnectedSubset(
+                                candidates.stream()
+                                        .filter(other -> areConnected(first, other))
+                                        .toList(),
+                                size - 1));
+    }
+
+    private static boolean areConnected(ShardStatus first, ShardStatus second) {
+        int siteMask = (1 << NodeIds.getSite(first.node())) | (1 << NodeIds.getSite(second.node()));
+        return first.node() != second.node()
+                && (first.servingSiteMask() & second.servingSiteMask() & siteMask) == siteMask;
     }
 
     boolean isHealthyOn(int node) {

@@ -34,6 +34,9 @@ final class ClusterApi implements AutoCloseable {
             String id,
             long version,
             String buildVersion,
+            String health,
+            List<String> unreachablePeers,
+            List<Integer> unhealthyShards,
             List<Integer> ownedShards,
             List<Integer> recoveringShards,
             List<Integer> blockedShards) {}

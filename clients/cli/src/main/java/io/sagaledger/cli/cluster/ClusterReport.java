@@ -18,17 +18,18 @@ record ClusterReport(ClusterApi.Placement placement, Map<String, ClusterApi.Loca
                         .collect(Collectors.toMap(ClusterApi.LocalState::id, state -> state))));
     }
 
-    /** Returns whether every node answers, and no replica moves or recovers. */
+    /** Returns whether every node answers, no replica moves, and each one syncs, applies and reaches its peers. */
     boolean isHealthy() {
         return placement.moves().isEmpty()
                 && states.size() == placement.nodes().size()
                 && states.values().stream()
-                        .allMatch(state -> state.recoveringShards().isEmpty());
+                        .allMatch(state -> state.unhealthyShards().isEmpty()
+                                && state.unreachablePeers().isEmpty());
     }
 
     String formatText() {
-        Table table =
-                new Table("NODE", "ADDRESS", "STATE", "REPLICAS", "OWNED", "RECOVERING", "MAP_VERSION", "VERSION");
+        Table table = new Table(
+                "NODE", "ADDRESS", "STATE", "REPLICAS", "OWNED", "RECOVERING", "MAP_VERSION", "VERSION", "HEALTH");
         placement.nodes().forEach(node -> addRow(table, node));
         StringBuilder text = new StringBuilder(table.formatRows());
         for (ClusterApi.Move move : placement.moves()) {
@@ -44,6 +45,15 @@ record ClusterReport(ClusterApi.Placement placement, Map<String, ClusterApi.Loca
                 .forEach(state ->
                         text.append("\n%s: shards %s wait for absent sites; see 'A recovery is blocked' in the runbook"
                                 .formatted(state.id(), state.blockedShards())));
+        for (ClusterApi.LocalState state : states.values()) {
+            if (!state.unhealthyShards().isEmpty()) {
+                text.append("\n%s does not serve shards %s".formatted(state.id(), state.unhealthyShards()));
+            }
+            if (!state.unreachablePeers().isEmpty()) {
+                text.append(
+                        "\n%s does not reach %s".formatted(state.id(), String.join(", ", state.unreachablePeers())));
+            }
+        }
         return text.toString();
     }
 
@@ -52,7 +62,7 @@ record ClusterReport(ClusterApi.Placement placement, Map<String, ClusterApi.Loca
         String address = node.host() + ":" + node.apiPort();
         String suffix = node.drained() ? ",drained" : "";
         if (state == null) {
-            table.addRow(node.id(), address, "down" + suffix, node.shards().size(), null, null, null, null);
+            table.addRow(node.id(), address, "down" + suffix, node.shards().size(), null, null, null, null, null);
         } else {
             table.addRow(
                     node.id(),
@@ -62,7 +72,8 @@ record ClusterReport(ClusterApi.Placement placement, Map<String, ClusterApi.Loca
                     state.ownedShards().size(),
                     state.recoveringShards().size(),
                     state.version(),
-                    state.buildVersion());
+                    state.buildVersion(),
+                    state.health());
         }
     }
 }

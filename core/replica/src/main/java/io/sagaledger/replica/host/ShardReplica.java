@@ -79,11 +79,10 @@ final class ShardReplica implements ReplicaView {
     private final ReconciliationDriver reconciliation;
     private final Checkpointer checkpointer;
     private final StateHashComparator hashes;
-    private final ServingPolicy servingPolicy;
 
     private ShardState state;
     private EntryApplier applier;
-    private GroupStatus status = new GroupStatus(0, NodeIds.NONE, Long.MIN_VALUE, false, true, 0, true);
+    private GroupStatus status = GroupStatus.INITIAL;
     private long publishedSettingsVersion = -1;
     private boolean serving;
     private boolean installing;
@@ -127,7 +126,7 @@ final class ShardReplica implements ReplicaView {
         capacity = new CapacityExchange(context, this, this::getMachine, ownership::tryAddWrite);
         checkpointer = new Checkpointer(context, this, this::getState, store);
         hashes = new StateHashComparator(context, shard);
-        servingPolicy = new ServingPolicy(context);
+
         ShardState restored = store.loadCheckpoint(this::restoreState);
         state = restored != null
                 ? restored
@@ -209,6 +208,7 @@ final class ShardReplica implements ReplicaView {
                 Math.max(0, status.commitIndex() - position.index()),
                 status.recovering() || installing,
                 serving,
+                status.servingSiteMask(),
                 getMachine().getFeatureLevel(),
                 context.getConfig().featureLevels().maxSupportedLevel(),
                 getMachine().getStatistics());
@@ -276,12 +276,8 @@ final class ShardReplica implements ReplicaView {
             ownership.updateOwner();
             writes.onEpochStarted(entry.term());
         }
-        long ageMillis = context.getClusterTimeMillis() - entry.timeMillis();
         if (serving) {
-            context.recordEntryAge(ageMillis);
-        }
-        if (!servingPolicy.recordAppliedEntry(ageMillis) && serving) {
-            stopServing();
+            context.recordEntryAge(context.getClusterTimeMillis() - entry.timeMillis());
         }
         publishSettings();
 
@@ -291,10 +287,10 @@ final class ShardReplica implements ReplicaView {
     }
 
     void onStatusChanged(GroupStatus newStatus) {
-        boolean mayServe = servingPolicy.recordStatus(status, newStatus);
+
         status = newStatus;
         ownership.updateOwner();
-        if (serving && !mayServe) {
+        if (serving && !status.health().canServe()) {
             stopServing();
         }
     }
@@ -387,12 +383,17 @@ final class ShardReplica implements ReplicaView {
                 timeMillis, getMachine().getKeyCutoffMillis(), getMachine().getHistoryCutoffMillis());
     }
 
+    private boolean canStartServing() {
+        LogPosition applied = state.getPosition();
+        return !installing
+                && status.health().canServe()
+                && status.leaderNode() != NodeIds.NONE
+                && applied.index() >= status.commitIndex()
+                && applied.term() == status.term();
+    }
+
     void onTick() {
-        if (!serving && !installing && servingPolicy.canStartServing(status, state.getPosition())) {
-            serving = true;
-        } else if (serving && servingPolicy.isLeaderOverdue(status)) {
-            stopServing();
-        }
+        serving = serving || canStartServing();
 
         writes.onTick();
         cuts.onTick();

@@ -12,6 +12,9 @@ import io.sagaledger.server.config.NodeAddress;
 import io.sagaledger.server.upgrade.UpgradeFinalizer;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** The JSON results of the cluster routes. */
 final class ClusterJson {
@@ -62,7 +65,15 @@ final class ClusterJson {
                 .put("build_version", BuildVersion.getVersion());
         ArrayNode ownedShards = root.putArray("owned_shards");
         ArrayNode recoveringShards = root.putArray("recovering_shards");
+        ArrayNode unhealthyShards = root.putArray("unhealthy_shards");
+        Set<Integer> unreachablePeers = new TreeSet<>();
         for (GroupMetrics group : consensus.getMetrics()) {
+            if (!group.status().health().canServe()) {
+                unhealthyShards.add(group.group());
+            }
+            IntStream.range(0, NodeIds.SITE_COUNT)
+                    .filter(site -> (group.status().connectedSiteMask() & (1 << site)) == 0)
+                    .forEach(site -> unreachablePeers.add(map.topology().getNode(group.group(), site)));
             if (group.status().leaderNode() == node) {
                 ownedShards.add(group.group());
             }
@@ -70,6 +81,8 @@ final class ClusterJson {
                 recoveringShards.add(group.group());
             }
         }
+        root.put("health", consensus.getHealth().getLabel());
+        unreachablePeers.stream().map(NodeIds::format).forEach(root.putArray("unreachable_peers")::add);
         consensus.listBlockedRecoveries().forEach(root.putArray("blocked_shards")::add);
         return root;
     }

@@ -2,6 +2,7 @@ package io.sagaledger.simulator.cluster;
 
 import io.sagaledger.consensus.ConsensusListener;
 import io.sagaledger.consensus.GroupStatus;
+import io.sagaledger.consensus.Health;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.simulator.runtime.TraceEvent;
 import java.util.HashMap;
@@ -19,7 +20,7 @@ final class CheckedConsensusListener implements ConsensusListener {
     private final Map<Integer, TracedStatus> tracedStatuses = new HashMap<>();
 
     /** The components of a status that do not change at every lease renewal. */
-    private record TracedStatus(long term, int leaderNode, boolean hasQuorum, boolean recovering, boolean lagging) {}
+    private record TracedStatus(long term, int leaderNode, boolean hasQuorum, Health health) {}
 
     CheckedConsensusListener(ClusterContext context, SimulatedNode node, IntFunction<ShardWorker> workersByShard) {
         this.context = context;
@@ -39,8 +40,7 @@ final class CheckedConsensusListener implements ConsensusListener {
 
     @Override
     public void onStatusChanged(int group, GroupStatus status) {
-        var traced = new TracedStatus(
-                status.term(), status.leaderNode(), status.hasQuorum(), status.recovering(), status.lagging());
+        var traced = new TracedStatus(status.term(), status.leaderNode(), status.hasQuorum(), status.health());
         if (!traced.equals(tracedStatuses.put(group, traced))) {
             context.trace().recordEvent(TraceEvent.STATUS_CHANGED, node, "shard", group, traced);
             updateRecovery(group, status.recovering());

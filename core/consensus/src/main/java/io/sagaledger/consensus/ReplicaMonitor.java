@@ -1,0 +1,76 @@
+package io.sagaledger.consensus;
+
+import static io.sagaledger.consensus.NodeIds.QUORUM_SIZE;
+
+/** Determines the {@link Health} of one replica from its progress, and from that of its peers. */
+final class ReplicaMonitor {
+    /** Above the backlog that an overload causes before it is shed, and within the 5 s by which an expiry may be late. */
+    private static final long MAX_LAG_MILLIS = 2_000;
+
+    /** Exceeds a change of leader, including a repeated election. */
+    private static final long LEADERLESS_TIMEOUT_NANOS = 2_500 * Timeouts.MILLISECOND_NANOS;
+
+    private final RaftState state;
+    private final NodeTime time;
+    private final FollowerLease followerLease;
+    private final EntryDelivery delivery;
+    private final AppendReceiver receiver;
+
+    private Health health = Health.ISOLATED;
+    private long leaderContactNanos;
+    private long acceptableLagNanos;
+
+    ReplicaMonitor(RaftState state, FollowerLease followerLease, EntryDelivery delivery, AppendReceiver receiver) {
+        this.state = state;
+        this.time = state.node.time;
+        this.followerLease = followerLease;
+        this.delivery = delivery;
+        this.receiver = receiver;
+    }
+
+    Health updateHealth() {
+        if (state.getRole() == Role.LEADER || followerLease.hasConnectedLeader()) {
+            leaderContactNanos = time.getNanos();
+        }
+        long lagMillis = Math.max(delivery.getApplyLagMillis(), delivery.getAppliedAgeMillis());
+        if (lagMillis <= MAX_LAG_MILLIS || !hasCurrentMajority()) {
+            acceptableLagNanos = time.getNanos();
+        }
+        health = Health.selectWorse(state.node.getHealth(), computeReplicaHealth(lagMillis));
+        return health;
+    }
+
+    boolean hasQuorum() {
+        return state.members.countConnectedSites() >= QUORUM_SIZE || followerLease.hasConnectedLeader();
+    }
+
+    private Health computeReplicaHealth(long lagMillis) {
+        if (state.isRecovering()) {
+            return Health.RECOVERING;
+        }
+        if (!hasQuorum() || time.hasElapsed(leaderContactNanos, LEADERLESS_TIMEOUT_NANOS)) {
+            return Health.ISOLATED;
+        }
+        if (receiver.isLagging() || (isLagExcessive(lagMillis) && hasCurrentMajority())) {
+            return Health.LAGGING;
+        }
+        if (state.isDrained()) {
+            return Health.DRAINED;
+        }
+        return delivery.isLagging() || lagMillis > MAX_LAG_MILLIS ? Health.SLOW : Health.HEALTHY;
+    }
+
+    /**
+     * A replica starts to serve under a stricter limit than it stops, so it does not oscillate. The entries that commit after an
+     * outage are as old as the outage, so a lag must last before it counts.
+     */
+    private boolean isLagExcessive(long lagMillis) {
+        return health.canServe()
+                ? time.hasElapsed(acceptableLagNanos, Timeouts.CONFIRMATION_NANOS)
+                : lagMillis > Timeouts.MAX_CURRENT_LAG_MILLIS;
+    }
+
+    private boolean hasCurrentMajority() {
+        return Quorums.isQuorum(state.members.getSiteMask(peer -> peer.canServe() && peer != Health.SLOW));
+    }
+}

@@ -1,0 +1,91 @@
+package io.sagaledger.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.placement.ClusterMap;
+import io.sagaledger.placement.PlacementAgent;
+import io.sagaledger.simulator.cluster.SimulatedNode;
+import io.sagaledger.simulator.runtime.Nanos;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Drains, moves and address changes must leave every shard a working majority. */
+class PlannedWorkScenarioTest {
+    @Test
+    void refusesDrainWhileTwoOtherSitesAreCutOff() {
+        try (var scenario = createScenario()) {
+            scenario.isolateNodes("s4n1", "s4n2", "s5n1", "s5n2");
+            assertThat(requestChange(scenario, drainNodes("s1n1", "s1n2"))).contains("without a working majority");
+        }
+    }
+
+    @Test
+    void refusesOnlyTheDrainOfTheNodeWhoseShardsLackReplicas() {
+        try (var scenario = createScenario()) {
+            scenario.getNodes("s4n2", "s5n2").forEach(SimulatedNode::crashProcess);
+            assertThat(requestChange(scenario, drainNodes("s1n2"))).contains("shard=5");
+            assertThat(requestChange(scenario, drainNodes("s1n1"))).isEmpty();
+            assertThat(requestChange(scenario, drainNodes("s4n2"))).isEmpty();
+        }
+    }
+
+    @Test
+    void refusesDrainWhenTheRemainingReplicasDoNotReachEachOther() {
+        try (var scenario = createScenario()) {
+            scenario.cutOneWay("s2n2", "s4n2", "s5n2");
+            scenario.cutOneWay("s3n2", "s4n2", "s5n2");
+            assertThat(requestChange(scenario, drainNodes("s1n2"))).contains("without a working majority");
+        }
+    }
+
+    @Test
+    void refusesMoveAndAddressChangeWhileTwoOtherReplicasAreDrained() {
+        try (var scenario = createScenario()) {
+            assertThat(requestChange(scenario, drainNodes("s4n1", "s5n1"))).isEmpty();
+            assertThat(requestChange(scenario, agent -> agent.startMove(0, NodeIds.parse("s1n2"))))
+                    .contains("without a working majority");
+            assertThat(requestChange(scenario, changeAddress("s1n1"))).contains("without a working majority");
+        }
+    }
+
+    @Test
+    void replacesDeadNodeOfShardWithoutMajority() {
+        try (var scenario = createScenario()) {
+            scenario.getNodes("s1n2", "s4n2", "s5n2").forEach(SimulatedNode::crashProcess);
+            var process = scenario.getNode("s2n1").findProcess();
+            process.changePlacement(changeAddress("s1n2"));
+            scenario.runUntil(() -> !process.getClusterMap().addresses().isEmpty(), Scenario.TIMEOUT_NANOS);
+        }
+    }
+
+    private static Scenario createScenario() {
+        return new Scenario(1, Scenario.TWO_NODES_PER_SITE);
+    }
+
+    private static Function<PlacementAgent, CompletableFuture<ClusterMap>> drainNodes(String... nodes) {
+        return agent -> agent.changeMap(builder ->
+                builder.drainNodes(Stream.of(nodes).map(NodeIds::parse).toList()));
+    }
+
+    private static Function<PlacementAgent, CompletableFuture<ClusterMap>> changeAddress(String node) {
+        return agent -> agent.changeMap(
+                builder -> builder.putNode(NodeIds.parse(node), new ClusterMap.Address("localhost", 1, 2)));
+    }
+
+    /** Returns the message of the refusal, or an empty string if the change was committed. */
+    private static String requestChange(
+            Scenario scenario, Function<PlacementAgent, CompletableFuture<ClusterMap>> change) {
+        scenario.runFor(5 * Nanos.SECOND);
+        CompletableFuture<String> message = new CompletableFuture<>();
+        scenario.getNode("s2n1")
+                .findProcess()
+                .changePlacement(agent -> change.apply(agent)
+                        .whenComplete((_, failure) -> message.complete(
+                                failure == null ? "" : failure.getCause().getMessage())));
+        scenario.runUntil(message::isDone, Scenario.TIMEOUT_NANOS);
+        return message.join();
+    }
+}
