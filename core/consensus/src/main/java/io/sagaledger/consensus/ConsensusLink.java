@@ -9,18 +9,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The failure detector, cached summaries and outgoing messages for one peer node, shared by all groups. */
 final class ConsensusLink {
-    /** 12 MB/s above the rate of new entries, so a follower gains on the log at any load. Four such links keep its workers busy. */
-    private static final long CATCH_UP_BYTES_PER_TICK = 120_000;
-
-    /** Catching up pauses at this backlog, so that it uses only the capacity that other frames leave. */
-    private static final long MAX_CATCH_UP_BACKLOG_NANOS = 100 * Timeouts.MILLISECOND_NANOS;
-
     /** Exceeds the time until the peer reports the backlog that a frame causes. */
     private static final long BACKLOG_REPORT_NANOS = 1_000 * Timeouts.MILLISECOND_NANOS;
 
     private final NodeTime time;
     private final LinkMonitor monitor;
     private final FramePacer pacer = new FramePacer();
+    private final CatchUpBudget catchUpBudget = new CatchUpBudget();
     private final List<Envelope> outbox = new ArrayList<>();
     private final Map<Integer, ReplicaSummary> summaries = new HashMap<>();
 
@@ -35,7 +30,6 @@ final class ConsensusLink {
     private long dataSendNanos;
     private long heartbeatSendNanos;
     private long catchUpNanos;
-    private long catchUpBudgetBytes = CATCH_UP_BYTES_PER_TICK;
 
     ConsensusLink(NodeTime time) {
         this.time = time;
@@ -189,28 +183,25 @@ final class ConsensusLink {
 
     void onTick() {
         pacer.onTick(monitor.getOutboundBacklogNanos());
-        catchUpBudgetBytes = Math.min(catchUpBudgetBytes + CATCH_UP_BYTES_PER_TICK, CATCH_UP_BYTES_PER_TICK);
+        LinkHealth health = LinkHealth.ofBacklog(monitor.getOutboundBacklogNanos());
+        catchUpBudget.onTick(health);
         // The backlog that catching up has caused remains its own until it has drained.
-        if (isBacklogged() && !time.hasElapsed(catchUpNanos, BACKLOG_REPORT_NANOS)) {
+        if (health != LinkHealth.CLEAR && !time.hasElapsed(catchUpNanos, BACKLOG_REPORT_NANOS)) {
             catchUpNanos = time.getNanos();
         }
     }
 
     /** Extends the budget until the next refill. */
     void addCatchUpBudget(long byteCount) {
-        catchUpBudgetBytes += byteCount;
+        catchUpBudget.recordNewEntry(byteCount);
     }
 
-    long getCatchUpBudgetBytes() {
-        return isBacklogged() ? 0 : catchUpBudgetBytes;
-    }
-
-    private boolean isBacklogged() {
-        return monitor.getOutboundBacklogNanos() > MAX_CATCH_UP_BACKLOG_NANOS;
+    long getCatchUpBudgetBytes(boolean urgent) {
+        return catchUpBudget.getAvailableBytes(urgent);
     }
 
     void consumeCatchUpBudget(long byteCount) {
-        catchUpBudgetBytes -= byteCount;
+        catchUpBudget.consumeBytes(byteCount);
         catchUpNanos = time.getNanos();
     }
 }

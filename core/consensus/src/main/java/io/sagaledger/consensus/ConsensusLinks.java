@@ -2,6 +2,7 @@ package io.sagaledger.consensus;
 
 import io.sagaledger.codec.ByteWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -62,13 +63,22 @@ final class ConsensusLinks {
 
     void onTick() {
         degradation.onTick(links.values());
-        overloadNanos = degradation.isDegraded()
-                ? 0
-                : links.values().stream()
-                        .mapToLong(ConsensusLink::getOverloadNanos)
-                        .max()
-                        .orElse(0);
+        overloadNanos = degradation.isDegraded() ? 0 : computeQuorumBacklogNanos();
         links.values().forEach(ConsensusLink::onTick);
+    }
+
+    /** Returns the backlog towards the second worst site, or towards the worst if a majority needs that one. */
+    private long computeQuorumBacklogNanos() {
+        long[] backlogNanosBySite = new long[NodeIds.SITE_COUNT];
+        int connectedSiteMask = 0;
+        for (Map.Entry<Integer, ConsensusLink> entry : links.entrySet()) {
+            int site = NodeIds.getSite(entry.getKey());
+            backlogNanosBySite[site] =
+                    Math.max(backlogNanosBySite[site], entry.getValue().getOverloadNanos());
+            connectedSiteMask |= entry.getValue().isConnected() ? 1 << site : 0;
+        }
+        Arrays.sort(backlogNanosBySite);
+        return backlogNanosBySite[NodeIds.SITE_COUNT - (Quorums.isQuorum(connectedSiteMask) ? 2 : 1)];
     }
 
     /** Returns the time at which the next frame, other than a heartbeat, is due. */

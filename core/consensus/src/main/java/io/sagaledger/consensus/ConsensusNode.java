@@ -308,8 +308,8 @@ public final class ConsensusNode implements ConsensusCommands {
     }
 
     /**
-     * Returns how long new entries wait for this node's fullest link. A peer that is degraded or catching up does not count, so a
-     * lasting backlog means that the cluster admits more than its links carry.
+     * Returns how long new entries wait for this node's links. The worst site does not count while a majority remains, nor does a peer that is
+     * degraded or catching up, so a lasting backlog means that the cluster admits more than its links carry.
      */
     public long getLinkBacklogNanos() {
         return node.links.getOverloadNanos();

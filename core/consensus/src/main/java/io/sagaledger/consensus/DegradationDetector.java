@@ -14,8 +14,6 @@ final class DegradationDetector {
 
     private static final int MAX_EXTRA_LOSS_PERMILLE = 100;
 
-    private static final int MAX_BACKLOG_MILLIS = 1_000;
-
     /** Above this, the peers' links are full too. */
     private static final int MAX_PEER_BACKLOG_MILLIS = 250;
 
@@ -26,7 +24,7 @@ final class DegradationDetector {
     private static final long MAX_BACKOFF_NANOS = 320_000 * Timeouts.MILLISECOND_NANOS;
 
     /** A fault within this time after the end of a backoff doubles the next one. */
-    private static final long PROBATION_NANOS = 60_000 * Timeouts.MILLISECOND_NANOS;
+    private static final long BACKOFF_RESET_NANOS = 60_000 * Timeouts.MILLISECOND_NANOS;
 
     private final NodeTime time;
     private NetworkQuality quality = NetworkQuality.UNKNOWN;
@@ -90,7 +88,7 @@ final class DegradationDetector {
                         > MAX_EXTRA_ROUND_TRIP_MILLIS
                 || quality.lossPermille() - computePeerMedian(connected, NetworkQuality::lossPermille)
                         > MAX_EXTRA_LOSS_PERMILLE
-                || (quality.backlogMillis() > MAX_BACKLOG_MILLIS
+                || (LinkHealth.ofBacklog(quality.backlogMillis() * Timeouts.MILLISECOND_NANOS) == LinkHealth.CONGESTED
                         && time.hasElapsed(peerBacklogNanos, PEER_BACKLOG_NANOS));
     }
 
@@ -104,7 +102,7 @@ final class DegradationDetector {
 
     private void recordFault(long newFaultNanos) {
         long sinceBackoffNanos = newFaultNanos - (faultNanos + backoffNanos);
-        if (sinceBackoffNanos > PROBATION_NANOS) {
+        if (sinceBackoffNanos > BACKOFF_RESET_NANOS) {
             backoffNanos = MIN_BACKOFF_NANOS;
         } else if (sinceBackoffNanos > 0) {
             backoffNanos = Math.min(2 * backoffNanos, MAX_BACKOFF_NANOS);

@@ -78,7 +78,8 @@ final class FollowerProgress {
             // No commit waits for an entry that is already committed, so those are paced.
             boolean catchingUp = sentIndex < state.getCommitIndex();
             if (catchingUp) {
-                budgetBytes = Math.min(budgetBytes, link.getCatchUpBudgetBytes());
+                budgetBytes =
+                        Math.min(budgetBytes, link.getCatchUpBudgetBytes(state.members.lacksMajorityWithout(site)));
             }
             if (budgetBytes <= 0) {
                 return;

@@ -15,6 +15,8 @@ public enum Health implements Coded {
     SLOW(2, OwnershipPolicy.KEEP, true, true, true),
     /** Drained by the operator, moving to another node, or stopping. */
     DRAINED(4, OwnershipPolicy.TRANSFER, true, true, true),
+    /** The log output blocks, so the node's messages are lost. */
+    LOG_STALLED(10, OwnershipPolicy.TRANSFER, true, true, true),
     /** See {@link DegradationDetector}. */
     DEGRADED(5, OwnershipPolicy.TRANSFER, true, true, true),
     /** Behind a majority that is current. */

@@ -85,6 +85,11 @@ final class Members {
         return mask;
     }
 
+    /** Returns whether this replica and the peers that serve are no majority, so that commits wait for the one at {@code site}. */
+    boolean lacksMajorityWithout(int site) {
+        return !Quorums.isQuorum((getSiteMask(Health::canServe) | (1 << node.site)) & ~(1 << site));
+    }
+
     /** Returns whether the peer at {@code site} is a responsive voter connected to {@code minSiteCount} sites. */
     boolean canLead(int site, int minSiteCount) {
         ReplicaSummary summary = summaries[site];

@@ -52,12 +52,10 @@ final class NodeContext {
         if (wal.isStalled()) {
             return Health.DISK_STALLED;
         }
-        if (processHealth != Health.HEALTHY) {
-            return processHealth;
-        }
         if (links.isNodeDegraded()) {
-            return Health.DEGRADED;
+            return Health.selectWorse(processHealth, Health.DEGRADED);
         }
-        return stopping || isDrained(config.nodeId()) ? Health.DRAINED : Health.HEALTHY;
+        return Health.selectWorse(
+                processHealth, stopping || isDrained(config.nodeId()) ? Health.DRAINED : Health.HEALTHY);
     }
 }

@@ -17,6 +17,7 @@ final class RaftReplica {
     private final ReplicaMonitor monitor;
     private final Election election;
     private final ReadBarriers reads;
+    private final RecoveryResponder responder;
     private final StatusPublisher publisher;
 
     /** Present exactly while the role is leader. */
@@ -37,6 +38,7 @@ final class RaftReplica {
         monitor = new ReplicaMonitor(state, followerLease, delivery, receiver);
         election = new Election(state, followerLease, delivery, monitor);
         reads = new ReadBarriers(state);
+        responder = new RecoveryResponder(state);
         publisher = new StatusPublisher(state, followerLease, monitor);
         recovery = state.isRecovering() ? new Recovery(state, delivery) : null;
     }
@@ -61,8 +63,8 @@ final class RaftReplica {
 
     private void routeRecoveryMessage(int site, Message message) {
         switch (message) {
-            case Message.RecoveryRequest request -> RecoveryResponder.handleRecoveryRequest(state, site, request);
-            case Message.FetchRequest request -> RecoveryResponder.handleFetchRequest(state, site, request);
+            case Message.RecoveryRequest request -> responder.onRecoveryRequest(site, request);
+            case Message.FetchRequest request -> responder.onFetchRequest(site, request);
             case Message.RecoveryReply reply when recovery != null -> recovery.onRecoveryReply(site, reply);
             case Message.FetchReply reply when recovery != null -> recovery.onFetchReply(reply);
             default -> {}
@@ -246,6 +248,7 @@ final class RaftReplica {
                 becomeFollower();
             }
         }
+        responder.sendSlices();
         publisher.publishChanges(leadership);
         delivery.deliverEntries();
         if (recovery == null && !delivery.isAwaitingSnapshot()) {

@@ -56,6 +56,9 @@ final class Recovery {
     private EntryId fetchCursor = target;
     private long syncPosition;
 
+    /** Whether a complete quorum has shown that every log that is at least {@code target} holds all that the old voter acknowledged. */
+    private boolean targetProven;
+
     Recovery(RaftState state, EntryDelivery delivery) {
         this.state = state;
         this.node = state.node;
@@ -84,6 +87,7 @@ final class Recovery {
     void discardReply(int site) {
         replies.remove(site);
         if (site == node.site && phase != Phase.DISCOVER) {
+            targetProven = false;
             enterPhase(Phase.DISCOVER);
         }
     }
@@ -109,6 +113,13 @@ final class Recovery {
         if (reply.nonce() != nonce) {
             return;
         }
+        if (targetProven && reply.last().isAtLeast(target)) {
+            // The first source has failed. Another quorum may be impossible now, and would prove nothing more.
+            sourceSite = site;
+            fetchCursor = state.log.getLastId();
+            enterPhase(Phase.FETCH);
+            return;
+        }
         replies.put(site, reply);
         RecoveryQuorum quorum = RecoveryQuorum.evaluateStates(listDiskStates());
         if (quorum == RecoveryQuorum.PROBABLE && probableSinceNanos == 0) {
@@ -126,6 +137,7 @@ final class Recovery {
             state.setTermAndVote(
                     Generations.selectFirstTerm(state.getTerm(), node.clusterClock.getWallMillis()), NodeIds.NONE);
         }
+        targetProven = quorum == RecoveryQuorum.COMPLETE;
         selectSource();
         enterPhase(Phase.FETCH);
     }

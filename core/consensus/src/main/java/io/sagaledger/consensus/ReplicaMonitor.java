@@ -32,7 +32,10 @@ final class ReplicaMonitor {
         if (state.getRole() == Role.LEADER || followerLease.hasConnectedLeader()) {
             leaderContactNanos = time.getNanos();
         }
-        long lagMillis = Math.max(delivery.getApplyLagMillis(), delivery.getAppliedAgeMillis());
+        // Entries that are old when their leader applies them waited for the network, and another leader would wait
+        // too.
+        long lagMillis = Math.max(
+                delivery.getApplyLagMillis(), state.getRole() == Role.LEADER ? 0 : delivery.getAppliedAgeMillis());
         if (lagMillis <= MAX_LAG_MILLIS || !hasCurrentMajority()) {
             acceptableLagNanos = time.getNanos();
         }
@@ -57,7 +60,10 @@ final class ReplicaMonitor {
         if (state.isDrained()) {
             return Health.DRAINED;
         }
-        return delivery.isLagging() || lagMillis > MAX_LAG_MILLIS ? Health.SLOW : Health.HEALTHY;
+        // The lower limit keeps peers that are nearly as far behind from counting as a current majority.
+        return delivery.isLagging() || delivery.getAppliedAgeMillis() > MAX_LAG_MILLIS / 2
+                ? Health.SLOW
+                : Health.HEALTHY;
     }
 
     /**

@@ -68,6 +68,12 @@ public record ClusterMap(
         return hasReplica(move.shard(), move.destination());
     }
 
+    /** Returns whether {@code node} must not delete a replica of {@code shard}: it is the voter, or its replacement has not recovered. */
+    boolean retainsReplica(int shard, int node) {
+        Move move = moves.get(shard);
+        return hasReplica(shard, node) || (move != null && move.source() == node);
+    }
+
     public boolean isMovingTo(int shard, int node) {
         Move move = moves.get(shard);
         return move != null && move.destination() == node;

@@ -122,6 +122,13 @@ public final class ClusterMapBuilder {
         }
     }
 
+    /** Makes the source of {@code move} the voter again. If the destination has announced itself, the source recovers as a lost replica. */
+    void revertMove(ClusterMap.Move move) {
+        if (nodes.contains(move.source()) && moves.remove(move.shard(), move)) {
+            members[move.shard()][NodeIds.getSite(move.source())] = move.source();
+        }
+    }
+
     void finishMove(ClusterMap.Move move) {
         if (base.isSwitched(move)) {
             moves.remove(move.shard(), move);

@@ -73,6 +73,15 @@ final class ControlClient {
                 .thenApply(replicas -> new ShardHealth(shard, replicas));
     }
 
+    CompletableFuture<List<Integer>> listBlockedRecoveries() {
+        CompletableFuture<List<Integer>> result = new CompletableFuture<>();
+        environment.postToConsensus(consensus -> {
+            List<Integer> shards = consensus.listBlockedRecoveries();
+            environment.postToAgent(() -> result.complete(shards));
+        });
+        return result;
+    }
+
     /** Returns the heap size of the local replica's tables. The result is empty unless that replica serves. */
     CompletableFuture<Optional<Long>> queryTableBytes(int shard) {
         return callWorker(

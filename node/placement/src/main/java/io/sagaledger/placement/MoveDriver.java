@@ -14,23 +14,39 @@ import java.util.function.Consumer;
 final class MoveDriver {
     private final int node;
     private final ControlClient control;
+    private final FailureDetector failures;
     private CompletableFuture<?> round = CompletableFuture.completedFuture(null);
 
-    MoveDriver(int node, ControlClient control) {
+    MoveDriver(int node, ControlClient control, FailureDetector failures) {
         this.node = node;
         this.control = control;
+        this.failures = failures;
     }
 
     /** Starts a round if {@code map} has moves to this node and the previous round has ended. */
     void advanceMoves(ClusterMap map, Consumer<ClusterMap> onCommitted) {
         PlacementException.rethrowUnexpected(round, "a move");
         if (round.isDone() && !listIncomingMoves(map).isEmpty()) {
-            round = control.readSettings().thenCompose(this::runRound).thenAccept(onCommitted);
+            round = control.listBlockedRecoveries()
+                    .thenCompose(blockedShards ->
+                            control.readSettings().thenCompose(settings -> runRound(settings, blockedShards)))
+                    .thenAccept(onCommitted);
         }
     }
 
+    /** A new replica that cannot recover gives way to the one that it replaced, if that node runs again. */
+    private CompletableFuture<ClusterMap> runRound(Settings settings, List<Integer> blockedShards) {
+        List<Integer> runningNodes = failures.listHeardNodes(NodeIds.getSite(node));
+        List<ClusterMap.Move> blockedMoves = listIncomingMoves(control.selectNewestMap(settings)).stream()
+                .filter(move -> blockedShards.contains(move.shard()) && runningNodes.contains(move.source()))
+                .toList();
+        return blockedMoves.isEmpty()
+                ? advanceReadyMoves(settings)
+                : control.commitChange(settings, builder -> blockedMoves.forEach(builder::revertMove));
+    }
+
     /** Checks health between the read and the compare-and-set, so no other move can invalidate the check. */
-    private CompletableFuture<ClusterMap> runRound(Settings settings) {
+    private CompletableFuture<ClusterMap> advanceReadyMoves(Settings settings) {
         ClusterMap map = control.selectNewestMap(settings);
         List<ClusterMap.Move> readyMoves = new ArrayList<>();
         CompletableFuture<?>[] checks = listIncomingMoves(map).stream()

@@ -66,8 +66,8 @@ public final class PlacementAgent {
         revision = MapRevision.of(map);
         replicas = new ReplicaSet(node, storage, environment, this::getMap);
         control = new ControlClient(config.clusterId(), environment, this::getMap);
-        moves = new MoveDriver(node, control);
         failures = new FailureDetector(node);
+        moves = new MoveDriver(node, control, failures);
         meter = new FootprintMeter(node, storage, control, environment);
         rereplication = new RereplicationDriver(config, failures, meter, control, environment);
         gossipIndex = node;

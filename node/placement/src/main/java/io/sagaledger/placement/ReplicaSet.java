@@ -4,6 +4,7 @@ import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.consensus.DiskState;
 import io.sagaledger.consensus.FencedReplica;
 import io.sagaledger.consensus.GroupSpec;
+import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.ShardStore;
 import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.storage.NodeStorage;
@@ -40,15 +41,21 @@ final class ReplicaSet {
     /** Opens this node's replicas, queues the loading of their checkpoints, and starts {@code consensus} with their groups. */
     void startReplicas(ConsensusNode consensus, DiskState diskState) throws IOException {
         ClusterMap map = currentMap.get();
+        Set<Integer> replayedShards = consensus.getReplayedMembers().keySet();
+        List<Integer> shards = new ArrayList<>(map.listShards(node));
         for (int shard : storage.listShards()) {
             if (!map.hasReplica(shard, node)) {
-                storage.deleteShard(shard);
+                if (map.retainsReplica(shard, node) && replayedShards.contains(shard)) {
+                    shards.add(shard);
+                } else {
+                    storage.deleteShard(shard);
+                }
             }
         }
-        Set<Integer> replayedShards = consensus.getReplayedMembers().keySet();
+
         List<GroupSpec> resumedGroups = new ArrayList<>();
         List<GroupSpec> addedGroups = new ArrayList<>();
-        for (int shard : map.listShards(node)) {
+        for (int shard : shards) {
             // Consensus takes an empty WAL for a new cluster, in which a moved replica would vote without its entries.
             boolean resumed = map.version() == 0 || replayedShards.contains(shard);
             (resumed ? resumedGroups : addedGroups).add(openReplica(shard, _ -> {}));
@@ -81,11 +88,13 @@ final class ReplicaSet {
     }
 
     private void reconcileReplica(int shard) throws IOException {
-        if (!currentMap.get().hasReplica(shard, node)) {
+        if (!currentMap.get().retainsReplica(shard, node)) {
             if (openShards.remove(shard)) {
                 closeReplica(shard);
             }
-        } else if (!openShards.contains(shard) && !closingShards.contains(shard)) {
+        } else if (currentMap.get().hasReplica(shard, node)
+                && !openShards.contains(shard)
+                && !closingShards.contains(shard)) {
             LOG.info("Adding a replica of shard={}", shard);
             openReplica(
                     shard,
@@ -101,7 +110,10 @@ final class ReplicaSet {
     private GroupSpec openReplica(int shard, Consumer<GroupSpec> onLoaded) throws IOException {
         Supplier<int[]> members = () -> currentMap.get().topology().members()[shard];
         ShardStore store = storage.openShard(shard, callback -> postToWorker(shard, _ -> callback.run()), members);
-        GroupSpec group = new GroupSpec(shard, members.get(), storage.getCheckpointPosition(shard));
+        // A retained replica is no longer in the map, so its peers ignore it.
+        int[] groupMembers = members.get().clone();
+        groupMembers[NodeIds.getSite(node)] = node;
+        GroupSpec group = new GroupSpec(shard, groupMembers, storage.getCheckpointPosition(shard));
         openShards.add(shard);
         postToWorker(shard, host -> {
             host.addReplica(shard, store);

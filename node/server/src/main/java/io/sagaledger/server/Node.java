@@ -8,6 +8,7 @@ import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.consensus.ConsensusPorts;
 import io.sagaledger.consensus.DiskState;
 import io.sagaledger.consensus.FrameSender;
+import io.sagaledger.consensus.Health;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.engine.runtime.PaymentProtocol;
 import io.sagaledger.gateway.Gateway;
@@ -42,10 +43,12 @@ import io.sagaledger.server.console.ConsoleRoutes;
 import io.sagaledger.server.console.LatencyCollector;
 import io.sagaledger.server.health.BackgroundAudit;
 import io.sagaledger.server.health.ChangeLogger;
+import io.sagaledger.server.health.DiskProbe;
 import io.sagaledger.server.health.DiskSpace;
 import io.sagaledger.server.health.DivergenceMarkers;
 import io.sagaledger.server.health.HealthMonitor;
 import io.sagaledger.server.health.RecoveryMonitor;
+import io.sagaledger.server.health.Watchdog;
 import io.sagaledger.server.metrics.NodeMetrics;
 import io.sagaledger.server.placement.ClusterRoutes;
 import io.sagaledger.server.placement.Membership;
@@ -110,6 +113,7 @@ public final class Node implements AutoCloseable {
     private final EventLoopGroup apiLoops;
     private final AdmissionController admission;
     private final RequestDispatcher requests;
+    private final Watchdog watchdog;
     private final HealthMonitor health;
     private final NodeMetrics metrics = new NodeMetrics();
     private final LatencyCollector latencies;
@@ -117,7 +121,9 @@ public final class Node implements AutoCloseable {
     private final NodeBackend backend;
     private @Nullable NodeStorage openedStorage;
 
-    private Node(NodeConfig config, Release release, Consumer<Throwable> fatalErrorHandler) throws IOException {
+    private Node(NodeConfig config, Release release, Watchdog watchdog, Consumer<Throwable> fatalErrorHandler)
+            throws IOException {
+        this.watchdog = watchdog;
         this.config = config;
         node = config.self().node();
         divergenceMarkers = new DivergenceMarkers(config.dataDirectory());
@@ -146,7 +152,7 @@ public final class Node implements AutoCloseable {
         apiLoops = EventLoops.createGroup("api", config.tuning().apiThreadCount(), threads::getApiPollIntervalNanos);
         admission = new AdmissionController(node, topology.workerCount(), System.nanoTime());
         requests = new RequestDispatcher(topology, threads.workers);
-        health = new HealthMonitor(config, threads, descriptions, requests, membership);
+        health = new HealthMonitor(config, threads, descriptions, requests, membership, watchdog);
         latencies = new LatencyCollector(node, createSender(Lane.CONSOLE), health::getClusterView);
         UpgradeFinalizer finalizer = new UpgradeFinalizer(
                 descriptions,
@@ -174,11 +180,12 @@ public final class Node implements AutoCloseable {
      * @param onFatalError receives uncaught errors and failed disk writes on any thread, and must end the process
      */
     public static Node start(NodeConfig config, Consumer<Throwable> onFatalError) throws IOException {
-        return start(config, Release.CURRENT, onFatalError);
+        return start(config, Release.CURRENT, new Watchdog(), onFatalError);
     }
 
-    static Node start(NodeConfig config, Release release, Consumer<Throwable> onFatalError) throws IOException {
-        Node node = new Node(config, release, onFatalError);
+    static Node start(NodeConfig config, Release release, Watchdog watchdog, Consumer<Throwable> onFatalError)
+            throws IOException {
+        Node node = new Node(config, release, watchdog, onFatalError);
         try {
             NodeStorage storage = node.openStorage();
             node.startReplicas(storage);
@@ -301,7 +308,9 @@ public final class Node implements AutoCloseable {
         transport.startListening(
                 new InetSocketAddress(config.self().listenHost(), config.self().peerPort()), frames);
 
+        Runnable recordCycle = watchdog.addThread("consensus");
         threads.consensus.startThread(consensus, (state, _) -> {
+            recordCycle.run();
             admission.recordLinkDelay(state.getLinkBacklogNanos());
             metrics.recordLinkHealth(state.isDegraded(), state.getLinkBacklogNanos());
             return state.flushOutput();
@@ -329,6 +338,7 @@ public final class Node implements AutoCloseable {
         Tuning tuning = config.tuning();
         for (int index = 0; index < threads.workers.size(); index++) {
             Actor<ShardHost> worker = threads.workers.get(index);
+            Runnable recordCycle = watchdog.addThread("worker-" + index);
             HostConfig hostConfig = new HostConfig(
                     node,
                     index,
@@ -346,6 +356,7 @@ public final class Node implements AutoCloseable {
                             new PaymentProtocol(Retention.createDefault(config.retentionHours())),
                             new WorkerEnvironment(worker, outputs)),
                     (host, queueDelayNanos) -> {
+                        recordCycle.run();
                         // A long backlog waits in the log instead of the worker's queue.
                         admission.recordQueueDelay(
                                 hostConfig.worker(), Math.max(queueDelayNanos, host.takeApplyLagNanos()));
@@ -362,6 +373,10 @@ public final class Node implements AutoCloseable {
 
     private void startMonitoring(NodeStorage storage) {
         BackgroundAudit audit = new BackgroundAudit(topology.sharding().getControlShard(), health, requests);
+        DiskProbe disk = new DiskProbe(
+                config.dataDirectory(), threads.wal, () -> storage.getMetrics().walSyncCount());
+        watchdog.addCounter("disk", Health.DISK_STALLED, disk::pollSyncCount);
+        watchdog.addCondition("disk", Health.DISK_FULL, diskSpace::isFull);
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, health::pollHealth);
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, new ChangeLogger(health)::logChanges);
         threads.scheduleTask(Duration.ofNanos(config.tuning().auditIntervalNanos()), audit::startAudit);

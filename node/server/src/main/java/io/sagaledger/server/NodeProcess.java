@@ -1,9 +1,15 @@
 package io.sagaledger.server;
 
+import io.sagaledger.consensus.Health;
 import io.sagaledger.gateway.BuildVersion;
+import io.sagaledger.gateway.Release;
 import io.sagaledger.replica.UnsupportedFeatureLevelException;
 import io.sagaledger.server.config.NodeConfig;
+import io.sagaledger.server.health.LogOutput;
+import io.sagaledger.server.health.Watchdog;
 import java.io.IOException;
+import java.io.PrintStream;
+import java.time.Duration;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,17 +23,29 @@ public final class NodeProcess {
 
     private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
+    private static final Duration LOG_FLUSH_TIMEOUT = Duration.ofSeconds(1);
+    private static final PrintStream STANDARD_ERROR = System.err;
+    private static final LogOutput LOG_OUTPUT = LogOutput.start(STANDARD_ERROR);
+
     private NodeProcess() {}
 
     /** Starts the node and blocks until the process ends. */
     public static void runNode(NodeConfig config) throws IOException, InterruptedException {
+        System.setErr(new PrintStream(LOG_OUTPUT, true, STANDARD_ERROR.charset()));
+        Watchdog watchdog = new Watchdog();
+        watchdog.addCounter("log", Health.LOG_STALLED, LOG_OUTPUT::getCycleCount);
         Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltProcess(error));
         LOG.info("Starting sagaledger {}", BuildVersion.getVersion());
         try {
-            Node node = Node.start(config, NodeProcess::haltProcess);
+            Node node = Node.start(config, Release.CURRENT, watchdog, NodeProcess::haltProcess);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(node), "shutdown"));
         } catch (UnsupportedFeatureLevelException exception) {
             haltProcess(exception);
+        } catch (IOException | RuntimeException exception) {
+            // The caller prints the error and exits.
+            LOG_OUTPUT.awaitWritten(LOG_FLUSH_TIMEOUT);
+            System.setErr(STANDARD_ERROR);
+            throw exception;
         }
         Thread.currentThread().join();
     }
@@ -36,7 +54,7 @@ public final class NodeProcess {
         try {
             node.stopGracefully();
             // After a signal the JVM would exit with 128 plus its number, which supervisors report as a failure.
-            Runtime.getRuntime().halt(0);
+            flushLogAndHalt(0);
         } catch (InterruptedException exception) {
             haltProcess(exception);
         }
@@ -46,7 +64,7 @@ public final class NodeProcess {
     private static void haltProcess(Throwable error) {
         if (error instanceof UnsupportedFeatureLevelException) {
             LOG.error("This node cannot run: {}", error.getMessage());
-            Runtime.getRuntime().halt(UNSUPPORTED_LEVEL_STATUS);
+            flushLogAndHalt(UNSUPPORTED_LEVEL_STATUS);
         }
         try {
             LOG.error(
@@ -55,7 +73,12 @@ public final class NodeProcess {
                     error.toString(),
                     error);
         } finally {
-            Runtime.getRuntime().halt(FATAL_ERROR_STATUS);
+            flushLogAndHalt(FATAL_ERROR_STATUS);
         }
+    }
+
+    private static void flushLogAndHalt(int status) {
+        LOG_OUTPUT.awaitWritten(LOG_FLUSH_TIMEOUT);
+        Runtime.getRuntime().halt(status);
     }
 }

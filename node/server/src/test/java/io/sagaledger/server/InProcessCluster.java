@@ -13,6 +13,7 @@ import io.sagaledger.server.config.ClusterInitializer;
 import io.sagaledger.server.config.ConfigLoader;
 import io.sagaledger.server.config.InitOptions;
 import io.sagaledger.server.config.NodeConfig;
+import io.sagaledger.server.health.Watchdog;
 import io.sagaledger.storage.file.MappedWitness;
 import java.io.File;
 import java.io.IOException;
@@ -90,7 +91,7 @@ final class InProcessCluster implements AutoCloseable {
     }
 
     void startNode(int node, Release release) throws IOException {
-        nodes.put(node, Node.start(getConfig(node), release, fatalErrors::add));
+        nodes.put(node, Node.start(getConfig(node), release, new Watchdog(), fatalErrors::add));
     }
 
     void startAllNodes() throws Exception {

@@ -10,6 +10,7 @@ import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.runtime.Nanos;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -108,6 +109,32 @@ class RereplicationScenarioTest {
             waitUntilReplaced(scenario, "s1n2");
 
             assertThat(listShards(scenario, "s1n3")).hasSize(16);
+        }
+    }
+
+    /** The reboot comes before the replacement has asked its peers, or while it copies the log. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 50, 100, 150, 200, 250, 300, 350, 400, 500})
+    void resumesAfterRebootDuringRereplicationWithOneSiteAway(int rebootDelayMillis) {
+        try (var scenario = createScenario(Scenario.TWO_NODES_PER_SITE)) {
+            List<Long> accounts =
+                    IntStream.range(5, 10).mapToObj(scenario::createAccount).toList();
+            scenario.getNodes("s1n2", "s4n1", "s4n2").forEach(SimulatedNode::crashProcess);
+            scenario.runUntil(
+                    () -> !scenario.getNode("s1n1")
+                            .findProcess()
+                            .getClusterMap()
+                            .moves()
+                            .isEmpty(),
+                    Scenario.TIMEOUT_NANOS);
+            scenario.runFor(rebootDelayMillis * Nanos.MILLISECOND);
+            scenario.getNode("s2n2").losePower();
+            scenario.runFor(Nanos.SECOND);
+            scenario.getNodes("s2n2", "s1n2").forEach(SimulatedNode::startProcess);
+
+            for (long account : accounts) {
+                assertThat(scenario.getBalance("s3n1", account)).isEqualTo(Scenario.OPENING_BALANCE);
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package io.sagaledger.server.health;
 
+import io.sagaledger.consensus.Health;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.gateway.ClusterView;
 import io.sagaledger.model.SagaStatistics;
@@ -8,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Logs the changes between successive health samples that explain an outage, a takeover or a recovery. */
 public final class ChangeLogger {
@@ -17,6 +19,7 @@ public final class ChangeLogger {
     private final Map<Integer, ShardStatus> previousByShard = new HashMap<>();
     private boolean hadQuorum;
     private boolean wasReady;
+    private Health previousHealth = Health.ISOLATED;
 
     public ChangeLogger(HealthMonitor health) {
         this.health = health;
@@ -33,6 +36,11 @@ public final class ChangeLogger {
             if (previous != null) {
                 logReplicaChanges(previous, status);
             }
+        }
+        if (health.getHealth() != previousHealth) {
+            previousHealth = health.getHealth();
+            LOG.atLevel(previousHealth.canServe() ? Level.INFO : Level.WARN)
+                    .log("The node has health={}", previousHealth.getLabel());
         }
         if (health.isReady() != wasReady) {
             wasReady = !wasReady;

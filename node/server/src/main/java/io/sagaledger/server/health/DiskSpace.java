@@ -12,6 +12,7 @@ public final class DiskSpace {
     private final File directory;
     private final long requiredReserveBytes;
     private volatile long freeBytes = ShardCapacity.UNLIMITED_BYTES;
+    private volatile boolean full;
 
     /** The reserve is for the WAL, checkpoints and index merges, and for the history of the sagas that are in flight. */
     public DiskSpace(Path dataDirectory, long maxHeapBytes) {
@@ -21,7 +22,14 @@ public final class DiskSpace {
 
     public void pollVolume() {
         long reserveBytes = getReserveBytes();
-        freeBytes = Math.max(0, directory.getUsableSpace() - reserveBytes);
+        long usableBytes = directory.getUsableSpace();
+        freeBytes = Math.max(0, usableBytes - reserveBytes);
+        full = usableBytes < reserveBytes / (full ? 3 : 4);
+    }
+
+    /** Returns whether three quarters of the reserve are used. Until then, decisions and expiries commit even if all disks fill together. */
+    public boolean isFull() {
+        return full;
     }
 
     public long getFreeBytes() {

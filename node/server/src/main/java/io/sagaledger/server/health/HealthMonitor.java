@@ -1,6 +1,7 @@
 package io.sagaledger.server.health;
 
 import io.sagaledger.consensus.ConsensusNode;
+import io.sagaledger.consensus.Health;
 import io.sagaledger.gateway.ClusterView;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
@@ -28,6 +29,8 @@ public final class HealthMonitor {
     private final NodeDescriptions descriptions;
     private final RequestDispatcher requests;
     private final Membership membership;
+    private final Watchdog watchdog;
+    private final Poller<Health> replicaHealth = new Poller<>(Health.ISOLATED, this::queryReplicaHealth);
     private final Poller<ClusterView> clusterView =
             new Poller<>(new ClusterView(false, List.of()), this::queryClusterView);
     private final Poller<List<ShardStatus>> replicas = new Poller<>(List.of(), this::queryReplicas);
@@ -38,13 +41,16 @@ public final class HealthMonitor {
     private final Readiness catchUp = new Readiness(System.nanoTime());
     private final ShardAvailability shards;
     private boolean hadCurrentSettings;
+    private volatile Health processHealth = Health.HEALTHY;
 
     public HealthMonitor(
             NodeConfig config,
             NodeThreads threads,
             NodeDescriptions descriptions,
             RequestDispatcher requests,
-            Membership membership) {
+            Membership membership,
+            Watchdog watchdog) {
+        this.watchdog = watchdog;
         this.config = config;
         this.threads = threads;
         this.descriptions = descriptions;
@@ -54,7 +60,13 @@ public final class HealthMonitor {
     }
 
     public void pollHealth() {
-        List.of(clusterView, replicas, anyGroupHasQuorum, settingsCurrent).forEach(Poller::refreshResult);
+        Health polledHealth = watchdog.pollComponents();
+        if (polledHealth != processHealth) {
+            processHealth = polledHealth;
+            threads.consensus.postTask(consensus -> consensus.setProcessHealth(polledHealth));
+        }
+        List.of(replicaHealth, clusterView, replicas, anyGroupHasQuorum, settingsCurrent)
+                .forEach(Poller::refreshResult);
         long nowNanos = System.nanoTime();
         shards.pollShards(anyGroupHasQuorum.getLatestResult(), nowNanos);
         if (!settingsCurrent.getLatestResult()
@@ -74,6 +86,11 @@ public final class HealthMonitor {
         }
     }
 
+    /** Returns the worst state of this process and its replicas. */
+    public Health getHealth() {
+        return Health.selectWorse(processHealth, replicaHealth.getLatestResult());
+    }
+
     public ClusterView getClusterView() {
         return clusterView.getLatestResult();
     }
@@ -84,12 +101,12 @@ public final class HealthMonitor {
 
     /** Returns whether this node is worth sending requests to. A fault that every node would meet does not count. */
     public boolean isReady() {
-        return membership.isInService() && readiness.isReady(System.nanoTime());
+        return membership.isInService() && processHealth.canServe() && readiness.isReady(System.nanoTime());
     }
 
     /** Returns whether this node is ready, all its replicas are current and it reaches every shard. */
     public boolean isCaughtUp() {
-        return isReady() && catchUp.isReady(System.nanoTime());
+        return isReady() && processHealth == Health.HEALTHY && catchUp.isReady(System.nanoTime());
     }
 
     /** Returns whether some account shard answers, and this node lacks nothing that another replica could give it. */
@@ -129,6 +146,10 @@ public final class HealthMonitor {
         ClusterMap map = membership.getMap();
         return map.isMovingTo(shard, config.self().node())
                 || !map.hasReplica(shard, config.self().node());
+    }
+
+    private CompletableFuture<Health> queryReplicaHealth() {
+        return threads.consensus.postQuery(ConsensusNode::getHealth);
     }
 
     private CompletableFuture<Boolean> queryAnyGroupQuorum() {

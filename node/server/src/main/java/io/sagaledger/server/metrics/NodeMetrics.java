@@ -9,6 +9,7 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.prometheus.metrics.model.snapshots.Unit;
+import io.sagaledger.consensus.Health;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.replica.NodeCapacity;
@@ -21,6 +22,7 @@ import io.sagaledger.server.health.RecoveryMonitor;
 import io.sagaledger.storage.StorageMetrics;
 import io.sagaledger.transport.PeerTransport;
 import java.io.File;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -42,6 +44,12 @@ public final class NodeMetrics {
 
     public void registerHealth(HealthMonitor health) {
         addGauge("ready", "1 if the node should get requests", () -> health.isReady() ? 1 : 0);
+        addLabelledGauge("health", "1 for the worst state of the node and its replicas", () -> {
+            Health current = health.getHealth();
+            return Arrays.stream(Health.values())
+                    .collect(Collectors.toMap(
+                            state -> Labels.of("state", state.getLabel()), state -> state == current ? 1 : 0));
+        });
         addGauge("caught_up", "1 if the node can serve every shard", () -> health.isCaughtUp() ? 1 : 0);
         addGauge(
                 "has_quorum",

@@ -29,7 +29,7 @@ record PlacementFaults(FaultContext context) {
         }
         String source = chooseNode(nodes);
         Future<Boolean> drainCommand = startRebalance(List.of("--exclude=" + source));
-        awaitSwitch(source, drainCommand);
+        awaitSwitch(nodes, drainCommand);
         List<String> killTargets = List.of(chooseNode(nodes));
         context.supervisor().killNodes(killTargets);
         context.waitForFaultDuration(FaultContext.SHORT_FAULT, List.of());
@@ -62,21 +62,27 @@ record PlacementFaults(FaultContext context) {
         }
     }
 
-    /** Waits until {@code source} deletes a replica, at which point a destination is copying it. */
-    private void awaitSwitch(String source, Future<Boolean> command) throws IOException, InterruptedException {
+    /** Waits until one of {@code nodes} adds a replica, which it then copies. */
+    private void awaitSwitch(List<ClusterFile.Node> nodes, Future<Boolean> command)
+            throws IOException, InterruptedException {
         Instant deadline = Instant.now().plus(MOVE_TIMEOUT);
-        long deletionCount = countDeletedReplicas(source);
+        long additionCount = countAddedReplicas(nodes);
         while (!command.isDone()
-                && countDeletedReplicas(source) == deletionCount
+                && countAddedReplicas(nodes) == additionCount
                 && Instant.now().isBefore(deadline)) {
             Thread.sleep(POLL_INTERVAL);
         }
     }
 
-    private long countDeletedReplicas(String nodeId) throws IOException {
-        try (Stream<String> lines = Files.lines(context.cluster().getLogFile(nodeId), StandardCharsets.ISO_8859_1)) {
-            return lines.filter(line -> line.contains("Deleted the replica")).count();
+    private long countAddedReplicas(List<ClusterFile.Node> nodes) throws IOException {
+        long count = 0;
+        for (ClusterFile.Node node : nodes) {
+            try (Stream<String> lines =
+                    Files.lines(context.cluster().getLogFile(node.id()), StandardCharsets.ISO_8859_1)) {
+                count += lines.filter(line -> line.contains("Adding a replica")).count();
+            }
         }
+        return count;
     }
 
     private String chooseNode(List<ClusterFile.Node> nodes) {
