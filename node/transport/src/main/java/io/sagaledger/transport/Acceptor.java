@@ -3,11 +3,17 @@ package io.sagaledger.transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** Sets up the connections that peers dial, and keeps their sessions. Used on the event loop. */
 final class Acceptor extends ChannelInitializer<Channel> {
+    /** Anybody can open such connections, so the oldest is closed before they exhaust the file descriptors. */
+    private static final int MAX_UNIDENTIFIED_CONNECTIONS = 128;
+
+    private final SequencedSet<Channel> unidentifiedConnections = new LinkedHashSet<>();
     private final TransportConfig config;
     private final DatagramEndpoint endpoint;
     private final FrameReceiver frames;
@@ -21,6 +27,11 @@ final class Acceptor extends ChannelInitializer<Channel> {
 
     @Override
     protected void initChannel(Channel channel) {
+        unidentifiedConnections.removeIf(connection -> !connection.isOpen());
+        unidentifiedConnections.add(channel);
+        if (unidentifiedConnections.size() > MAX_UNIDENTIFIED_CONNECTIONS) {
+            var _ = unidentifiedConnections.removeFirst().close();
+        }
         if (config.tls() != null) {
             channel.pipeline().addLast(config.tls().createAcceptorHandler(channel.alloc()));
         }
@@ -30,6 +41,7 @@ final class Acceptor extends ChannelInitializer<Channel> {
     /** Returns null if {@code handshake} resumes a session that does not exist, or starts one that does. */
     @Nullable
     InboundSession openSession(Handshake handshake, Channel connection) {
+        unidentifiedConnections.remove(connection);
         DatagramHeader header = handshake.getDialerHeader();
         InboundSession existing = sessions.get(header);
         if (handshake.resumesSession()) {

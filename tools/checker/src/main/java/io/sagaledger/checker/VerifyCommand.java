@@ -47,6 +47,9 @@ public final class VerifyCommand implements Callable<Integer> {
     @Option(names = "--duration-s", description = "How long the clients run; a fault in progress is finished.")
     int durationSeconds = 120;
 
+    @Option(names = "--rounds", description = "Continues past the duration until every fault has run this many times.")
+    int minRoundCount;
+
     @Option(names = "--rate", description = "Client scenarios started per second; each has about three requests.")
     int scenariosPerSecond = 60;
 
@@ -105,6 +108,10 @@ public final class VerifyCommand implements Callable<Integer> {
             throw new IllegalArgumentException(
                     "--duration-s=%d and --rate=%d must be positive".formatted(durationSeconds, scenariosPerSecond));
         }
+        if (minRoundCount < 0 || (minRoundCount > 0 && clusterFile != null)) {
+            throw new IllegalArgumentException(
+                    "--rounds=%d must not be negative, and excludes --cluster".formatted(minRoundCount));
+        }
         if (outageSeconds < 0 || (outageSeconds > 0 && clusterFile == null)) {
             throw new IllegalArgumentException(
                     "--outage-s=%d must not be negative, and needs --cluster".formatted(outageSeconds));
@@ -139,12 +146,13 @@ public final class VerifyCommand implements Callable<Integer> {
             cluster.addNodeJavaOptions(NODE_JAVA_OPTIONS);
             Files.writeString(cluster.getConfigFile(), SAGA_LIMIT_SETTING, StandardOpenOption.APPEND);
             cluster.enableClockOffsets();
+            cluster.enableResourceFaults();
             cluster.startNodes();
             try (HttpApi api = new HttpApi(cluster.readClusterFile())) {
                 FaultSchedule schedule = new FaultSchedule(cluster, api, history, seed);
                 new Workload(api, history, options)
                         .recordHistory(() -> schedule.injectFaults(
-                                faults, Duration.ofSeconds(durationSeconds), System.out::println));
+                                faults, Duration.ofSeconds(durationSeconds), minRoundCount, System.out::println));
                 schedule.checkNodes();
             } finally {
                 for (ClusterFile.Node node : cluster.getNodes()) {

@@ -1,7 +1,6 @@
 package io.sagaledger.devcluster;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
@@ -16,15 +15,9 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.security.ProtectionDomain;
-import java.util.Objects;
-import java.util.jar.Attributes;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
-import java.util.jar.Manifest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,20 +41,6 @@ public final class ClockAgent implements ClassFileTransformer {
     /** Replaces {@code System.currentTimeMillis()} in the transformed classes. */
     public static long readShiftedMillis() {
         return System.currentTimeMillis() + (long) OFFSET_MILLIS.getVolatile(offsetBuffer, 0);
-    }
-
-    /** Writes a JAR with this class, which is not on a node's class path. */
-    static void writeJar(Path jarFile) throws IOException {
-        Manifest manifest = new Manifest();
-        manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
-        manifest.getMainAttributes().putValue("Premain-Class", ClockAgent.class.getName());
-        String classFile = ClockAgent.class.getName().replace('.', '/') + ".class";
-        try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(jarFile), manifest);
-                InputStream classBytes =
-                        Objects.requireNonNull(ClockAgent.class.getResourceAsStream("/" + classFile))) {
-            jar.putNextEntry(new JarEntry(classFile));
-            classBytes.transferTo(jar);
-        }
     }
 
     static void writeOffset(Path offsetFile, long offsetMillis) throws IOException {

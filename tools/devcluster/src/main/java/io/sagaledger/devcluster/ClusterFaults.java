@@ -101,6 +101,11 @@ public final class ClusterFaults {
                 }
             }
         }
+        setLinkCondition(links, condition);
+    }
+
+    /** Applies {@code condition} to exactly {@code links}, replacing any earlier condition. */
+    public void setLinkCondition(Set<Link> links, LinkCondition condition) throws IOException, InterruptedException {
         updateProxy(LinkProxy.CONDITION_PATH, new LinkCondition.Assignment(links, condition));
     }
 

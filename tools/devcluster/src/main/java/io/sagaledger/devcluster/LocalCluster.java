@@ -100,6 +100,18 @@ public final class LocalCluster implements AutoCloseable {
         launcher.enableClockOffsets();
     }
 
+    /** Makes the nodes that this object starts from now on follow {@link #setResourceFault}. */
+    public void enableResourceFaults() throws IOException {
+        launcher.enableResourceFaults();
+    }
+
+    /** Gives the targets the fault {@code hang-workers}, {@code hang-disk}, {@code hang-log}, {@code fill-disk} or {@code none}. */
+    public void setResourceFault(List<String> targets, String fault) throws IOException {
+        for (ClusterFile.Node node : resolveTargets(targets)) {
+            launcher.setResourceFault(node.id(), fault);
+        }
+    }
+
     /** Sets the difference between the targets' wall clocks and the host's. */
     public void setClockOffset(List<String> targets, Duration offset) throws IOException {
         for (ClusterFile.Node node : resolveTargets(targets)) {

@@ -1,19 +1,28 @@
 package io.sagaledger.devcluster;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.jar.Attributes;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
 
-/** Starts node processes with the JVM options and the clock agent that were requested so far. */
+/** Starts node processes with the JVM options and the agents that were requested so far. */
 final class NodeLauncher {
     private static final String CLOCK_AGENT_JAR = "clock-agent.jar";
+    private static final String FAULT_AGENT_JAR = "resource-fault-agent.jar";
 
     private final Path configFile;
     private final JavaProcesses processes;
     private final List<String> extraJavaOptions = new ArrayList<>();
     private boolean clockOffsetsEnabled;
+    private boolean resourceFaultsEnabled;
 
     NodeLauncher(Path configFile, JavaProcesses processes) {
         this.configFile = configFile;
@@ -25,8 +34,37 @@ final class NodeLauncher {
     }
 
     synchronized void enableClockOffsets() throws IOException {
-        ClockAgent.writeJar(configFile.resolveSibling(CLOCK_AGENT_JAR));
+        writeAgentJar(ClockAgent.class, configFile.resolveSibling(CLOCK_AGENT_JAR));
         clockOffsetsEnabled = true;
+    }
+
+    synchronized void enableResourceFaults() throws IOException {
+        writeAgentJar(ResourceFaultAgent.class, configFile.resolveSibling(FAULT_AGENT_JAR));
+        resourceFaultsEnabled = true;
+    }
+
+    /** Writes a JAR with {@code agent}, which is not on a node's class path. */
+    private static void writeAgentJar(Class<?> agent, Path jarFile) throws IOException {
+        Manifest manifest = new Manifest();
+        manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+        manifest.getMainAttributes().putValue("Premain-Class", agent.getName());
+        String classFile = agent.getName().replace('.', '/') + ".class";
+        try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(jarFile), manifest);
+                InputStream classBytes = Objects.requireNonNull(agent.getResourceAsStream("/" + classFile))) {
+            jar.putNextEntry(new JarEntry(classFile));
+            classBytes.transferTo(jar);
+        }
+    }
+
+    void setResourceFault(String nodeId, String fault) throws IOException {
+        if (!ResourceFaultAgent.FAULTS.contains(fault)) {
+            throw new IllegalArgumentException("fault=%s is not one of %s".formatted(fault, ResourceFaultAgent.FAULTS));
+        }
+        ResourceFaultAgent.writeFault(getResourceFaultFile(nodeId), fault);
+    }
+
+    private Path getResourceFaultFile(String nodeId) {
+        return configFile.resolveSibling(nodeId + ".resource-fault");
     }
 
     void setClockOffset(String nodeId, Duration offset) throws IOException {
@@ -37,6 +75,10 @@ final class NodeLauncher {
     synchronized long startNode(String nodeId, int nodeCount) throws IOException {
         List<String> javaOptions = new ArrayList<>(NodeJvmOptions.createNodeOptions(nodeCount));
         javaOptions.addAll(extraJavaOptions);
+        if (resourceFaultsEnabled) {
+            javaOptions.add("-javaagent:%s=%s"
+                    .formatted(configFile.resolveSibling(FAULT_AGENT_JAR), getResourceFaultFile(nodeId)));
+        }
         if (clockOffsetsEnabled) {
             javaOptions.add("-javaagent:%s=%s"
                     .formatted(configFile.resolveSibling(CLOCK_AGENT_JAR), getClockOffsetFile(nodeId)));

@@ -1,5 +1,6 @@
 package io.sagaledger.gateway.http;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -20,6 +21,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.AsciiString;
 import io.netty.util.concurrent.EventExecutor;
 import io.sagaledger.gateway.GatewayConfig;
+import java.lang.management.ManagementFactory;
 import java.util.Map;
 import java.util.Objects;
 
@@ -32,6 +34,13 @@ public final class ConnectionInitializer extends ChannelInitializer<Channel> {
     private static final int CONNECTION_BYTES = 16 << 10;
 
     private static final int TLS_ENGINE_BYTES = 48 << 10;
+
+    /** The other half of the process's file descriptors is for storage, peers and approval endpoints. */
+    private static final long MAX_API_DESCRIPTORS =
+            ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                            && unix.getMaxFileDescriptorCount() > 1
+                    ? unix.getMaxFileDescriptorCount() / 2
+                    : Long.MAX_VALUE;
 
     private final GatewayConfig config;
     private final ChannelGroup connections;
@@ -89,7 +98,12 @@ public final class ConnectionInitializer extends ChannelInitializer<Channel> {
                                 : createAlpnNegotiator(connection),
                         http1Handler,
                         connection);
-        connection.getMemory().addBufferBytes(CONNECTION_BYTES + (sslContext == null ? 0 : TLS_ENGINE_BYTES));
+        // Where descriptors are scarcer than memory, the budget's rules for sharing and eviction apply to them.
+        long descriptorBytes = config.memoryBudget().getCapacityBytes() / MAX_API_DESCRIPTORS;
+        connection
+                .getMemory()
+                .addBufferBytes(
+                        Math.max(descriptorBytes, CONNECTION_BYTES + (sslContext == null ? 0 : TLS_ENGINE_BYTES)));
     }
 
     private CleartextHttp2ServerUpgradeHandler createCleartextNegotiator(

@@ -11,6 +11,7 @@ import io.sagaledger.checker.history.Request;
 import io.sagaledger.checker.history.RunFailure;
 import io.sagaledger.checker.history.ScopedKey;
 import io.sagaledger.checker.history.Setup;
+import io.sagaledger.checker.history.SiteFault;
 import io.sagaledger.checker.history.Transfer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -36,6 +37,7 @@ final class History {
 
     final List<ApprovalCall> approvalCalls;
     final List<FaultInterval> faults;
+    final List<SiteFault> siteFaults;
     final List<RunFailure> failures;
     final Map<String, Transfer> finalTransfers = new LinkedHashMap<>();
     private final Map<Long, NavigableMap<Long, Entry>> finalEntries = new HashMap<>();
@@ -56,6 +58,7 @@ final class History {
         faults = selectEvents(events, FaultInterval.class)
                 .sorted(Comparator.comparingLong(FaultInterval::startMicros))
                 .toList();
+        siteFaults = selectEvents(events, SiteFault.class).toList();
         failures = selectEvents(events, RunFailure.class).toList();
         attemptsByKey = calls.stream()
                 .filter(call -> call.request().operation().isCreation())

@@ -26,5 +26,33 @@ public enum Fault {
     TWO_REBOOTS_WITH_SITE_DOWN,
     FORCED_RECOVERY,
     SHARD_MOVE,
-    RUNAWAY_BANK
+    SITE_POWER_LOSS,
+    SITE_BANDWIDTH_LIMIT,
+    SITE_UDP_FAILURE,
+    LOSSY_LINK,
+    WORKER_HANG,
+    DISK_HANG,
+    LOG_HANG,
+    DISK_FULL,
+    RUNAWAY_BANK;
+
+    /** Returns whether the fault affects only its first target site, or that site's links. */
+    boolean isConfinedToOneSite() {
+        return switch (this) {
+            case SITE_PARTITION,
+                    SITE_PAUSE,
+                    ONE_WAY_PARTITION,
+                    SICK_NODE,
+                    CLOCK_JUMP,
+                    SITE_POWER_LOSS,
+                    SITE_BANDWIDTH_LIMIT,
+                    SITE_UDP_FAILURE,
+                    LOSSY_LINK,
+                    WORKER_HANG,
+                    DISK_HANG,
+                    LOG_HANG,
+                    DISK_FULL -> true;
+            default -> false;
+        };
+    }
 }

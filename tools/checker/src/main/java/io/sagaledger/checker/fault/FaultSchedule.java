@@ -1,7 +1,9 @@
 package io.sagaledger.checker.fault;
 
 import io.sagaledger.checker.history.HistoryFile;
+import io.sagaledger.checker.history.Micros;
 import io.sagaledger.checker.history.RunFailure;
+import io.sagaledger.checker.history.SiteFault;
 import io.sagaledger.checker.workload.HttpApi;
 import io.sagaledger.devcluster.LocalCluster;
 import java.io.IOException;
@@ -16,6 +18,9 @@ import java.util.function.Consumer;
 
 /** Injects faults in a seeded order. Each starts on a recovered cluster, so that disk losses never add up. */
 public final class FaultSchedule {
+    /** A site that has recovered takes its shards back within this time, which belongs to its fault. */
+    private static final Duration RETURN_DURATION = Duration.ofSeconds(13);
+
     private final LocalCluster cluster;
     private final HttpApi api;
     private final HistoryFile history;
@@ -35,21 +40,29 @@ public final class FaultSchedule {
         this.random = Random.from(new SplittableRandom(seed));
     }
 
-    /** Runs rounds of all {@code faults} until {@code duration} has passed, and finishes the fault in progress. */
-    public void injectFaults(List<Fault> faults, Duration duration, Consumer<String> progress)
+    /** Runs rounds of all {@code faults} until {@code duration} has passed and {@code minRoundCount} are complete, and finishes the fault in progress. */
+    public void injectFaults(List<Fault> faults, Duration duration, int minRoundCount, Consumer<String> progress)
             throws IOException, InterruptedException {
         Instant start = Instant.now();
         List<Fault> round = new ArrayList<>(faults);
         Thread.sleep(FaultContext.SHORT_FAULT);
-        for (int index = 0; Instant.now().isBefore(start.plus(duration)); index++) {
+        for (int index = 0;
+                index / round.size() < minRoundCount || Instant.now().isBefore(start.plus(duration));
+                index++) {
             if (index % round.size() == 0) {
                 Collections.shuffle(round, random);
             }
             FaultContext context = createContext(round.get(index % round.size()), index / round.size());
             progress.accept("%4d s  %s %s"
                     .formatted(Duration.between(start, Instant.now()).toSeconds(), context.fault(), context.sites()));
+            long startMicros = Micros.readClock();
             injectFault(context);
             supervisor.waitUntilRecovered(sites);
+            if (context.fault().isConfinedToOneSite()) {
+                Thread.sleep(RETURN_DURATION);
+                history.appendEvent(new SiteFault(
+                        context.fault().name(), context.sites().getFirst(), startMicros, Micros.readClock()));
+            }
             Thread.sleep(context.generateDuration(500, 3_000));
         }
     }
@@ -101,6 +114,14 @@ public final class FaultSchedule {
             case POWER_LOSS_WITH_SITE_DOWN -> new RecoveryFaults(context).rebootWithSiteDown(4);
             case TWO_REBOOTS_WITH_SITE_DOWN -> new RecoveryFaults(context).rebootWithSiteDown(2);
             case FORCED_RECOVERY -> new RecoveryFaults(context).forceRecovery();
+            case SITE_POWER_LOSS -> hosts.cutSitePower();
+            case SITE_BANDWIDTH_LIMIT -> network.limitSiteBandwidth();
+            case SITE_UDP_FAILURE -> network.blockSiteUdp();
+            case LOSSY_LINK -> network.degradeOneLink();
+            case WORKER_HANG -> new ResourceFaults(context).injectFault("hang-workers", "thread_stalled");
+            case DISK_HANG -> new ResourceFaults(context).injectFault("hang-disk", "disk_stalled");
+            case LOG_HANG -> new ResourceFaults(context).injectFault("hang-log", "log_stalled");
+            case DISK_FULL -> new ResourceFaults(context).injectFault("fill-disk", "disk_full");
             case SHARD_MOVE -> new PlacementFaults(context).moveShards();
             case RUNAWAY_BANK -> new ParticipantFaults(context, api).floodCluster();
         }

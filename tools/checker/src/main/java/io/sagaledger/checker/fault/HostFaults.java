@@ -38,6 +38,14 @@ final class HostFaults {
         supervisor.startNodes(targets);
     }
 
+    /** Stops a site, and starts it again without the witnesses that a reboot deletes. */
+    void cutSitePower() throws IOException, InterruptedException {
+        supervisor.killNodes(context.getSite(0));
+        cluster.getFaults().deleteWitnesses(context.getSite(0));
+        context.waitForFaultDuration(FaultContext.LONG_FAULT, List.of());
+        supervisor.startNodes(context.getSite(0));
+    }
+
     void pauseSite() throws IOException, InterruptedException {
         cluster.getFaults().pauseNodes(context.getSite(0));
         context.waitForFaultDuration(FaultContext.LONG_FAULT, context.getSite(0));

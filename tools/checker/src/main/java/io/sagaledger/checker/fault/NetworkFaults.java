@@ -77,7 +77,7 @@ final class NetworkFaults {
     /** Blocks the datagrams of one site, or the large datagrams of all, while loss makes the nodes prefer datagrams. */
     void blockUdp() throws IOException, InterruptedException {
         if (context.random().nextBoolean()) {
-            applyAction(context.getSite(0), "udp-mtu=0+loss=0.1");
+            blockSiteUdp();
         } else {
             applyAction(sites, "udp-mtu=1200+loss=1");
         }
@@ -89,6 +89,25 @@ final class NetworkFaults {
 
     private void applyAction(List<String> targets, String action) throws IOException, InterruptedException {
         applyCondition(targets, LinkCondition.parseAction(action).orElseThrow());
+    }
+
+    void limitSiteBandwidth() throws IOException, InterruptedException {
+        applyAction(context.getSite(0), "bandwidth=0.5");
+    }
+
+    void blockSiteUdp() throws IOException, InterruptedException {
+        applyAction(context.getSite(0), "udp-mtu=0+loss=0.1");
+    }
+
+    /** Makes the link between two sites lose 10 or 20% of its packets. */
+    void degradeOneLink() throws IOException, InterruptedException {
+        Set<Link> links = listLinks(context.getSite(0), context.getSite(1));
+        links.addAll(listLinks(context.getSite(1), context.getSite(0)));
+        context.cluster()
+                .getFaults()
+                .setLinkCondition(links, new LinkCondition(0, context.random().nextBoolean() ? 10 : 20, 0));
+        context.waitForFaultDuration(FaultContext.LONG_FAULT, List.of());
+        context.cluster().getFaults().healNetwork();
     }
 
     /** Makes one node slow or lossy, or stalls it in cycles. */

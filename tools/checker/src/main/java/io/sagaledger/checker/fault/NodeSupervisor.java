@@ -27,7 +27,7 @@ final class NodeSupervisor {
     private static final String DIVERGENCE_MESSAGE = "state hash mismatch";
 
     private interface NodeCondition {
-        boolean isSatisfied(ClusterFile.Node node) throws InterruptedException;
+        boolean isSatisfied(ClusterFile.Node node) throws IOException, InterruptedException;
     }
 
     private final LocalCluster cluster;
@@ -67,6 +67,28 @@ final class NodeSupervisor {
     /** Waits until every replica of {@code sites} waits for absent sites. */
     void waitUntilBlocked(List<String> sites) throws IOException, InterruptedException {
         waitForNodes(sites, "report its blocked recovery", this::isBlocked);
+    }
+
+    /** Waits until every node of {@code sites} shows {@code health} in its metrics, and fails the probe for planned work. */
+    void waitUntilUnhealthy(List<String> sites, String health) throws IOException, InterruptedException {
+        String sample = "sagaledger_health{state=\"%s\"} 1".formatted(health);
+        waitForNodes(
+                sites,
+                "report health=" + health,
+                node -> sendGet(node, "/metrics").body().contains(sample)
+                        && sendGet(node, "/readyz?caught_up=true").statusCode() == 503);
+    }
+
+    /** Waits until {@code observerSites} know of no shard that {@code site} owns. */
+    void waitUntilOwningNothing(String site, List<String> observerSites) throws IOException, InterruptedException {
+        waitForNodes(
+                observerSites,
+                "see site=%s give up its shards".formatted(site),
+                node -> Json.MAPPER
+                        .readTree(sendGet(node, "/v1/status").body())
+                        .required("shards")
+                        .valueStream()
+                        .noneMatch(shard -> shard.path("owner").asText().equals(site)));
     }
 
     private void waitForNodes(List<String> sites, String expectation, NodeCondition condition)

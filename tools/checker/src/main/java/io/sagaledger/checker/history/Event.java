@@ -10,6 +10,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
     @JsonSubTypes.Type(Call.class),
     @JsonSubTypes.Type(ApprovalCall.class),
     @JsonSubTypes.Type(FaultInterval.class),
+    @JsonSubTypes.Type(SiteFault.class),
     @JsonSubTypes.Type(RunFailure.class),
 })
-public sealed interface Event permits Setup, Call, ApprovalCall, FaultInterval, RunFailure {}
+public sealed interface Event permits Setup, Call, ApprovalCall, FaultInterval, SiteFault, RunFailure {}
