@@ -72,6 +72,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A node is down or cut off from a peer"
+      - alert: SagaledgerNodeStalled
+        expr: sagaledger_health{state=~"log_stalled|thread_stalled|disk_stalled|disk_full"} == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $labels.state }}, and leads no shard"
+
       - alert: SagaledgerNodeDegraded
         expr: sagaledger_degraded == 1
         for: 5m

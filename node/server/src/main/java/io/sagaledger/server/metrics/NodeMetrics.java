@@ -220,7 +220,7 @@ public final class NodeMetrics {
                 () -> transport.getMetrics().streamTimeoutCount());
         addGauge(
                 "peer_backlog_seconds",
-                "How long new entries wait for the fullest link to another site",
+                "How long new entries wait for the links that a majority needs",
                 () -> linkBacklogNanos / 1e9);
         addGauge(
                 "degraded",

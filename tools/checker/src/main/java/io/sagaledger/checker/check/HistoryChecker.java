@@ -15,6 +15,7 @@ public final class HistoryChecker {
             new FencingCheck(),
             new IdempotencyCheck(),
             new EntryOrderCheck(),
+            new FaultIsolationCheck(),
             new ApiContractCheck(),
             new AccountRuleCheck(),
             new AccountControlsCheck(),

@@ -12,6 +12,7 @@ import io.sagaledger.checker.history.Operation;
 import io.sagaledger.checker.history.Request;
 import io.sagaledger.checker.history.Result;
 import io.sagaledger.checker.history.RunFailure;
+import io.sagaledger.checker.history.SiteFault;
 import io.sagaledger.checker.history.Transfer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -188,6 +189,16 @@ class HistoryCheckerTest {
         assertViolation("API: a transfer exists although");
         history.addCall(REQUEST, "s2", 9, 504, PROBLEM);
         assertThat(history.formatViolations()).doesNotContain("API:");
+    }
+
+    @Test
+    void detectsFailedRequestOnlyOutsideTheFaultySite() {
+        history.events.add(new SiteFault("disk_hang", "s1", 15 * Micros.PER_SECOND, 30 * Micros.PER_SECOND));
+        history.addCall(REQUEST, "s1", 20, 503, PROBLEM);
+        history.addCall(REQUEST, "s2", 40, 503, PROBLEM);
+        assertThat(history.formatViolations()).doesNotContain("P12:");
+        history.addCall(REQUEST, "s2", 20, 429, PROBLEM);
+        assertViolation("P12: a request failed at another site");
     }
 
     @Test
