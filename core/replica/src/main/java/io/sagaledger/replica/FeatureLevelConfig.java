@@ -12,6 +12,11 @@ public record FeatureLevelConfig(int minSupportedLevel, int maxSupportedLevel, i
     public static final FeatureLevelConfig DEFAULT =
             new FeatureLevelConfig(FeatureLevel.LEVEL_1, FeatureLevel.LATEST, FeatureLevel.LATEST);
 
+    /** Returns the level that every owner activates before it logs another command, even without a finalization. */
+    public int getMinActiveLevel() {
+        return Math.max(FeatureLevel.OLDEST_WRITTEN, initialLevel);
+    }
+
     /** Throws {@link UnsupportedFeatureLevelException} unless the node supports {@code level}, which {@code source} of {@code shard} has. */
     public void checkSupported(int level, int shard, String source) {
         if (level < minSupportedLevel || level > maxSupportedLevel) {

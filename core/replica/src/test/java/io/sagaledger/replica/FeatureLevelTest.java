@@ -4,12 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.Health;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.replica.log.RuntimeState;
+import io.sagaledger.replica.machine.Idempotency;
+import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.MachineResponse;
+import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.Sharding;
+import io.sagaledger.replica.machine.WorkClass;
+import io.sagaledger.replica.routing.Call;
+import io.sagaledger.replica.worker.HostContext;
+import io.sagaledger.replica.worker.MessageType;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -101,6 +112,90 @@ class FeatureLevelTest {
         applyEntry(host, "100103");
 
         assertThat(frames).hasSize(NodeIds.SITE_COUNT - 1);
+    }
+
+    @Test
+    void refusesRequestUntilItsLevelIsFinalized() {
+        ShardHost host = startOwner(new FeatureLevelConfig(1, 4, 3));
+        applyEntry(host, "100103");
+        List<MachineResponse> responses = new ArrayList<>();
+
+        host.submitRequest(Principal.OPERATOR, new WriteOfLevel(4), responses::add);
+        applyEntry(host, "");
+
+        assertThat(responses)
+                .singleElement()
+                .asString()
+                .contains("needs feature_level=4, but shard=0 has feature_level=3");
+        assertThat(proposals).containsExactly("100103");
+
+        finalizedLevel = 4;
+        applyEntry(host, "");
+        applyEntry(host, "100104");
+        host.submitRequest(Principal.OPERATOR, new WriteOfLevel(4), responses::add);
+        nowNanos += Duration.ofMillis(10).toNanos();
+        host.flushOutput();
+
+        assertThat(responses).hasSize(1);
+        assertThat(proposals.getLast()).endsWith("7e00");
+    }
+
+    @Test
+    void logsRequestOfOldestWrittenLevelAfterItsPendingActivation() {
+        ShardHost host = startOwner(new FeatureLevelConfig(1, 3, 2));
+
+        host.submitRequest(Principal.OPERATOR, new WriteOfLevel(3), _ -> {});
+        applyEntry(host, "");
+
+        assertThat(String.join("", proposals)).startsWith("100103").endsWith("7e00");
+    }
+
+    @Test
+    void answersCallWithUnknownOperationCode() {
+        ShardHost host = startOwner(FeatureLevelConfig.DEFAULT);
+        var peer = new HostContext(
+                Stubs.CONFIG,
+                Topology.createUniform(1, 1, 1),
+                Stubs.PROTOCOL,
+                Stubs.createEnvironment(() -> 0, _ -> {}, frame -> host.onFrame(1, frame)));
+        ByteWriter message = peer.beginMessage(1, MessageType.CALL, 0);
+        message.writeLong(9);
+        new Call.Execute(Principal.OPERATOR, new WriteOfLevel(4)).writeTo(message);
+
+        peer.sendFrames();
+        host.flushOutput();
+
+        assertThat(frames)
+                .anySatisfy(frame ->
+                        assertThat(frame).asString(StandardCharsets.ISO_8859_1).contains("unknown request code=126"));
+    }
+
+    /** A write whose code {@link Stubs#PROTOCOL} cannot decode. */
+    private record WriteOfLevel(int level) implements MachineRequest {
+        @Override
+        public int getMinFeatureLevel() {
+            return level;
+        }
+
+        @Override
+        public WorkClass getWorkClass() {
+            return WorkClass.CONTROL_WRITE;
+        }
+
+        @Override
+        public Idempotency getIdempotency() {
+            return Idempotency.NATURAL;
+        }
+
+        @Override
+        public int getShard(Sharding sharding) {
+            return 0;
+        }
+
+        @Override
+        public void writeTo(ByteWriter writer) {
+            writer.endRecord(writer.beginRecord(0x7e));
+        }
     }
 
     private static RuntimeState restoreChunks(String... chunks) {

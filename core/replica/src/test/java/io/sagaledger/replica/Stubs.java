@@ -7,6 +7,7 @@ import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.MachineProtocol;
+import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.MachineSettings;
 import io.sagaledger.replica.machine.MachineStatistics;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
@@ -42,6 +43,9 @@ public final class Stubs {
     static MachineProtocol createProtocol(IntSupplier finalizedLevel) {
         return createStub(MachineProtocol.class, (method, arguments) -> switch (method) {
             case "createMachine", "restoreMachine" -> createMachine(finalizedLevel);
+            case "createProblem" ->
+                createStub(
+                        MachineResponse.class, (name, _) -> name.equals("toString") ? arguments[0].toString() : true);
             case "readRequest" -> TestRequest.readFrom((ByteReader) arguments[0]);
             case "readResponse" -> TestResponse.readFrom((ByteReader) arguments[0]);
             default -> null;
@@ -111,7 +115,7 @@ public final class Stubs {
                 runRead(arguments);
                 yield null;
             }
-            case "isCheckpointDamaged" -> false;
+            case "isCheckpointDamaged", "isBacklogged" -> false;
             case "getNextOffset" -> 1L;
             default -> null;
         });

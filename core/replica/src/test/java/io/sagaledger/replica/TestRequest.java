@@ -2,6 +2,7 @@ package io.sagaledger.replica;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.replica.machine.CutRequest;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.Sharding;
@@ -15,7 +16,10 @@ public record TestRequest(int value, boolean capturesSnapshot) implements CutReq
     }
 
     static TestRequest readFrom(ByteReader reader) {
-        reader.skipBytes(1);
+        int code = reader.readByte();
+        if (code != 1) {
+            throw new MalformedDataException("unknown request code=" + code);
+        }
         return new TestRequest(reader.readSlice().readByte());
     }
 

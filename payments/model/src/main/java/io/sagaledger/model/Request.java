@@ -23,6 +23,11 @@ public interface Request extends MachineRequest {
     void writeFields(ByteWriter writer);
 
     @Override
+    default int getMinFeatureLevel() {
+        return getSpec().minFeatureLevel();
+    }
+
+    @Override
     default WorkClass getWorkClass() {
         return getSpec().workClass();
     }

@@ -10,6 +10,7 @@ import io.sagaledger.replica.machine.MachineProtocol;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.Refusal;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import io.sagaledger.replica.reconciliation.ChannelInspector;
 import io.sagaledger.replica.result.ReadBarrierQueue;
@@ -23,6 +24,7 @@ import java.util.function.Supplier;
 /** Executes a router's call on one replica, or refuses it so that the router tries another. */
 final class CallExecutor {
     private final MachineProtocol protocol;
+    private final int minActiveLevel;
     private final ReplicaView replica;
     private final Supplier<ReplicatedStateMachine> machine;
     private final ResultResolver results;
@@ -33,6 +35,7 @@ final class CallExecutor {
 
     CallExecutor(
             MachineProtocol protocol,
+            int minActiveLevel,
             ReplicaView replica,
             Supplier<ReplicatedStateMachine> machine,
             ResultResolver results,
@@ -41,6 +44,7 @@ final class CallExecutor {
             CutParticipant cuts,
             ChannelInspector inspector) {
         this.protocol = protocol;
+        this.minActiveLevel = minActiveLevel;
         this.replica = replica;
         this.machine = machine;
         this.results = results;
@@ -53,6 +57,14 @@ final class CallExecutor {
     void executeCall(Call call, Consumer<Reply> callback) {
         if (!replica.isServing() && !canReadLocally(call)) {
             callback.accept(Reply.Failed.NOT_SERVING);
+            return;
+        }
+        int activeLevel = Math.max(minActiveLevel, machine.get().getFeatureLevel());
+        if (call.getMinFeatureLevel() > activeLevel) {
+            callback.accept(Reply.createRefusal(
+                    Refusal.Kind.CONFLICT,
+                    "The request needs feature_level=%d, but shard=%d has feature_level=%d. Finalize the upgrade first."
+                            .formatted(call.getMinFeatureLevel(), replica.getShard(), activeLevel)));
             return;
         }
         switch (call) {

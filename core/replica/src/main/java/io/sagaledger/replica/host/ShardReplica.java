@@ -108,6 +108,7 @@ final class ShardReplica implements ReplicaView {
         cuts = new CutParticipant(context, this, this::getState, results, this::addCut);
         calls = new CallExecutor(
                 context.getProtocol(),
+                context.getConfig().featureLevels().getMinActiveLevel(),
                 this,
                 this::getMachine,
                 results,

@@ -8,6 +8,11 @@ public interface MachineRequest {
 
     Idempotency getIdempotency();
 
+    /** Returns the lowest {@link FeatureLevel} at which every node can decode this request. */
+    default int getMinFeatureLevel() {
+        return FeatureLevel.LEVEL_1;
+    }
+
     /** Returns whether a read must reflect every previously acknowledged write. */
     default boolean confirmed() {
         return true;

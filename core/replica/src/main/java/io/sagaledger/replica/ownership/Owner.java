@@ -14,7 +14,6 @@ import io.sagaledger.replica.endpoint.CallOwner;
 import io.sagaledger.replica.log.EntryBuilder;
 import io.sagaledger.replica.machine.CommandSink;
 import io.sagaledger.replica.machine.EndpointCall;
-import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.MachineSettings;
@@ -140,9 +139,8 @@ final class Owner implements CallOwner {
 
     private void activateRequiredFeatureLevel() {
         ReplicatedStateMachine machine = ports.getMachine();
-        int initialLevel = Math.max(
-                FeatureLevel.OLDEST_WRITTEN, context.getConfig().featureLevels().initialLevel());
-        int requiredLevel = Math.max(initialLevel, machine.getFinalizedFeatureLevel());
+        int requiredLevel =
+                Math.max(context.getConfig().featureLevels().getMinActiveLevel(), machine.getFinalizedFeatureLevel());
         if (requiredLevel > Math.max(machine.getFeatureLevel(), proposedFeatureLevel)) {
             proposedFeatureLevel = requiredLevel;
             entry.addFeatureLevelActivation(requiredLevel);

@@ -5,6 +5,7 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.replica.channel.ChannelPosition;
 import io.sagaledger.replica.machine.CutRequest;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.MachineProtocol;
 import io.sagaledger.replica.machine.MachineRequest;
@@ -33,6 +34,14 @@ public sealed interface Call {
     default boolean isWrite() {
         return this instanceof Execute execute
                 && execute.request().getWorkClass().isWrite();
+    }
+
+    default int getMinFeatureLevel() {
+        return switch (this) {
+            case Execute execute -> execute.request().getMinFeatureLevel();
+            case OpenCut open -> open.query().getMinFeatureLevel();
+            default -> FeatureLevel.LEVEL_1;
+        };
     }
 
     default boolean isLocalRead() {

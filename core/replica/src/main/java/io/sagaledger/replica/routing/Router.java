@@ -2,6 +2,7 @@ package io.sagaledger.replica.routing;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.HostConfig;
 import io.sagaledger.replica.machine.Refusal;
@@ -82,11 +83,22 @@ public final class Router {
 
     public void onCall(PeerLink link, int shard, ByteReader message) {
         long callId = message.readLong();
-        replicas.executeCall(shard, Call.readFrom(message, context.getProtocol()), reply -> {
+        Consumer<Reply> sender = reply -> {
             ByteWriter writer = link.beginMessage(MessageType.REPLY, shard);
             writer.writeLong(callId);
             reply.writeTo(writer);
-        });
+        };
+        Call call;
+        try {
+            call = Call.readFrom(message, context.getProtocol());
+        } catch (MalformedDataException exception) {
+            sender.accept(Reply.createRefusal(
+                    Refusal.Kind.CONFLICT,
+                    "A replica of shard=%d cannot decode the request, and may run an older release: %s."
+                            .formatted(shard, exception.getMessage())));
+            return;
+        }
+        replicas.executeCall(shard, call, sender);
     }
 
     public void onReply(PeerLink link, ByteReader message) {

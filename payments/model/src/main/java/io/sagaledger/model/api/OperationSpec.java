@@ -12,11 +12,13 @@ import java.util.function.Function;
  * Everything that the gateway, the router, the log and the authorizer know of one operation. Nothing has a default.
  *
  * @param code the request's type code in frames and log entries
+ * @param minFeatureLevel the level that introduced {@code code}. A shard refuses the request until that level is active.
  * @param decoder reads what {@link Request#writeFields} wrote
  * @param routes empty for an operation that only the cluster itself submits
  */
 public record OperationSpec<R extends Request>(
         int code,
+        int minFeatureLevel,
         Class<R> type,
         Authorization authorization,
         WorkClass workClass,

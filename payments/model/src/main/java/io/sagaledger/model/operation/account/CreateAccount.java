@@ -12,6 +12,7 @@ import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
@@ -24,6 +25,7 @@ public record CreateAccount(
         implements Request.ForAccount {
     public static final OperationSpec<CreateAccount> SPEC = new OperationSpec<>(
             5,
+            FeatureLevel.LEVEL_1,
             CreateAccount.class,
             Authorization.ANY_CALLER,
             WorkClass.NEW_WRITE,

@@ -13,6 +13,7 @@ import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.List;
 public record Deposit(long account, String key, long amount) implements Request.KeyedWrite {
     public static final OperationSpec<Deposit> SPEC = new OperationSpec<>(
             3,
+            FeatureLevel.LEVEL_1,
             Deposit.class,
             Authorization.OPERATOR,
             WorkClass.NEW_WRITE,

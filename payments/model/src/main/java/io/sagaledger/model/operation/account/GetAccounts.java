@@ -11,6 +11,7 @@ import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.Sharding;
 import io.sagaledger.replica.machine.WorkClass;
@@ -24,6 +25,7 @@ import java.util.stream.Collectors;
 public record GetAccounts(long[] accounts) implements Request.CutQuery {
     public static final OperationSpec<GetAccounts> SPEC = new OperationSpec<>(
             21,
+            FeatureLevel.LEVEL_1,
             GetAccounts.class,
             Authorization.ANY_CALLER,
             WorkClass.CUT,

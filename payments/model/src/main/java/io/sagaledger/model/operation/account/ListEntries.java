@@ -11,6 +11,7 @@ import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.List;
 public record ListEntries(long account, int limit, long cursor, boolean confirmed) implements Request.ForAccount {
     public static final OperationSpec<ListEntries> SPEC = new OperationSpec<>(
             16,
+            FeatureLevel.LEVEL_1,
             ListEntries.class,
             Authorization.ACCOUNT_OWNER,
             WorkClass.READ,

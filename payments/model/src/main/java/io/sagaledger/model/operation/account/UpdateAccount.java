@@ -13,6 +13,7 @@ import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
@@ -25,6 +26,7 @@ public record UpdateAccount(
         @Nullable Limits limits) implements Request.ForAccount, Request.Fenceable {
     public static final OperationSpec<UpdateAccount> SPEC = new OperationSpec<>(
             6,
+            FeatureLevel.LEVEL_1,
             UpdateAccount.class,
             Authorization.ACCOUNT_OWNER,
             WorkClass.NEW_WRITE,

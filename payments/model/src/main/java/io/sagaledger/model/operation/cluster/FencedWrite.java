@@ -9,6 +9,7 @@ import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.Operations;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.Sharding;
 import io.sagaledger.replica.machine.WorkClass;
@@ -27,6 +28,7 @@ public record FencedWrite(
         @Nullable String key) implements Request {
     public static final OperationSpec<FencedWrite> SPEC = new OperationSpec<>(
             50,
+            FeatureLevel.LEVEL_3,
             FencedWrite.class,
             Authorization.ANY_CALLER,
             WorkClass.CONTROL_WRITE,
@@ -37,6 +39,11 @@ public record FencedWrite(
 
     /** The time from a gateway's submission to the deadline. It covers a takeover. */
     public static final long TIMEOUT_MILLIS = 4_000;
+
+    @Override
+    public int getMinFeatureLevel() {
+        return Math.max(SPEC.minFeatureLevel(), write.getMinFeatureLevel());
+    }
 
     @Override
     public WorkClass getWorkClass() {

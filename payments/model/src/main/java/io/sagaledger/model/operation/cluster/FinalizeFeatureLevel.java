@@ -7,6 +7,7 @@ import io.sagaledger.model.Settings;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.List;
 public record FinalizeFeatureLevel(int level) implements Request.SettingsWrite {
     public static final OperationSpec<FinalizeFeatureLevel> SPEC = new OperationSpec<>(
             33,
+            FeatureLevel.LEVEL_2,
             FinalizeFeatureLevel.class,
             Authorization.OPERATOR,
             WorkClass.CONTROL_WRITE,

@@ -10,6 +10,7 @@ import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.List;
 public record GetAudit(boolean deep) implements Request.CutQuery {
     public static final OperationSpec<GetAudit> SPEC = new OperationSpec<>(
             22,
+            FeatureLevel.LEVEL_1,
             GetAudit.class,
             Authorization.OPERATOR,
             WorkClass.CONTROL_CUT,

@@ -9,6 +9,7 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.List;
 public record GetStatus() implements Request {
     public static final OperationSpec<GetStatus> SPEC = new OperationSpec<>(
             23,
+            FeatureLevel.LEVEL_1,
             GetStatus.class,
             Authorization.ANY_CALLER,
             WorkClass.CONTROL_READ,

@@ -6,6 +6,7 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.ShardCapacity;
 import io.sagaledger.replica.machine.WorkClass;
@@ -15,6 +16,7 @@ import java.util.List;
 public record SetCapacity(int shard, ShardCapacity capacity) implements Request.ForShard {
     public static final OperationSpec<SetCapacity> SPEC = new OperationSpec<>(
             40,
+            FeatureLevel.LEVEL_2,
             SetCapacity.class,
             Authorization.OPERATOR,
             WorkClass.CONTROL_WRITE,

@@ -11,6 +11,7 @@ import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.List;
 public record GetAccruedFees(String currency) implements Request.CutQuery {
     public static final OperationSpec<GetAccruedFees> SPEC = new OperationSpec<>(
             27,
+            FeatureLevel.LEVEL_2,
             GetAccruedFees.class,
             Authorization.OPERATOR,
             WorkClass.CONTROL_CUT,

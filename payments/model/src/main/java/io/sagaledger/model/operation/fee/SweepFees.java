@@ -14,6 +14,7 @@ import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
@@ -22,6 +23,7 @@ import java.util.List;
 public record SweepFees(long account, String key, String currency) implements Request.KeyedWrite {
     public static final OperationSpec<SweepFees> SPEC = new OperationSpec<>(
             28,
+            FeatureLevel.LEVEL_2,
             SweepFees.class,
             Authorization.OPERATOR,
             WorkClass.NEW_WRITE,

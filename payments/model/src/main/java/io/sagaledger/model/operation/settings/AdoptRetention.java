@@ -10,6 +10,7 @@ import io.sagaledger.model.Settings;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public record AdoptRetention(int retentionHours) implements Request.SettingsWrite {
     public static final OperationSpec<AdoptRetention> SPEC = new OperationSpec<>(
             32,
+            FeatureLevel.LEVEL_2,
             AdoptRetention.class,
             Authorization.OPERATOR,
             WorkClass.CONTROL_WRITE,

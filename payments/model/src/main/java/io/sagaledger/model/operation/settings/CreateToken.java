@@ -17,6 +17,7 @@ import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.WorkClass;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public record CreateToken(String participant, String tokenHash) implements Request.SettingsWrite {
     public static final OperationSpec<CreateToken> SPEC = new OperationSpec<>(
             11,
+            FeatureLevel.LEVEL_1,
             CreateToken.class,
             Authorization.OPERATOR,
             WorkClass.CONTROL_WRITE,

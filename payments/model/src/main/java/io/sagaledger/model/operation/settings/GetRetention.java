@@ -14,6 +14,7 @@ import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.Objects;
 public record GetRetention(boolean confirmed) implements Request {
     public static final OperationSpec<GetRetention> SPEC = new OperationSpec<>(
             30,
+            FeatureLevel.LEVEL_2,
             GetRetention.class,
             Authorization.OPERATOR,
             WorkClass.CONTROL_READ,

@@ -15,6 +15,7 @@ import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
@@ -27,6 +28,7 @@ import java.util.List;
 public record GetSettings(boolean confirmed, long knownVersion) implements Request {
     public static final OperationSpec<GetSettings> SPEC = new OperationSpec<>(
             20,
+            FeatureLevel.LEVEL_1,
             GetSettings.class,
             Authorization.OPERATOR,
             WorkClass.CONTROL_READ,

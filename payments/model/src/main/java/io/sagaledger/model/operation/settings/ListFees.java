@@ -13,6 +13,7 @@ import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.List;
 public record ListFees(boolean confirmed) implements Request {
     public static final OperationSpec<ListFees> SPEC = new OperationSpec<>(
             29,
+            FeatureLevel.LEVEL_2,
             ListFees.class,
             Authorization.ANY_CALLER,
             WorkClass.CONTROL_READ,

@@ -14,6 +14,7 @@ import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
@@ -24,6 +25,7 @@ public record PutFee(String currency, Settings.FeeSchedule schedule)
         implements Request.SettingsWrite, Request.Fenceable {
     public static final OperationSpec<PutFee> SPEC = new OperationSpec<>(
             13,
+            FeatureLevel.LEVEL_1,
             PutFee.class,
             Authorization.OPERATOR,
             WorkClass.CONTROL_WRITE,

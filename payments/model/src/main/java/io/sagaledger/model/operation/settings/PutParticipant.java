@@ -17,6 +17,7 @@ import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.net.URI;
@@ -29,6 +30,7 @@ public record PutParticipant(String name, Patch<String> approvalUrl, Patch<Quota
         implements Request.SettingsWrite, Request.Fenceable {
     public static final OperationSpec<PutParticipant> SPEC = new OperationSpec<>(
             10,
+            FeatureLevel.LEVEL_1,
             PutParticipant.class,
             Authorization.OPERATOR,
             WorkClass.CONTROL_WRITE,

@@ -9,6 +9,7 @@ import io.sagaledger.model.Settings;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public record PutProperty(String name, @Nullable String expectedValue, String value) implements Request.SettingsWrite {
     public static final OperationSpec<PutProperty> SPEC = new OperationSpec<>(
             14,
+            FeatureLevel.LEVEL_1,
             PutProperty.class,
             Authorization.OPERATOR,
             WorkClass.CONTROL_WRITE,

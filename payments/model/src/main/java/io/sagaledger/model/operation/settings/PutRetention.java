@@ -15,6 +15,7 @@ import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
@@ -33,6 +34,7 @@ public record PutRetention(int keyHours, int localHistoryHours, Patch<Integer> h
         implements Request.SettingsWrite, Request.Fenceable {
     public static final OperationSpec<PutRetention> SPEC = new OperationSpec<>(
             31,
+            FeatureLevel.LEVEL_2,
             PutRetention.class,
             Authorization.OPERATOR,
             WorkClass.CONTROL_WRITE,

@@ -17,6 +17,7 @@ import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.WorkClass;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public record RevokeToken(String participant, int tokenId) implements Request.SettingsWrite {
     public static final OperationSpec<RevokeToken> SPEC = new OperationSpec<>(
             12,
+            FeatureLevel.LEVEL_1,
             RevokeToken.class,
             Authorization.OPERATOR,
             WorkClass.CONTROL_WRITE,

@@ -12,6 +12,7 @@ import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.List;
 public record AcceptHold(TransferId id, long amount) implements Request.ForTransfer {
     public static final OperationSpec<AcceptHold> SPEC = new OperationSpec<>(
             7,
+            FeatureLevel.LEVEL_1,
             AcceptHold.class,
             Authorization.ANY_CALLER,
             WorkClass.DECISION,

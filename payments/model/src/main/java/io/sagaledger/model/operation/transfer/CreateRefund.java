@@ -12,6 +12,7 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
@@ -29,6 +30,7 @@ public record CreateRefund(
         implements Request.Payment {
     public static final OperationSpec<CreateRefund> SPEC = new OperationSpec<>(
             2,
+            FeatureLevel.LEVEL_1,
             CreateRefund.class,
             Authorization.ACCOUNT_OWNER,
             WorkClass.NEW_WRITE,

@@ -14,6 +14,7 @@ import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
@@ -39,6 +40,7 @@ public record CreateTransfer(
         implements Request.Payment {
     public static final OperationSpec<CreateTransfer> SPEC = new OperationSpec<>(
             1,
+            FeatureLevel.LEVEL_1,
             CreateTransfer.class,
             Authorization.ACCOUNT_OWNER,
             WorkClass.NEW_WRITE,

@@ -7,6 +7,7 @@ import io.sagaledger.model.TransferId;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.List;
 public record FindRefundPayer(int shard, TransferId original, boolean confirmed) implements Request.ForShard {
     public static final OperationSpec<FindRefundPayer> SPEC = new OperationSpec<>(
             24,
+            FeatureLevel.LEVEL_1,
             FindRefundPayer.class,
             Authorization.OPERATOR,
             WorkClass.CONTROL_READ,

@@ -12,6 +12,7 @@ import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.List;
 public record FindTransfer(long account, String key, boolean confirmed) implements Request.ForKey {
     public static final OperationSpec<FindTransfer> SPEC = new OperationSpec<>(
             18,
+            FeatureLevel.LEVEL_1,
             FindTransfer.class,
             Authorization.ACCOUNT_OWNER,
             WorkClass.READ,

@@ -7,6 +7,7 @@ import io.sagaledger.model.TransferId;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.List;
 public record GetRefundOriginal(TransferId id, boolean confirmed) implements Request.ForTransfer {
     public static final OperationSpec<GetRefundOriginal> SPEC = new OperationSpec<>(
             70,
+            FeatureLevel.LEVEL_3,
             GetRefundOriginal.class,
             Authorization.ANY_CALLER,
             WorkClass.READ,

@@ -9,6 +9,7 @@ import io.sagaledger.model.TransferId;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
@@ -22,6 +23,7 @@ public record GetRefundTotal(long account, TransferId original, long creditedAtM
         implements Request.ForAccount {
     public static final OperationSpec<GetRefundTotal> SPEC = new OperationSpec<>(
             42,
+            FeatureLevel.LEVEL_2,
             GetRefundTotal.class,
             Authorization.ACCOUNT_OWNER,
             WorkClass.READ,

@@ -12,6 +12,7 @@ import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
@@ -20,6 +21,7 @@ import java.util.List;
 public record GetTransfer(TransferId id, boolean confirmed) implements Request.ForTransfer {
     public static final OperationSpec<GetTransfer> SPEC = new OperationSpec<>(
             17,
+            FeatureLevel.LEVEL_1,
             GetTransfer.class,
             Authorization.ANY_CALLER,
             WorkClass.READ,

@@ -6,6 +6,7 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.List;
 public record ListEvents(int shard, long offset, int limit, boolean confirmed) implements Request.ForShard {
     public static final OperationSpec<ListEvents> SPEC = new OperationSpec<>(
             19,
+            FeatureLevel.LEVEL_1,
             ListEvents.class,
             Authorization.ANY_CALLER,
             WorkClass.CONTROL_READ,

@@ -9,6 +9,7 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
@@ -31,6 +32,7 @@ public record ListHolds(
 
     public static final OperationSpec<ListHolds> SPEC = new OperationSpec<>(
             26,
+            FeatureLevel.LEVEL_2,
             ListHolds.class,
             Authorization.ANY_CALLER,
             WorkClass.READ,

@@ -7,6 +7,7 @@ import io.sagaledger.model.TransferId;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.List;
 public record RecordCancelDelivered(TransferId id, long epoch) implements Request.ForTransfer {
     public static final OperationSpec<RecordCancelDelivered> SPEC = new OperationSpec<>(
             25,
+            FeatureLevel.LEVEL_2,
             RecordCancelDelivered.class,
             Authorization.OPERATOR,
             WorkClass.DECISION,

@@ -14,6 +14,7 @@ import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
@@ -24,6 +25,7 @@ public record ReleaseHolds(int shard, String participant, int firstSlot)
         implements Request.ForShard, Request.Fenceable {
     public static final OperationSpec<ReleaseHolds> SPEC = new OperationSpec<>(
             41,
+            FeatureLevel.LEVEL_2,
             ReleaseHolds.class,
             Authorization.OPERATOR,
             WorkClass.DECISION,
