@@ -303,6 +303,37 @@ paths:
           content: {application/x-ndjson: {schema: {$ref: '#/components/schemas/EventLine'}}}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/losses:
+    get:
+      operationId: listLosses
+      tags: [transfers]
+      summary: List the transfers of which a forced recovery lost one side
+      description: A participant sees those of which it is known to hold the payer or the payee. A page can be short without being the last.
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 200, default: 100}}
+        - {name: cursor, in: query, description: The next_cursor of the previous page., schema: {type: string}}
+      responses:
+        '200':
+          description: One page.
+          content: {application/json: {schema: {$ref: '#/components/schemas/LossPage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/losses/{id}/resolve:
+    post:
+      operationId: resolveLoss
+      tags: [operator]
+      summary: Book a loss to its payer or to another account (operator)
+      description: >-
+        Answers with a deposit for a missing credit, or a withdrawal for a missing debit. The total issued does not change.
+        If that transfer is compensated, the loss stays listed. Otherwise a repeated call returns it again, whatever its account.
+      parameters:
+        - $ref: '#/components/parameters/TransferId'
+      requestBody:
+        content: {application/json: {schema: {$ref: '#/components/schemas/LossResolution'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Transfer'}
+        default: {$ref: '#/components/responses/Problem'}
+
   /v1/audit:
     get:
       operationId: getAudit
@@ -1146,6 +1177,8 @@ components:
             - create_refund
             - get_transfer
             - list_holds
+            - list_losses
+            - resolve_loss
             - get_accrued_fees
             - sweep_fees
             - release_holds
@@ -1202,6 +1235,7 @@ components:
         - $ref: '#/components/schemas/Account'
         - $ref: '#/components/schemas/EntryPage'
         - $ref: '#/components/schemas/HoldPage'
+        - $ref: '#/components/schemas/LossPage'
         - $ref: '#/components/schemas/AccruedFees'
         - $ref: '#/components/schemas/Fee'
         - $ref: '#/components/schemas/ReleasedHolds'
@@ -1251,6 +1285,22 @@ components:
         currency: {$ref: '#/components/schemas/Currency'}
         amount: {$ref: '#/components/schemas/Amount'}
         time: {type: string, format: date-time, description: The time of the credit.}
+        payer: {type: integer, format: int64, description: Absent if only the lost side knew it.}
+        payer_participant: {type: string, description: Absent if it is unknown and in an audit.}
+        payee_participant: {type: string, description: Absent if it is unknown and in an audit.}
+    LossPage:
+      type: object
+      additionalProperties: false
+      required: [losses, next_cursor]
+      properties:
+        losses: {type: array, items: {$ref: '#/components/schemas/LostTransfer'}}
+        next_cursor: {type: string, nullable: true}
+    LossResolution:
+      type: object
+      description: Without an account, the loss is booked to its payer.
+      additionalProperties: false
+      properties:
+        account: {$ref: '#/components/schemas/AccountId'}
     RecoveryGap:
       type: object
       description: The shard has no write from this time. Any that it acknowledged is lost.

@@ -12,8 +12,17 @@ public record Audit(
     /** The {@code count} transfers of which only one side survived, and the money that they removed. A deep audit lists them. */
     public record Losses(long count, Map<String, Long> missingAmounts, List<LostTransfer> transfers, List<Gap> gaps) {}
 
-    /** A transfer whose {@code missing} side is "debit" or "credit". */
-    public record LostTransfer(String id, String missing, long payee, String currency, long amount, String time) {}
+    /** A transfer whose {@code missing} side is "debit" or "credit". An unknown payer or participant is null, and an audit has no participants. */
+    public record LostTransfer(
+            String id,
+            String missing,
+            long payee,
+            String currency,
+            long amount,
+            String time,
+            @Nullable Long payer,
+            @Nullable String payerParticipant,
+            @Nullable String payeeParticipant) {}
 
     /** A time from which {@code shard} has no write. Any that it acknowledged is lost. */
     public record Gap(int shard, String start, String end) {}

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -185,6 +187,23 @@ public final class SagaledgerClient implements AutoCloseable {
                 NO_BODY,
                 deep ? Operation.Kind.LONG_READ : Operation.Kind.READ,
                 Audit.class);
+    }
+
+    /** Lists the caller's transfers that lost one side in a forced recovery. {@code cursor} is null for the first page. */
+    public CompletableFuture<LossPage> listLosses(int limit, @Nullable String cursor) {
+        return submitRequest(
+                "GET",
+                "/v1/losses?limit=" + limit
+                        + (cursor == null ? "" : "&cursor=" + URLEncoder.encode(cursor, StandardCharsets.UTF_8)),
+                NO_BODY,
+                Operation.Kind.LONG_READ,
+                LossPage.class);
+    }
+
+    /** Books the loss {@code id} to {@code account}, or to its payer if that is null, and returns the deposit or withdrawal. */
+    public CompletableFuture<Transfer> resolveLoss(String id, @Nullable Long account) {
+        ObjectNode line = createLine("resolve_loss").put("id", id);
+        return submitWrite(account == null ? line : line.put("account", account), Transfer.class);
     }
 
     public CompletableFuture<ClusterStatus> getStatus() {

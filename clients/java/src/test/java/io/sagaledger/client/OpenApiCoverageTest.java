@@ -66,6 +66,8 @@ class OpenApiCoverageTest {
         addCalls("submitVerdict", client -> client.submitVerdict("id", true, 1));
         addCalls("createRefund", client -> client.createRefund("id", "key", 1));
         addCalls("streamEvents", client -> client.listEvents("cursor", 1));
+        addCalls("listLosses", client -> client.listLosses(1, "cursor"));
+        addCalls("resolveLoss", client -> client.resolveLoss("id", 1L));
         addCalls("getAudit", client -> client.getAudit(true));
         addCalls("listParticipants", client -> client.withLocalReads().listParticipants());
         addCalls(

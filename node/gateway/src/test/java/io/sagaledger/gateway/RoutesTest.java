@@ -10,6 +10,7 @@ import io.sagaledger.gateway.operation.Operation;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Limits;
+import io.sagaledger.model.Losses;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -24,6 +25,9 @@ import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.account.Withdraw;
 import io.sagaledger.model.operation.cluster.GetAudit;
+import io.sagaledger.model.operation.loss.BeginLossBooking;
+import io.sagaledger.model.operation.loss.EndLossBooking;
+import io.sagaledger.model.operation.loss.ListLosses;
 import io.sagaledger.model.operation.settings.CreateToken;
 import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.model.operation.settings.ListFees;
@@ -178,6 +182,24 @@ class RoutesTest extends GatewayTestBase {
                 assertThat(backend.requests).last().isEqualTo(example.expectedRequest());
             }
         }
+    }
+
+    @Test
+    void listsAndResolvesALoss() throws Exception {
+        var loss = new Losses.Transfer(TRANSFER_ID, false, 2, "EUR", 30, 0, 1, 1, 2);
+        backend.override = request -> switch (request) {
+            case ListLosses _ -> new Response.LossPage(List.of(new Losses.Listing(loss, "bank", null)), 9);
+            case BeginLossBooking _, EndLossBooking _ -> new Response.LossBooking(1, "booking", 30, false);
+            default -> null;
+        };
+
+        assertThat(sendAsOperator("GET /v1/losses", "").body().toString())
+                .endsWith(toJson("'payer':1,'payer_participant':'bank'}],'next_cursor':'9'}"));
+        assertThat(sendAsOperator("POST /v1/losses/" + TRANSFER_ID.toApiString() + "/resolve", "")
+                        .status())
+                .isEqualTo(200);
+        assertThat(backend.requests)
+                .endsWith(new Deposit(1, "booking", 30), new EndLossBooking(TRANSFER_ID, "booking", true));
     }
 
     @Test

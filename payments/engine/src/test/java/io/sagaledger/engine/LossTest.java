@@ -5,6 +5,7 @@ import static io.sagaledger.engine.TestCluster.PAYER;
 import static io.sagaledger.engine.TestCluster.assertProblem;
 import static io.sagaledger.engine.TestCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
@@ -19,12 +20,15 @@ import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.operation.cluster.GetAudit;
+import io.sagaledger.model.operation.loss.BeginLossBooking;
+import io.sagaledger.model.operation.loss.ListLosses;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Principal;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -170,6 +174,93 @@ class LossTest {
         cluster.awaitResponse(Principal.OPERATOR, new AcceptHold(hold.id(), 0));
 
         assertTransferredOnce();
+    }
+
+    @Test
+    void movesNothingWhenAResolvedLossIsRetried() {
+        TransferId id = loseTransfer(PAYER_SHARD).id();
+        assertProblem((Response) startResolution(id, 0).awaitResult(), ErrorCode.INVALID_REQUEST);
+
+        assertThat(startResolution(id, PAYER).awaitResult())
+                .isInstanceOf(Response.Transfer.class)
+                .isEqualTo(startResolution(id, PAYEE).awaitResult());
+        assertTransferredOnce();
+        cluster.advanceTime(Duration.ofDays(365).toMillis());
+        Response.Transfer retried = cluster.runSaga(REQUEST);
+        recoverCluster(() -> {});
+
+        assertThat(retried.state()).isEqualTo(TransferState.COMPLETED);
+        assertThat(cluster.runSaga(REQUEST)).isEqualTo(retried);
+        assertTransferredOnce();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void continuesAnInterruptedResolutionAfterADeclinedOne(int executedRequestCount) {
+        TransferId id = loseTransfer(PAYER_SHARD).id();
+        long emptyAccount = TestCluster.findAccountId(2, 1);
+        cluster.createAccount(emptyAccount, null, 0);
+        assertThat(((Response.Transfer) startResolution(id, emptyAccount).awaitResult()).reason())
+                .isEqualTo(Reason.INSUFFICIENT_FUNDS);
+        TestRouteCall interrupted = startResolution(id, PAYER);
+        for (int index = 0; index < executedRequestCount; index++) {
+            interrupted.executeNextRequest();
+        }
+        assertProblem(cluster.submitRequest(REQUEST), ErrorCode.OVERLOADED);
+
+        assertThat(startResolution(id, PAYEE).awaitResult()).isEqualTo(interrupted.awaitResult());
+
+        assertTransferredOnce();
+    }
+
+    @Test
+    void listsLostCreditsToTheirParticipantAndReturnsThemToThePayer() {
+        Principal bank = cluster.createParticipant("bank", null);
+        Principal otherBank = cluster.createParticipant("other", null);
+        long payee = TestCluster.findAccountId(PAYEE_SHARD, PAYEE + 1);
+        Runnable rollback = cluster.prepareRollback(PAYEE_SHARD);
+        cluster.createAccount(payee, "bank", 0);
+        List<TransferId> ids = List.of(
+                cluster.runSaga(createRequest("first", payee, 30, false)).id(),
+                cluster.runSaga(createRequest("second", payee, 5, false)).id());
+        recoverCluster(rollback);
+
+        assertThat(readLossPage(otherBank, 0).losses()).isEmpty();
+        long cursor = 0;
+        for (TransferId id : ids) {
+            Response.LossPage page = readLossPage(bank, cursor);
+            assertThat(page.losses())
+                    .extracting(
+                            loss -> loss.transfer().id(),
+                            loss -> loss.transfer().payer(),
+                            Losses.Listing::payeeParticipant)
+                    .containsExactly(tuple(id, PAYER, "bank"));
+            cursor = page.nextCursor();
+        }
+        assertThat(readLossPage(bank, cursor)).isEqualTo(new Response.LossPage(List.of(), 0));
+        assertProblem(cluster.submitRequest(bank, new BeginLossBooking(ids.getFirst(), 0, "")), ErrorCode.FORBIDDEN);
+        ids.forEach(id -> startResolution(id, 0).awaitResult());
+
+        cluster.assertBalances(PAYER, 1_000, 0);
+        assertThat(cluster.auditTotals()).isEqualTo(2_000);
+        assertProblem(refundTransfer(ids.getFirst(), "refund", 30), ErrorCode.INVALID_STATE);
+    }
+
+    private Response.LossPage readLossPage(Principal caller, long cursor) {
+        return (Response.LossPage) new TestRouteCall(
+                        cluster, caller, ListLosses.SPEC, Map.of(Field.LIMIT, 1L, Field.CURSOR, Long.toString(cursor)))
+                .awaitResult();
+    }
+
+    /** Omits an {@code account} of 0. */
+    private TestRouteCall startResolution(TransferId id, long account) {
+        return new TestRouteCall(
+                cluster,
+                Principal.OPERATOR,
+                BeginLossBooking.SPEC,
+                account == 0
+                        ? Map.of(Field.ID, id.toApiString())
+                        : Map.of(Field.ID, id.toApiString(), Field.ACCOUNT, account));
     }
 
     private void activateLatestLevel() {

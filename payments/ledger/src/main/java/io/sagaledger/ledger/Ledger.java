@@ -126,6 +126,11 @@ public final class Ledger {
         getTotals(currency).feeAccountBalance += amount;
     }
 
+    /** Removes from the total issued a {@code missingAmount} that a recovery removed from the balances. It may be negative. */
+    public void writeOffIssued(String currency, long missingAmount) {
+        getTotals(currency).issued -= missingAmount;
+    }
+
     /** Returns the running totals by currency. */
     public Map<String, Response.Audit.Totals> getAuditTotals() {
         Map<String, Response.Audit.Totals> totals = new TreeMap<>();

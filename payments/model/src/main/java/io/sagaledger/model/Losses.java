@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What recoveries without all sites have lost, as far as the shards can tell.
@@ -72,6 +73,22 @@ public record Losses(long count, Map<String, Long> missingAmounts, List<Transfer
 
         public long getMissingAmount() {
             return debitMissing ? -amount : amount;
+        }
+    }
+
+    /** A lost transfer with the names of those participants that are known. */
+    public record Listing(
+            Transfer transfer,
+            @Nullable String payerParticipant,
+            @Nullable String payeeParticipant) {
+        public static Listing readFrom(ByteReader reader) {
+            return new Listing(Transfer.readFrom(reader), reader.readNullableString(), reader.readNullableString());
+        }
+
+        public void writeTo(ByteWriter writer) {
+            transfer.writeTo(writer);
+            writer.writeNullableString(payerParticipant);
+            writer.writeNullableString(payeeParticipant);
         }
     }
 

@@ -137,6 +137,12 @@ public sealed interface Response extends MachineResponse, View {
     /** {@code nextSlot} is 0 if no hold remains. */
     record ReleasedHolds(long count, int nextSlot) implements Response {}
 
+    /** {@code nextCursor} is 0 on the last page. */
+    record LossPage(List<Losses.Listing> losses, long nextCursor) implements Response {}
+
+    /** The deposit, or withdrawal if {@code missingAmount} is negative, that books a loss to {@code account}. */
+    record LossBooking(long account, String key, long missingAmount, boolean finished) implements Response {}
+
     /**
      * The refunds of one transfer when its payee's shard had made {@code version} changes to all of its counters.
      *

@@ -21,6 +21,8 @@ public final class ResponseCodec {
     private static final int ACCRUED_FEES = 12;
     private static final int REFUND_TOTAL = 14;
     private static final int RELEASED_HOLDS = 13;
+    private static final int LOSS_PAGE = 30;
+    private static final int LOSS_BOOKING = 31;
 
     private ResponseCodec() {}
 
@@ -46,6 +48,8 @@ public final class ResponseCodec {
             case Response.AccruedFees _ -> ACCRUED_FEES;
             case Response.RefundTotal _ -> REFUND_TOTAL;
             case Response.ReleasedHolds _ -> RELEASED_HOLDS;
+            case Response.LossPage _ -> LOSS_PAGE;
+            case Response.LossBooking _ -> LOSS_BOOKING;
         };
     }
 
@@ -80,6 +84,16 @@ public final class ResponseCodec {
                 writer.writeVarLong(value.nextCursor());
             }
             case Response.SettingsExcerpt value -> value.excerpt().writeTo(writer);
+            case Response.LossPage value -> {
+                writer.writeList(value.losses(), Losses.Listing::writeTo);
+                writer.writeVarLong(value.nextCursor());
+            }
+            case Response.LossBooking value -> {
+                writer.writeVarLong(value.account());
+                writer.writeString(value.key());
+                writer.writeSignedVarLong(value.missingAmount());
+                writer.writeBoolean(value.finished());
+            }
             case Response.ReleasedHolds value -> {
                 writer.writeVarLong(value.count());
                 writer.writeVarLong(value.nextSlot());
@@ -117,6 +131,10 @@ public final class ResponseCodec {
                         reader.readList(source -> ShardStatus.readFrom(source, SagaStatistics::readFrom)));
             case HOLD_PAGE -> new Response.HoldPage(reader.readList(ResponseCodec::readTransfer), reader.readVarLong());
             case SETTINGS_EXCERPT -> new Response.SettingsExcerpt(Settings.readFrom(reader));
+            case LOSS_PAGE -> new Response.LossPage(reader.readList(Losses.Listing::readFrom), reader.readVarLong());
+            case LOSS_BOOKING ->
+                new Response.LossBooking(
+                        reader.readVarLong(), reader.readString(), reader.readSignedVarLong(), reader.readBoolean());
             case RELEASED_HOLDS -> new Response.ReleasedHolds(reader.readVarLong(), reader.readVarInt());
             case REFUND_TOTAL -> Response.RefundTotal.readFields(reader);
             case ACCRUED_FEES -> new Response.AccruedFees(reader.readString(), reader.readVarLong());

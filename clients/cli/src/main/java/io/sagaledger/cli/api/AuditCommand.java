@@ -2,10 +2,14 @@ package io.sagaledger.cli.api;
 
 import io.sagaledger.client.Audit;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** The {@code audit} command. */
 @Command(name = "audit", description = "Check that money is conserved. Exits with 3 on a mismatch.")
@@ -19,5 +23,30 @@ public final class AuditCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         return api.runOperation(client -> client.getAudit(deep), ResultTables::formatAudit, Audit::conservesMoney);
+    }
+
+    @Command(name = "losses", description = "List the caller's transfers that lost one side in a forced recovery.")
+    int listLosses(@Mixin ApiInvocation invocation) throws IOException {
+        return invocation.runOperation(
+                client -> CompletableFuture.completedFuture(LossResolver.listAllLosses(client)),
+                LossReport::formatListing,
+                _ -> true);
+    }
+
+    @Command(
+            name = "resolve",
+            description = "Book listed losses to their payers or to one account. Exits with 3 if one remains.")
+    int resolveLosses(
+            @Mixin ApiInvocation invocation,
+            @Parameters(paramLabel = "TRANSFER", arity = "0..*", description = "Default: every listed loss.") @Nullable
+                    List<String> ids,
+            @Option(names = "--account", paramLabel = "ACCOUNT", description = "Default: the payer of each loss.")
+                    @Nullable
+                    Long account)
+            throws IOException {
+        return invocation.runOperation(
+                client -> CompletableFuture.completedFuture(LossResolver.resolveLosses(client, ids, account)),
+                LossResolver.Result::formatText,
+                result -> result.unresolved().isEmpty());
     }
 }

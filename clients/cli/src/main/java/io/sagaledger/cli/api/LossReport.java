@@ -4,6 +4,7 @@ import io.sagaledger.client.Audit;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -16,10 +17,16 @@ final class LossReport {
                 "Recoveries without all sites. A write in these times was lost if the recovery was forced or a replica was set aside:\n"
                         + formatGaps(losses.gaps());
         if (!losses.transfers().isEmpty()) {
-            Table table = new Table("TRANSFER", "MISSING", "PAYEE", "AMOUNT", "CURRENCY", "TIME");
+            Table table = new Table("TRANSFER", "MISSING", "PAYER", "PAYEE", "AMOUNT", "CURRENCY", "TIME");
             losses.transfers()
                     .forEach(loss -> table.addRow(
-                            loss.id(), loss.missing(), loss.payee(), loss.amount(), loss.currency(), loss.time()));
+                            loss.id(),
+                            loss.missing(),
+                            Objects.toString(loss.payer(), "-"),
+                            loss.payee(),
+                            loss.amount(),
+                            loss.currency(),
+                            loss.time()));
             text += "\n\n" + table.formatRows();
         }
         text += "\n\nTransfers that lost one side: %d, of which %d are listed (only with --deep)."
@@ -34,6 +41,30 @@ final class LossReport {
                 + (explained
                         ? " The losses explain the whole difference."
                         : " The losses do not explain the difference.");
+    }
+
+    static String formatListing(List<Audit.LostTransfer> losses) {
+        Table table = new Table(
+                "TRANSFER",
+                "MISSING",
+                "PAYER",
+                "PAYER_PARTICIPANT",
+                "PAYEE",
+                "PAYEE_PARTICIPANT",
+                "AMOUNT",
+                "CURRENCY",
+                "TIME");
+        losses.forEach(loss -> table.addRow(
+                loss.id(),
+                loss.missing(),
+                Objects.toString(loss.payer(), "-"),
+                Objects.toString(loss.payerParticipant(), "-"),
+                loss.payee(),
+                Objects.toString(loss.payeeParticipant(), "-"),
+                loss.amount(),
+                loss.currency(),
+                loss.time()));
+        return table.formatRows();
     }
 
     /** Merges overlapping gaps, because one outage leaves a slightly different one in each shard. */

@@ -11,7 +11,7 @@ class LossReportTest {
     private static final Audit.Losses LOSSES = new Audit.Losses(
             1,
             Map.of("EUR", 30L),
-            List.of(new Audit.LostTransfer("5-1-00", "credit", 7, "EUR", 30, "2027-01-01T00:00:02Z")),
+            List.of(new Audit.LostTransfer("5-1-00", "credit", 7, "EUR", 30, "2027-01-01T00:00:02Z", 4L, null, null)),
             List.of(
                     new Audit.Gap(0, "2027-01-01T00:00:01Z", "2027-01-01T00:00:09Z"),
                     new Audit.Gap(0, "2027-01-02T00:00:00Z", "2027-01-02T00:00:20Z"),
@@ -23,7 +23,7 @@ class LossReportTest {
                 .containsIgnoringWhitespaces(
                         "2027-01-01T00:00:00.500Z 2027-01-01T00:00:09Z [0, 3]",
                         "2027-01-02T00:00:00Z 2027-01-02T00:00:20Z [0]",
-                        "5-1-00 credit 7 30 EUR")
+                        "5-1-00 credit 4 7 30 EUR")
                 .endsWith("The losses explain the whole difference.");
     }
 

@@ -23,6 +23,7 @@ public final class OperatorJson {
         switch (view) {
             case Response.Audit audit -> writeAudit(json, audit);
             case Response.AccruedFees fees -> writeAccruedFees(json, fees);
+            case Response.LossPage page -> LossJson.writePage(json, page);
             case Response.ReleasedHolds released -> {
                 json.writeStartObject();
                 json.writeNumberField("released", released.count());

@@ -22,6 +22,9 @@ import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.cluster.SetCapacity;
 import io.sagaledger.model.operation.fee.GetAccruedFees;
 import io.sagaledger.model.operation.fee.SweepFees;
+import io.sagaledger.model.operation.loss.BeginLossBooking;
+import io.sagaledger.model.operation.loss.EndLossBooking;
+import io.sagaledger.model.operation.loss.ListLosses;
 import io.sagaledger.model.operation.settings.GetRetention;
 import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.model.operation.settings.ListFees;
@@ -71,6 +74,7 @@ public final class OperationHandlers {
         var issuance = new IssuanceOperations(state, history, keys);
         var transfers = new TransferQueries(state, history, keys);
         var refunds = new RefundQueries(state);
+        var losses = new LossOperations(state);
         var cuts = new CutQueries(state, authorizer);
         var settings = new SettingsOperations(state);
 
@@ -95,6 +99,10 @@ public final class OperationHandlers {
         addHandler(GetRefundTotal.SPEC, refunds::getRefundTotal);
         addHandler(ListEvents.SPEC, transfers::listEvents);
         addHandler(ListHolds.SPEC, transfers::listHolds);
+        addHandler(ListLosses.SPEC, losses::listLosses);
+        addHandler(BeginLossBooking.SPEC, losses::beginBooking);
+        addHandler(EndLossBooking.SPEC, losses::endBooking);
+
         addHandler(GetAccounts.SPEC, cuts::captureAccounts);
         addHandler(GetAudit.SPEC, cuts::captureAudit);
         addHandler(GetAccruedFees.SPEC, cuts::captureAccruedFees);

@@ -70,8 +70,7 @@ public final class LostDebits {
         }
         saga.fee = 0;
         saga.state = TransferState.COMPLETED;
-        // The record stores the deadline as an offset from its first step, which has the time of another shard.
-        saga.deadlineMillis = Math.max(saga.deadlineMillis, loss.transfer().timeMillis());
+        saga.setStep(Step.Name.CHECK, state.context.getStamp());
         saga.setStep(Step.Name.SETTLE, state.context.getStamp());
         state.sagas.countTransfer(saga);
         history.appendTransfer(saga);

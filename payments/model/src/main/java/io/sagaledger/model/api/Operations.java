@@ -17,6 +17,9 @@ import io.sagaledger.model.operation.cluster.GetStatus;
 import io.sagaledger.model.operation.cluster.SetCapacity;
 import io.sagaledger.model.operation.fee.GetAccruedFees;
 import io.sagaledger.model.operation.fee.SweepFees;
+import io.sagaledger.model.operation.loss.BeginLossBooking;
+import io.sagaledger.model.operation.loss.EndLossBooking;
+import io.sagaledger.model.operation.loss.ListLosses;
 import io.sagaledger.model.operation.settings.AdoptRetention;
 import io.sagaledger.model.operation.settings.CreateToken;
 import io.sagaledger.model.operation.settings.GetRetention;
@@ -64,6 +67,9 @@ public final class Operations {
             ListEntries.SPEC,
             GetTransfer.SPEC,
             GetRefundOriginal.SPEC,
+            ListLosses.SPEC,
+            BeginLossBooking.SPEC,
+            EndLossBooking.SPEC,
             FindTransfer.SPEC,
             ListEvents.SPEC,
             GetSettings.SPEC,

@@ -49,6 +49,15 @@ final class LossChecker {
         credited.forEach(credit -> expected.put(credit, true));
 
         Losses losses = audit.losses();
+        for (Losses.Transfer loss : losses.transfers()) {
+            Invariant.P5_CONSERVATION.checkCondition(
+                    loss.debitMissing()
+                            || ledger.transfers().stream()
+                                    .anyMatch(transfer ->
+                                            transfer.id().equals(loss.id()) && transfer.payer() == loss.payer()),
+                    "%s does not name the payer of its transfer",
+                    loss);
+        }
         Map<Credit, Boolean> listed = new HashMap<>();
         losses.transfers()
                 .forEach(loss -> listed.put(new Credit(loss.id(), loss.payee(), loss.amount()), loss.debitMissing()));

@@ -46,6 +46,8 @@ final class ResponseChecker {
                     Response.SettingsExcerpt _,
                     Response.AccruedFees _,
                     Response.ReleasedHolds _,
+                    Response.LossPage _,
+                    Response.LossBooking _,
                     Response.RefundTotal _,
                     Response.SiteStatus _ -> {}
         }

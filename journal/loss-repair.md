@@ -1,0 +1,55 @@
+# Repairing what a forced recovery lost
+
+## Problem
+
+[Reconciliation](channel-reconciliation.md) listed transfers that had lost one side, but left wrong answers. A retry credited twice after 24 hours or
+beyond 100,000 losses. A lost and retried transfer of 30 could be refunded 60. A completed transfer without its credit could be refunded. Plain
+reboots also entered the reconciliation: one end of a channel had jumped by 2^32, and a second generation compared it with an end that had not.
+
+The options below were compared by counterexample, and only the chosen ones were built.
+
+## Reboots
+
+| Option | Why not, or why |
+|---|---|
+| Do not jump without a loss | A message of the abandoned log can still be in an inbox. |
+| Remember the position before the last jump | Fails when the ends take turns to resume alone. |
+| Compare message counts, which ignore jumps (chosen) | Three numbers per peer, and no work per message. |
+
+Counts alone would hide one real loss that the jump used to reveal: a resumption trims the outbox, and the receiver then forgets those messages.
+A count below the sender's origin is therefore a loss too.
+
+## Refunds of a retried transfer
+
+| Option | Why not, or why |
+|---|---|
+| The retry adopts the lost id | A retry that arrives before the reconciliation already has a new id. |
+| Key refund totals by the key's hash | A key that is reused after it expires would share a total. |
+| Refund under the id of the credit entry (chosen) | The gateway reads the original from the payer's shard anyway. That read maps the id, and refuses a missing credit. |
+
+## Lost credits
+
+A new account can have the id of a lost one, and an account row has no creation time. Adding one would cost 8 B for every account. A shard instead
+records up to 65,536 accounts that it creates after a generation starts, and repeats nothing beyond that.
+
+A repeated credit has its transfer's id and a later time. The next reconciliation recognizes it by that, even if the payer's shard has forgotten
+sending it. Working through second recoveries showed another fault: if the surviving credit was lost later, a retry debited the payer and credited
+nobody. Each window of findings now also removes the losses whose credit has vanished.
+
+## Resolution
+
+The named account can be on any shard. A new channel message for the booking could itself be lost and would need its own reconciliation. The
+gateway therefore binds the loss to the account, makes an ordinary keyed deposit or withdrawal, and records the outcome. The bank sees the booking in
+its entries and events, and history needs no new record.
+
+## Tests
+
+On the earlier code, 7 new cases of `ChannelControlTest` and the 11 repair cases of `LossTest` failed. The test of a late retry first passed there by
+accident, because the retry got the lost transfer's sequence and so its id.
+
+## Limits
+
+- Losses are in checkpoints and on the heap, at an estimated 240 B each. Keeping them only in history would need a lookup before a transfer is applied.
+- Duplicated fees, and losses that level 2 counted without storing them, cannot be resolved.
+- A refund that starts between a forced recovery and its findings is not refused.
+- A resolution that is interrupted after its deposit or withdrawal, and repeated only after that key has expired, moves the money again.
