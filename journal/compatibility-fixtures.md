@@ -1,4 +1,4 @@
-# Compatibility fixtures for level 1
+# Compatibility fixtures
 
 ## Problem
 
@@ -26,6 +26,19 @@ entries (5,000 records, 2,098 messages, 58 snapshots; 449 kB; 2 s), and `level1-
 - The stored cluster map has a drained site, which never becomes ready, so the first upgrade test waited five minutes. It now undrains
   the site, which also proves that the stored property accepts a change.
 - Idle shards checkpoint after 15 s, so no configuration leaves a node without checkpoints. The generator raises that one constant.
+
+## Level 2
+
+Both fixtures were recorded again with e83cf72. A generator compiles only against its release, so a second copy could have shared no code
+with the first; the tree keeps the newest, and e83cf72 has those of level 1.
+
+- One replay run continues the recorded level 1 logs instead of starting from entries that e83cf72 translated. Each level 1 snapshot is then
+  also a starting point for the crossing, at no cost in bytes. The other run rewinds shards by up to 25 entries. Together they are 700 kB and 9 s.
+- A recorded state hash would have pinned the hash function. The test compares the starting points with each other instead, by hash and by reads.
+- Level 2 refuses writes by the number of allocated saga rows, so the order in which slots are reused decides the history. The generator
+  therefore sets capacities close to the current usage, and forces the tables to shrink.
+- The patched `Checkpointer` first had no effect, because a node of 0.2.0 takes its class path from the server's jar. It now goes into a copy of the jar.
+- At 50 transfers/s the backup's cut found no credit request in a channel, which the restore test noticed. It is now taken at up to 250/s.
 
 ## Not covered
 

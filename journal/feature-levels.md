@@ -44,7 +44,7 @@ and repeating the command completes it. No test covers this case.
 
 A third of the seeds upgrade to a level 3 that has no rules of its own. Seeds 1 to 1,500 passed, with 4,216 node upgrades and 1,000
 rollbacks. This tests the activation and the state hashes around it, not a future level's rules. The simulator does not start from level 1
-data: its checker needs every request since the empty ledger. `Level1ReplayTest` and `Level1UpgradeTest` cover that data instead.
+data: its checker needs every request since the empty ledger. `ReplayTest` and `Level1UpgradeTest` cover that data instead.
 
 ## Golden bytes
 

@@ -201,6 +201,11 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts whatever is not running, resumes paused nodes, heals the network, and waits until every node serves. */
     public void startNodes() throws IOException, InterruptedException {
+        startNodes(getNodes().stream().map(ClusterFile.Node::id).toList());
+    }
+
+    /** Like {@link #startNodes()}, but leaves the nodes outside {@code targets} as they are. */
+    public void startNodes(List<String> targets) throws IOException, InterruptedException {
         ClusterFile file = readClusterFile();
         // Without the port checks, the readiness checks could succeed against another cluster.
         for (ClusterFile.Node node : file.getNodes()) {
@@ -219,11 +224,9 @@ public final class LocalCluster implements AutoCloseable {
                     .pid());
         }
         getFaults().setCutLinks(Set.of());
-        List<String> nodeIds =
-                file.getNodes().stream().map(ClusterFile.Node::id).toList();
-        getFaults().resumeNodes(nodeIds);
-        launchStoppedNodes(nodeIds);
-        waitUntilReady(nodeIds);
+        getFaults().resumeNodes(targets);
+        launchStoppedNodes(targets);
+        waitUntilReady(targets);
     }
 
     public void waitUntilReady(List<String> targets) throws IOException, InterruptedException {

@@ -1,4 +1,4 @@
-package io.sagaledger.cli.level1;
+package io.sagaledger.cli.compatibility;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -65,7 +65,8 @@ final class ApiClient {
     /** Repeats {@code request}, as a client must, until it has a definite result. */
     ApiResponse sendUntilDefinite(ApiRequest request) throws IOException, InterruptedException {
         ApiResponse response = sendOnce(request);
-        while (INDEFINITE_STATUSES.contains(response.status())) {
+        while (INDEFINITE_STATUSES.contains(response.status())
+                && !response.getBody().path("code").asText().equals("quota_exceeded")) {
             Thread.sleep(RETRY_DELAY);
             response = sendOnce(request);
         }

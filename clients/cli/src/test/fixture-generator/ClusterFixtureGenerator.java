@@ -1,12 +1,12 @@
-package io.sagaledger.cli.level1;
+package io.sagaledger.cli.compatibility;
 
-import static io.sagaledger.cli.level1.ApiRequest.*;
+import static io.sagaledger.cli.compatibility.ApiRequest.*;
 
 import com.fasterxml.jackson.databind.*;
 import com.fasterxml.jackson.databind.node.*;
 import com.sun.net.httpserver.HttpServer;
-import io.sagaledger.cli.level1.ApiClient.ApiResponse;
-import io.sagaledger.cli.level1.Expectations.*;
+import io.sagaledger.cli.compatibility.ApiClient.ApiResponse;
+import io.sagaledger.cli.compatibility.Expectations.*;
 import io.sagaledger.devcluster.*;
 import java.io.IOException;
 import java.net.*;
@@ -20,8 +20,8 @@ import java.util.stream.*;
 import java.util.zip.*;
 
 /**
- * Writes level1-cluster.zip: a backup and a crashed cluster, each with its expectations. It runs only against the level 1 release; see
- * docs/storage-format.md for the command.
+ * Writes level2-cluster.zip: a backup and a crashed cluster, each with its expectations. It runs only against release 0.2.0; see
+ * docs/compatibility.md for the command.
  */
 final class ClusterFixtureGenerator {
     private static final ObjectMapper MAPPER = new ObjectMapper();
@@ -50,7 +50,7 @@ final class ClusterFixtureGenerator {
             """;
 
     private final Path directory = Files.createTempDirectory("sagaledger-fixture-");
-    private final Duration clockOffset = Duration.between(Instant.now(), START_TIME);
+    private Duration clockOffset = Duration.between(Instant.now(), START_TIME);
     private final LocalCluster cluster =
             LocalCluster.create(directory.resolve("cluster"), new ClusterOptions(1, 5, NetworkProfile.NONE));
     private final String initialConfig = Files.readString(cluster.getConfigFile());
@@ -111,7 +111,8 @@ final class ClusterFixtureGenerator {
                         "backup", "--cluster=" + cluster.getDirectory(), "--output=" + directory.resolve("backup"))
                 .inheritIO()
                 .start();
-        sendConcurrentTransfers(20, backup::isAlive);
+        // At a lower rate, the cut often finds no credit request in a channel.
+        sendConcurrentTransfers(4, backup::isAlive);
         checkCondition(backup.exitValue() == 0, "the backup failed");
         writeExpectations("backup.json", exchanges, acknowledgedBeforeBackup);
     }
@@ -225,6 +226,9 @@ final class ClusterFixtureGenerator {
         sendAndRecordRetry(revocation);
         api.fetchJson(createWrite(OPERATOR, "PUT", "/v1/fees/EUR", null, "{'fixed':2,'basis_points':100}"));
         api.fetchJson(createWrite(OPERATOR, "PUT", "/v1/fees/USD", null, "{'fixed':0,'basis_points':25}"));
+        api.fetchJson(createWrite(OPERATOR, "PUT", "/v1/retention", null, "{'key_hours':96,'local_history_hours':120,'history_days':100}"));
+        api.fetchJson(createWrite(OPERATOR, "PUT", "/v1/participants/delta", null, "{'quotas':{'accounts':2,'open_sagas':2}}"));
+        tokens.put("delta", createToken("delta").get("token").asText());
     }
 
     private JsonNode createToken(String participant) throws Exception {
@@ -251,6 +255,12 @@ final class ClusterFixtureGenerator {
             createAccount(FIRST_CONCURRENT_ACCOUNT + index, index % 2 == 0 ? "alpha" : "beta", "EUR", 1_000_000, "{}");
             concurrentBalances.put(FIRST_CONCURRENT_ACCOUNT + index, 1_000_000L);
         }
+        createAccount(30, OPERATOR, "EUR", 0, "{}");
+        createAccount(31, "delta", "EUR", 100_000, "{}");
+        String released = holdFunds("released-by-operator", 31, 11, 100, LONG_TIMEOUT_MILLIS);
+        api.fetchJson(createWrite(OPERATOR, "POST", "/v1/participants/delta/holds/release", null, ""));
+        waitForOutcome(released, "rejected");
+        holdFunds("hold-within-quota", 31, 11, 100, LONG_TIMEOUT_MILLIS);
         updateAccount(OPERATOR, 3, "{'status':'frozen'}");
         updateAccount("alpha", 4, "{'status':'frozen'}");
         updateAccount("alpha", 5, "{'status':'closed'}");
@@ -286,6 +296,13 @@ final class ClusterFixtureGenerator {
         createKeySpellings(prefix);
         createHolds(prefix);
         createApprovals(prefix);
+        submitKeyed(createWrite(OPERATOR, "POST", "/v1/fees/EUR/sweeps", prefix + "sweep", "{'account':30}"), "completed");
+        if (prefix.isEmpty()) {
+            // The refund totals of the first run move to the history, and those of the second stay in memory.
+            clockOffset = clockOffset.plusMinutes(3);
+            cluster.setClockOffset(SITES, clockOffset);
+            Thread.sleep(5_000);
+        }
         for (String caller : List.of(OPERATOR, "alpha")) {
             List<JsonNode> lines = api.sendSuccessfully(createGet(caller, "/v1/events?follow=false")).lines();
             Set<String> ids = lines.stream().filter(line -> line.has("transfer")).map(line -> line.at("/transfer/id").asText())
@@ -321,17 +338,14 @@ final class ClusterFixtureGenerator {
     }
 
     private void createKeySpellings(String prefix) throws Exception {
-        for (String key : List.of('"' + prefix + "order-1\"", prefix + "order-1", '"' + prefix + "order-2\"", prefix + "\u00fcberweisung-\ud83d\udcb6",
-                '"' + prefix + "unbalanced", '"' + prefix + "escaped\\\"quote\"", prefix + "inner space, comma;a=b", prefix + "k".repeat(255 - prefix.length()),
+        for (String key : List.of(prefix + "order-1", '"' + prefix + "order-2\"", prefix + "\u00fcberweisung-\ud83d\udcb6",
+                prefix + "inner space, comma;a=b", prefix + "k".repeat(255 - prefix.length()),
                 new UUID(random.nextLong(), random.nextLong()).toString(),
                 new UUID(random.nextLong(), random.nextLong()).toString().toUpperCase(Locale.ROOT))) {
             transferFunds(key, 1, 11, 20, "completed");
         }
-        // No header can carry these keys. The first differs from a key above only by its trailing space.
-        for (String key : List.of(prefix + "order-1 ", " " + prefix + "leading-space", prefix + "line\nbreak")) {
-            submitKeyed(createWrite("alpha", "POST", "/v1/batch?steps=true", null,
-                    "{'op':'create_transfer','key':%s,'payer':1,'payee':11,'amount':20}\n", new TextNode(key)), "completed");
-        }
+        submitKeyed(createWrite("alpha", "POST", "/v1/batch?steps=true", null,
+                "{'op':'create_transfer','key':'%sbatch-line','payer':1,'payee':11,'amount':20}\n", prefix), "completed");
         retries.add(createWrite("alpha", "POST", "/v1/transfers", prefix + "order-1", "{'payer':1,'payee':11,'amount':21}"));
     }
 
@@ -339,17 +353,17 @@ final class ClusterFixtureGenerator {
         decideHold(holdFunds(prefix + "captured", 6, 11, 300, LONG_TIMEOUT_MILLIS), "accept", "{}");
         decideHold(holdFunds(prefix + "partly-captured", 6, 11, 1_000, LONG_TIMEOUT_MILLIS), "accept", "{'amount':400}");
         decideHold(holdFunds(prefix + "rejected", 6, 11, 300, LONG_TIMEOUT_MILLIS), "reject", "");
-        waitForOutcome(holdFunds(prefix + "expired", 6, 11, 300, 1_000), "expired");
+        waitForOutcome(holdFunds(prefix + "expired", 6, 11, 300, 3_000), "expired");
         holdFunds(prefix + "hold-to-accept", 6, 11, 1_000, LONG_TIMEOUT_MILLIS);
         holdFunds(prefix + "hold-to-reject", 14, 1, 500, LONG_TIMEOUT_MILLIS);
         holdFunds(prefix + "hold-within-participant", 6, 1, 200, LONG_TIMEOUT_MILLIS);
         updateAccount("beta", 15, "{'status':'open'}");
         changingIds.add(holdFunds(prefix + "hold-for-payee-closed-later", 7, 15, 100, LONG_TIMEOUT_MILLIS));
         updateAccount("beta", 15, "{'status':'closed'}");
-        changingIds.add(holdFunds(prefix + "hold-for-missing-payee", 7, 98, 100, LONG_TIMEOUT_MILLIS));
-        changingIds.add(holdFunds(prefix + "second-hold-for-missing-payee", 17, 99, 100, LONG_TIMEOUT_MILLIS));
-        changingIds.add(holdFunds(prefix + "hold-for-closed-payee", 17, 5, 100, LONG_TIMEOUT_MILLIS));
-        changingIds.add(holdFunds(prefix + "hold-for-other-currency", 7, 13, 100, LONG_TIMEOUT_MILLIS));
+        submitHold(prefix + "hold-for-missing-payee", 7, 98, 100, LONG_TIMEOUT_MILLIS, "payee_not_found");
+        submitHold(prefix + "second-hold-for-missing-payee", 17, 99, 100, LONG_TIMEOUT_MILLIS, "payee_not_found");
+        submitHold(prefix + "hold-for-closed-payee", 17, 5, 100, LONG_TIMEOUT_MILLIS, "payee_closed");
+        submitHold(prefix + "hold-for-other-currency", 7, 13, 100, LONG_TIMEOUT_MILLIS, "currency_mismatch");
     }
 
     private void createApprovals(String prefix) throws Exception {
@@ -399,8 +413,12 @@ final class ClusterFixtureGenerator {
     }
 
     private String holdFunds(String key, long payer, long payee, long amount, long timeoutMillis) throws Exception {
+        return submitHold(key, payer, payee, amount, timeoutMillis, "held");
+    }
+
+    private String submitHold(String key, long payer, long payee, long amount, long timeoutMillis, String outcome) throws Exception {
         return submitKeyed(createWrite(owners.get(payer), "POST", "/v1/holds", key,
-                "{'payer':%d,'payee':%d,'amount':%d,'timeout_ms':%d}", payer, payee, amount, timeoutMillis), "held");
+                "{'payer':%d,'payee':%d,'amount':%d,'timeout_ms':%d}", payer, payee, amount, timeoutMillis), outcome);
     }
 
     private void changeIssuance(String route, String key, long account, long amount, String outcome) throws Exception {
@@ -418,7 +436,7 @@ final class ClusterFixtureGenerator {
         JsonNode transfer = request.key() == null ? response.get("body") : response;
         String key = transfer.path("key").asText();
         String id = transfer.path("id").asText();
-        checkCondition(getOutcome(transfer).equals(outcome) && (request.key() == null || request.key().equals(key))
+        checkCondition(getOutcome(transfer).equals(outcome) && (request.key() == null || request.key().replace("\"", "").equals(key))
                 && !transferIds.containsValue(id), request + " got " + response + ", expected a new transfer with outcome=" + outcome);
         transferIds.put(key, id);
         return id;
@@ -478,7 +496,7 @@ final class ClusterFixtureGenerator {
                 cursor = api.fetchJson(requests.getLast()).path("next_cursor").textValue();
             }
         }
-        Stream.of("/v1/participants", "/v1/fees", "/v1/audit?deep=true").forEach(path -> requests.add(createGet(OPERATOR, path)));
+        Stream.of("/v1/participants", "/v1/fees", "/v1/retention", "/v1/holds?account=31", "/v1/audit?deep=true").forEach(path -> requests.add(createGet(OPERATOR, path)));
         Stream.of("revoked", "beta").forEach(caller -> requests.add(createGet(caller, "/v1/accounts/1")));
         List<Exchange> exchanges = new ArrayList<>();
         for (ApiRequest request : requests) {
@@ -537,7 +555,7 @@ final class ClusterFixtureGenerator {
             output.setLevel(Deflater.BEST_COMPRESSION);
             for (Path file : listFiles(directory)) {
                 String name = directory.relativize(file).toString();
-                if (name.matches("(backup|expectations)/.*|cluster/(s.n1/(data|witness)/.*|sagaledger.yaml|cluster.json)")) {
+                if (name.matches("(backup|expectations)/.*|cluster/(s.n1/(data|witness)/.*|s.n1/.*disk-witness|sagaledger.yaml|cluster.json)")) {
                     output.putNextEntry(new ZipEntry(name));
                     Files.copy(file, output);
                 }

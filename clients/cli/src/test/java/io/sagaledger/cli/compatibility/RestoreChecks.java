@@ -1,19 +1,16 @@
-package io.sagaledger.cli.level1;
+package io.sagaledger.cli.compatibility;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.devcluster.LocalCluster;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
-import org.junit.jupiter.api.Order;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Restores a backup that was taken under load. */
-class Level1RestoreTest extends StoredStateChecks {
-    @Override
-    String getExpectationsFileName() {
-        return "backup.json";
+abstract class RestoreChecks extends StoredStateChecks {
+    RestoreChecks(int level) {
+        super(level, "backup.json", List.of());
     }
 
     @Override
@@ -24,13 +21,6 @@ class Level1RestoreTest extends StoredStateChecks {
     @Override
     void startNodes(LocalCluster stoppedCluster) throws Exception {
         stoppedCluster.startNodes();
-    }
-
-    @Test
-    @Order(Integer.MAX_VALUE)
-    void remembersKeysAlthoughBackupRecordsNoRetention() throws Exception {
-        assertThat(api.fetchJson("/v1/retention").get("history_days").isNull()).isTrue();
-        assertRemembersKeysAt(Instant.now().plus(Duration.ofDays(3)));
     }
 
     @Test

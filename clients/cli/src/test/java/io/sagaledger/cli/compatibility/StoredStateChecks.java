@@ -1,14 +1,15 @@
-package io.sagaledger.cli.level1;
+package io.sagaledger.cli.compatibility;
 
-import static io.sagaledger.cli.level1.ApiRequest.OPERATOR;
-import static io.sagaledger.cli.level1.ApiRequest.createGet;
-import static io.sagaledger.cli.level1.ApiRequest.createWrite;
+import static io.sagaledger.cli.compatibility.ApiRequest.OPERATOR;
+import static io.sagaledger.cli.compatibility.ApiRequest.createGet;
+import static io.sagaledger.cli.compatibility.ApiRequest.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.sagaledger.cli.level1.ApiClient.ApiResponse;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sagaledger.cli.compatibility.ApiClient.ApiResponse;
 import io.sagaledger.devcluster.ClusterFile;
 import io.sagaledger.devcluster.ClusterOptions;
 import io.sagaledger.devcluster.LocalCluster;
@@ -42,7 +43,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Checks, through HTTP alone, five node processes that start from a state that the level 1 release stored. The keys and account ids are those of
+ * Checks, through HTTP alone, five node processes that start from a state that an earlier release stored. The keys and account ids are those of
  * {@code ClusterFixtureGenerator}. The comparisons with recorded responses run first, because the other tests change the state.
  */
 @Timeout(120)
@@ -58,19 +59,27 @@ abstract class StoredStateChecks {
     private static final int CONCURRENT_REQUEST_COUNT = 16;
 
     final Map<String, String> tokens = new HashMap<>();
+    final List<String> absentSites;
     Path fixtureDirectory;
     ApiClient api;
 
+    private final int level;
+    private final String expectationsFileName;
     private final List<ApiClient> sites = new ArrayList<>();
     private Expectations expectations;
     private LocalCluster cluster;
 
+    /** The nodes of {@code absentSites} start only after the tests have changed the state. */
+    StoredStateChecks(int level, String expectationsFileName, List<String> absentSites) {
+        this.level = level;
+        this.expectationsFileName = expectationsFileName;
+        this.absentSites = absentSites;
+    }
+
     /** Creates, in {@code directory}, the stopped cluster whose state comes from {@link #fixtureDirectory}. */
     abstract LocalCluster createCluster(Path directory) throws Exception;
 
-    abstract String getExpectationsFileName();
-
-    /** Returns when every node of {@code stoppedCluster} is ready. */
+    /** Returns when every node of {@code stoppedCluster} outside {@link #absentSites} is ready. */
     abstract void startNodes(LocalCluster stoppedCluster) throws Exception;
 
     @BeforeAll
@@ -78,7 +87,7 @@ abstract class StoredStateChecks {
     void startCluster(@TempDir Path directory) throws Exception {
         fixtureDirectory = directory.resolve("fixture");
         extractFixture();
-        expectations = readExpectations(getExpectationsFileName());
+        expectations = readExpectations(expectationsFileName);
         cluster = createCluster(directory.resolve("cluster"));
         // The same log time in every run keeps deadlines, keys, daily limits and refund windows independent of today's
         // date.
@@ -88,7 +97,9 @@ abstract class StoredStateChecks {
                 Duration.between(Instant.now(), getStoredTime().plus(DOWNTIME)));
         tokens.putAll(expectations.tokens());
         tokens.put(OPERATOR, cluster.readClusterFile().getOperatorToken());
-        cluster.getNodes().forEach(node -> sites.add(new ApiClient(node.url(), tokens)));
+        cluster.getNodes().stream()
+                .filter(node -> !absentSites.contains(node.site()))
+                .forEach(node -> sites.add(new ApiClient(node.url(), tokens)));
         api = sites.getFirst();
         startNodes(cluster);
     }
@@ -143,7 +154,8 @@ abstract class StoredStateChecks {
         for (ApiClient site : sites) {
             mapConcurrently(expectations.exchanges(), expected -> {
                 ApiResponse response = site.sendUntilDefinite(expected.request());
-                if (expected.request().path().endsWith("/reject")
+                if (level == 1
+                        && expected.request().path().endsWith("/reject")
                         && !expected.request().caller().equals(OPERATOR)
                         && expected.response().path("reason").asText().equals("rejected")) {
                     // Level 1 did not record who held the payee of a released hold, so only the payer's side can see
@@ -154,7 +166,7 @@ abstract class StoredStateChecks {
                 assertThat(response.status())
                         .as("%s got %s", expected.request(), response)
                         .isEqualTo(expected.status());
-                assertThat(JsonSubset.listDifferences(expected.response(), response.getBody()))
+                assertThat(JsonSubset.listDifferences(hideForeignKey(expected), response.getBody()))
                         .as("%s at site index=%d", expected.request(), sites.indexOf(site))
                         .isEmpty();
                 return response;
@@ -282,6 +294,10 @@ abstract class StoredStateChecks {
     @Test
     @Order(Integer.MAX_VALUE - 1)
     void endsWithBalancedAuditAndEqualHistoryAtEverySite() throws Exception {
+        for (String site : absentSites) {
+            cluster.startNodes(List.of(site));
+            cluster.resolveTargets(List.of(site)).forEach(node -> sites.add(new ApiClient(node.url(), tokens)));
+        }
         JsonNode currencies = api.fetchJson("/v1/audit?deep=true").get("currencies");
         assertThat(currencies)
                 .hasSize(4)
@@ -305,7 +321,7 @@ abstract class StoredStateChecks {
     }
 
     /** Moves all clocks to {@code time}, and checks that the stored keys still return their transfers. No test may follow. */
-    void assertRemembersKeysAt(Instant time) throws Exception {
+    public void assertRemembersKeysAt(Instant time) throws Exception {
         cluster.setClockOffset(
                 cluster.getNodes().stream().map(ClusterFile.Node::id).toList(), Duration.between(Instant.now(), time));
         api.fetchJson(
@@ -339,7 +355,7 @@ abstract class StoredStateChecks {
 
     private void extractFixture() throws IOException {
         try (ZipInputStream input =
-                new ZipInputStream(StoredStateChecks.class.getResourceAsStream("/level1-cluster.zip"))) {
+                new ZipInputStream(StoredStateChecks.class.getResourceAsStream("/level" + level + "-cluster.zip"))) {
             for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
                 Path file = fixtureDirectory.resolve(entry.getName());
                 Files.createDirectories(file.getParent());
@@ -348,8 +364,27 @@ abstract class StoredStateChecks {
         }
     }
 
-    Instant getStoredTime() {
+    public ApiClient getApi() {
+        return api;
+    }
+
+    public Instant getStoredTime() {
         return Instant.ofEpochMilli(expectations.timeMillis());
+    }
+
+    /** The releases also showed a key to participants other than the one that could have chosen it. */
+    private JsonNode hideForeignKey(Expectations.Exchange recorded) throws Exception {
+        JsonNode transfer = recorded.response();
+        String caller = recorded.request().caller();
+        if (caller.equals(OPERATOR) || !transfer.has("key")) {
+            return transfer;
+        }
+        boolean ownsKey = transfer.hasNonNull("payer")
+                && transfer.hasNonNull("payee")
+                && api.sendUntilDefinite(createGet(caller, "/v1/accounts/" + transfer.get("payer")))
+                                .status()
+                        == 200;
+        return ownsKey ? transfer : transfer.<ObjectNode>deepCopy().putNull("key");
     }
 
     private String getId(String key) {

@@ -1,4 +1,4 @@
-package io.sagaledger.cli.level1;
+package io.sagaledger.cli.compatibility;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package io.sagaledger.cli.level1;
+package io.sagaledger.cli.compatibility;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -13,21 +13,19 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.regex.Pattern;
-import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
 /**
  * Starts on the configuration and data directories of a cluster that was killed under load. Sites s1 to s3 have different checkpoints, s4
  * and s5 have none, s5 is far behind, and one owner has uncommitted entries.
  */
-class Level1UpgradeTest extends StoredStateChecks {
+abstract class UpgradeChecks extends StoredStateChecks {
     private static final Pattern PORT = Pattern.compile("(?<=_port: |127\\.0\\.0\\.1:)\\d+");
 
     private JsonNode storedMap;
 
-    @Override
-    String getExpectationsFileName() {
-        return "cluster.json";
+    UpgradeChecks(int level, List<String> absentSites) {
+        super(level, "cluster.json", absentSites);
     }
 
     /** Creates a cluster only for its free ports, and replaces its files. */
@@ -57,7 +55,10 @@ class Level1UpgradeTest extends StoredStateChecks {
     @Override
     void startNodes(LocalCluster stoppedCluster) throws Exception {
         FutureTask<Void> start = new FutureTask<>(() -> {
-            stoppedCluster.startNodes();
+            stoppedCluster.startNodes(stoppedCluster.getNodes().stream()
+                    .map(ClusterFile.Node::site)
+                    .filter(site -> !absentSites.contains(site))
+                    .toList());
             return null;
         });
         Thread.startVirtualThread(start);
@@ -71,15 +72,6 @@ class Level1UpgradeTest extends StoredStateChecks {
                 .until(() -> api.fetchJson("/v1/cluster"), map -> map.has("nodes"));
         api.fetchJson(ApiRequest.createWrite(ApiRequest.OPERATOR, "DELETE", "/v1/cluster/drains/s5", null, ""));
         start.get();
-    }
-
-    @Test
-    @Order(Integer.MAX_VALUE)
-    void keepsKeysAndHistoryForConfiguredRetentionHours() throws Exception {
-        JsonNode retention = api.fetchJson("/v1/retention");
-        assertThat(retention.get("key_hours").asInt()).isEqualTo(48);
-        assertThat(retention.get("history_days").asInt()).isEqualTo(2);
-        assertRemembersKeysAt(getStoredTime().plus(Duration.ofHours(47)));
     }
 
     @Test
