@@ -40,6 +40,13 @@ replicas apply only committed entries.
 A forced recovery can lose the finalization while some shards and `feature-level` files keep the level. Every node supports it by then,
 and repeating the command completes it. No test covers this case.
 
+## Operations of a later level
+
+An unknown operation code halted a node of 0.2.0, even for a read. `OperationSpec` now names a level, and the replica that executes a call
+checks it. A check in each route could be forgotten, and one at apply would come after older replicas had failed to decode the entry.
+The level that every owner activates first counts as active, or the first requests after a start would get 409. A log entry with an
+unknown code still stops a node, because skipping it would make the replicas differ.
+
 ## The simulator
 
 A third of the seeds upgrade to a level 3 that has no rules of its own. Seeds 1 to 1,500 passed, with 4,216 node upgrades and 1,000

@@ -10,6 +10,7 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
@@ -18,6 +19,7 @@ import java.util.List;
 public record BeginLossBooking(TransferId id, long account, String currency) implements Request.ForTransfer {
     public static final OperationSpec<BeginLossBooking> SPEC = new OperationSpec<>(
             72,
+            FeatureLevel.LEVEL_3,
             BeginLossBooking.class,
             Authorization.OPERATOR,
             WorkClass.DECISION,

@@ -7,6 +7,7 @@ import io.sagaledger.model.TransferId;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.List;
 public record EndLossBooking(TransferId id, String key, boolean completed) implements Request.ForTransfer {
     public static final OperationSpec<EndLossBooking> SPEC = new OperationSpec<>(
             73,
+            FeatureLevel.LEVEL_3,
             EndLossBooking.class,
             Authorization.OPERATOR,
             WorkClass.DECISION,

@@ -13,6 +13,7 @@ import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.List;
 public record ListLosses(int shard, long firstSequence, int limit, boolean confirmed) implements Request.ForShard {
     public static final OperationSpec<ListLosses> SPEC = new OperationSpec<>(
             71,
+            FeatureLevel.LEVEL_3,
             ListLosses.class,
             Authorization.ANY_CALLER,
             WorkClass.READ,
