@@ -116,7 +116,9 @@ public final class CapacityExchange {
                         Comparator.comparingLong(
                                 report -> report.getValue().capacity().diskBytes()))
                 .getKey();
-        boolean othersServe = reportsBySite.size() == NodeIds.SITE_COUNT;
+        boolean othersServe = reportsBySite.size() == NodeIds.SITE_COUNT
+                && Integer.bitCount(replica.getGroupStatus().servingSiteMask() | (1 << fullestSite))
+                        == NodeIds.SITE_COUNT;
         return reportsBySite.entrySet().stream()
                 .map(report -> othersServe && report.getKey() == fullestSite
                         ? report.getValue().capacity().withUnlimitedDisk()

@@ -18,11 +18,8 @@ final class ShareController {
     /** How long a backlog lasts before it is an overload. This exceeds a collector pause. */
     private static final double BURST_SECONDS = 0.45;
 
-    /** The same while the nodes compile their code or take over shards. */
-    private static final double SETTLING_BURST_SECONDS = 5;
-
-    /** How long a dominant participant is delayed before it is refused. */
-    private static final double MAX_DELAYING_SECONDS = 10;
+    /** The same while the nodes compile their code or take over shards, and how long a dominant participant is only delayed. */
+    private static final double LONG_BURST_SECONDS = 10;
 
     /** Both gains, per second of delay. Higher ones oscillate, because an admitted saga adds load for three commits. */
     private static final double GAIN = 1.5;
@@ -31,9 +28,9 @@ final class ShareController {
     private static final double MAX_DECREASE_PER_SECOND = 0.4;
 
     /**
-     * Without a queue the share's growth rate rises with the square of the time, because the delay does not show how much capacity is unused.
+     * Without a queue the share's growth rate rises with time, because the delay does not show how much capacity is unused.
      */
-    private static final double GROWTH_PER_SECOND_CUBED = 0.15;
+    private static final double GROWTH_PER_SECOND_SQUARED = 0.1;
 
     /** The limit ends after it has throttled nobody for this long. */
     private static final double RELEASE_SECONDS = 2;
@@ -43,8 +40,8 @@ final class ShareController {
     /** The share at the target delay. */
     private double baseRate = Double.POSITIVE_INFINITY;
 
-    /** The time with a backlog minus the time without, so that a brief drain does not hide an overload. */
-    private double backlogSeconds;
+    /** Rises with a backlog and falls without one, so that a brief drain does not hide an overload. */
+    private double usedBurstFraction;
 
     private double underloadedSeconds;
     private double unthrottledSeconds;
@@ -56,9 +53,12 @@ final class ShareController {
         boolean dominant = load.hasDominantParticipant();
         double targetSeconds = dominant ? DOMINANT_TARGET_SECONDS : TARGET_SECONDS;
         if (Double.isInfinite(baseRate)) {
-            backlogSeconds =
-                    Math.max(0, backlogSeconds + (delaySeconds > 2 * targetSeconds ? elapsedSeconds : -elapsedSeconds));
-            if (backlogSeconds < (load.isSettling() && !dominant ? SETTLING_BURST_SECONDS : BURST_SECONDS)) {
+            double burstSeconds = load.isSettling() && !dominant ? LONG_BURST_SECONDS : BURST_SECONDS;
+            usedBurstFraction = Math.max(
+                    0,
+                    usedBurstFraction
+                            + (delaySeconds > 2 * targetSeconds ? elapsedSeconds : -elapsedSeconds) / burstSeconds);
+            if (usedBurstFraction < 1) {
                 return Share.UNLIMITED;
             }
             startLimiting(load, dominant);
@@ -71,16 +71,16 @@ final class ShareController {
             return Share.UNLIMITED;
         }
         double error = GAIN * (delaySeconds - targetSeconds);
-        double growthPerSecond = GROWTH_PER_SECOND_CUBED * underloadedSeconds * underloadedSeconds
-                - Math.min(error, MAX_DECREASE_PER_SECOND);
+        double growthPerSecond =
+                GROWTH_PER_SECOND_SQUARED * underloadedSeconds - Math.min(error, MAX_DECREASE_PER_SECOND);
         baseRate = Math.max(MIN_RATE, baseRate * Math.exp(growthPerSecond * elapsedSeconds));
         return new Share(Math.max(MIN_RATE, baseRate * Math.exp(-error)), remainingDelayingSeconds < 0);
     }
 
     private void startLimiting(ClusterLoad load, boolean dominant) {
         baseRate = (double) load.computeHeaviestRate();
-        remainingDelayingSeconds = dominant ? MAX_DELAYING_SECONDS : 0;
-        backlogSeconds = 0;
+        remainingDelayingSeconds = dominant ? LONG_BURST_SECONDS : 0;
+        usedBurstFraction = 0;
         unthrottledSeconds = 0;
     }
 }
