@@ -21,6 +21,7 @@ import io.sagaledger.simulator.cluster.SimulatedCluster;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.history.Operation;
 import io.sagaledger.simulator.network.Link;
+import io.sagaledger.simulator.runtime.Nanos;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -36,6 +37,30 @@ class RoutingScenarioTest {
     @AfterEach
     void checkHistory() {
         scenario.close();
+    }
+
+    @Test
+    void answersWritesThatReachedTheOwnerAlthoughAnEarlierFrameWasLost() {
+        try (var lossy = new Scenario(1)) {
+            long payer = lossy.createAccount(0);
+            long payee = lossy.createAccount(0);
+            CreateTransfer original = lossy.createTransfer(payer, payee, 1);
+            lossy.executeTransfer("s2n1", original);
+            var conflicting =
+                    new CreateTransfer(payer, original.key(), payee, 2, original.timeoutMillis(), null, false, true);
+            Runnable reconnect = lossy.cutOneWay("s2n1", "s1n1");
+            lossy.submitRequest("s2n1", lossy.createTransfer(payer, payee, 1));
+            lossy.runFor(50 * Nanos.MILLISECOND);
+            reconnect.run();
+
+            List<Operation> operations = new ArrayList<>();
+            for (int index = 0; index < 40; index++) {
+                operations.add(lossy.submitRequest("s2n1", conflicting));
+                lossy.runFor(50 * Nanos.MILLISECOND);
+            }
+
+            assertThat(operations).map(lossy::awaitError).doesNotContain(ErrorCode.OUTCOME_UNKNOWN);
+        }
     }
 
     @Test

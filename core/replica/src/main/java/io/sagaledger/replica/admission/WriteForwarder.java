@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class WriteForwarder {
     private static final long COMMIT_TIMEOUT_NANOS = 8_000_000_000L;
 
+    /** After a lost frame, the writes that did reach the owner get this long to appear in the log, and keep a definite result. */
+    private static final long INTERRUPTION_DELAY_NANOS = 1_000_000_000L;
+
     static final Reply OVERLOADED =
             Reply.createRefusal(Refusal.Kind.OVERLOADED, "The shard is at its capacity. The request had no effect.");
 
@@ -53,6 +56,9 @@ public final class WriteForwarder {
     private final AdmissionQueue waitingWrites = new AdmissionQueue();
 
     private @Nullable PeerLink monitoredLink;
+    /** When the link to the owner reported the losses that have not interrupted any write yet. */
+    private final ArrayDeque<Long> lossNanos = new ArrayDeque<>();
+
     private int interruptionCount;
     private long lastRequestId;
 
@@ -204,13 +210,17 @@ public final class WriteForwarder {
         PeerLink leader = replica.findLinkToLeader();
         if (leader != null) {
             if (leader.equals(monitoredLink) && leader.getInterruptionCount() != interruptionCount) {
-                interruptWrites(_ -> true);
+                lossNanos.add(context.getNowNanos());
             }
             interruptionCount = leader.getInterruptionCount();
             monitoredLink = leader;
             if (!forwardedWrites.isEmpty()) {
                 leader.pingIfDue();
             }
+        }
+        while (!lossNanos.isEmpty() && context.getNowNanos() - lossNanos.element() >= INTERRUPTION_DELAY_NANOS) {
+            long reportedNanos = lossNanos.remove();
+            interruptWrites(pending -> pending.forwardedNanos <= reportedNanos);
         }
         forwardUnsentWrites();
         waitingWrites.expireWrites(context.getNowNanos());

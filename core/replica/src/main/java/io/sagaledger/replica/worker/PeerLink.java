@@ -11,7 +11,7 @@ public final class PeerLink {
     private static final long PING_INTERVAL_NANOS = 100_000_000;
     private static final long RESPONSE_TIMEOUT_NANOS = 800_000_000;
     private static final long MAX_ROUND_TRIP_NANOS = 10_000_000_000L;
-    private static final long REORDERING_TIMEOUT_NANOS = 250_000_000;
+
     private static final int MAX_FRAME_BYTES = 256 << 10;
 
     private final HostContext context;
@@ -196,7 +196,7 @@ public final class PeerLink {
     }
 
     public void onTick() {
-        if (missingFrameCount > 0 && context.getNowNanos() - missingSinceNanos > REORDERING_TIMEOUT_NANOS) {
+        if (missingFrameCount > 0 && context.getNowNanos() - missingSinceNanos > RESPONSE_TIMEOUT_NANOS) {
             missingFrameCount = 0;
             settledFrameNumber = highestFrameNumber;
             lastLostFrameNumber = lastMissingFrameNumber;
