@@ -474,6 +474,22 @@ paths:
           description: The participant. Its signing secret never changes.
           content: {application/json: {schema: {$ref: '#/components/schemas/Participant'}}}
         default: {$ref: '#/components/responses/Problem'}
+    patch:
+      operationId: updateParticipant
+      tags: [operator]
+      summary: Update a participant that exists (operator)
+      description: An omitted field is unchanged, and null removes it.
+      parameters:
+        - $ref: '#/components/parameters/ParticipantName'
+        - $ref: '#/components/parameters/UpdateKey'
+      requestBody:
+        required: false
+        content: {application/json: {schema: {$ref: '#/components/schemas/ParticipantUpdate'}}}
+      responses:
+        '200':
+          description: The participant. Its signing secret never changes.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Participant'}}}
+        default: {$ref: '#/components/responses/Problem'}
 
   /v1/participants/{name}/holds/release:
     post:
@@ -1186,6 +1202,7 @@ components:
             - put_retention
             - put_participant
             - put_fee
+            - update_participant
         id: {oneOf: [{$ref: '#/components/schemas/AccountId'}, {type: string}]}
         key: {$ref: '#/components/schemas/Key'}
         payer: {$ref: '#/components/schemas/AccountId'}

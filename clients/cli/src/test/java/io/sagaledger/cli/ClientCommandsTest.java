@@ -1,15 +1,12 @@
 package io.sagaledger.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.sagaledger.devcluster.LocalCluster;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.PrintStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -161,6 +158,26 @@ class ClientCommandsTest {
     }
 
     @Test
+    void changesOnlyAParticipantThatExists() throws IOException {
+        runCommand(SUCCESS, "participant put spelled");
+        for (String command : List.of(
+                "participant quotas %s --accounts 5",
+                "participant update %s --no-approval",
+                "participant release-holds %s",
+                "participant token create %s",
+                "account create 2045 --currency ISK --participant %s")) {
+            assertThat(runJson(REFUSED, command.formatted("misspelled"))
+                            .get("detail")
+                            .asText())
+                    .contains("misspelled");
+            runCommand(SUCCESS, command.formatted("spelled"));
+        }
+        assertThat(runCommand(SUCCESS, "participant list"))
+                .containsPattern("spelled .* accounts=5")
+                .doesNotContain("misspelled");
+    }
+
+    @Test
     void rejectsInvalidArguments() {
         runCommand(USAGE_ERROR, "account get first");
         runCommand(USAGE_ERROR, "transfer create --payer 1");
@@ -205,16 +222,6 @@ class ClientCommandsTest {
     private String runCommand(int expectedExitCode, String command) {
         List<String> arguments = new ArrayList<>(List.of(command.split(" ")));
         arguments.add("--cluster=" + cluster.getDirectory());
-        ByteArrayOutputStream output = new ByteArrayOutputStream();
-        PrintStream originalOutput = System.out;
-        System.setOut(new PrintStream(output, true, UTF_8));
-        try {
-            assertThat(Main.executeCommand(arguments.toArray(String[]::new)))
-                    .as("exit code of %s", command)
-                    .isEqualTo(expectedExitCode);
-        } finally {
-            System.setOut(originalOutput);
-        }
-        return output.toString(UTF_8);
+        return CommandOutput.captureOutput(expectedExitCode, arguments.toArray(String[]::new));
     }
 }

@@ -9,6 +9,7 @@ import io.sagaledger.devcluster.ClusterOptions;
 import io.sagaledger.devcluster.LocalCluster;
 import io.sagaledger.devcluster.NetworkProfile;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -47,18 +48,31 @@ class ForcedRecoveryTest {
         for (int account = 1; account <= ACCOUNT_COUNT; account++) {
             createCaller("s1").getResult("POST /v1/accounts", null, "{'id':%d,'currency':'EUR'}".formatted(account));
         }
+        JsonNode revokedToken = createParticipant("s4", "old");
         assertBalances("s4", 0);
         faults.killNodes(List.of("s4", "s5"));
         depositIntoAllAccounts("s1", 100);
         assertBalances("s2", 100);
-        faults.killNodes(List.of("s1", "s2", "s3"));
+        String lostToken = createParticipant("s1", "lost").get("token").asText();
+        createCaller("s1").getResult("DELETE /v1/participants/old/tokens/" + revokedToken.get("id"), null, "");
+        // The gateway of s1 keeps its cache of the lost settings.
+        faults.pauseNodes(List.of("s1"));
+        faults.killNodes(List.of("s2", "s3"));
         faults.wipeNodes(List.of("s3"));
         faults.restartNodes(List.of("s3", "s4", "s5"));
         waitUntil(() -> Files.readString(cluster.getLogFile("s3n1")).contains("[0, 1, 2, 3, 4] is blocked"));
-        assertThat(runCommand("force-recovery", "--accept-data-loss")).isZero();
+        String report = CommandOutput.captureOutput(
+                0, "cluster", "force-recovery", "--accept-data-loss", "--cluster=" + cluster.getDirectory());
+        String newToken = createParticipant("s3", "new").get("token").asText();
+        createCaller("s3")
+                .getResult(
+                        "POST /v1/accounts",
+                        null,
+                        "{'id':100,'currency':'EUR','participant':'new','opening_balance':900}");
         depositIntoAllAccounts("s3", 7);
 
-        faults.restartNodes(List.of("s1", "s2"));
+        faults.resumeNodes(List.of("s1"));
+        faults.restartNodes(List.of("s2"));
         cluster.waitUntilReady(List.of("s1", "s2"));
 
         for (String site : List.of("s1", "s2", "s3")) {
@@ -69,6 +83,16 @@ class ForcedRecoveryTest {
                         .path("reason")
                         .asText())
                 .isEqualTo("insufficient_funds");
+        List<URI> returnedGateway = List.of(getNode("s1").url());
+        assertThat(new ApiCaller(returnedGateway, lostToken)
+                        .getErrorCode("POST /v1/transfers", "key", "{'payer':100,'payee':1,'amount':900}"))
+                .isEqualTo("unauthorized");
+        assertThat(new ApiCaller(returnedGateway, newToken)
+                        .readJson("/v1/accounts/100")
+                        .get("balance")
+                        .asLong())
+                .isEqualTo(900);
+        assertThat(report).contains("limit that they set since 20", "old: [%s]".formatted(revokedToken.get("id")));
         for (String node : List.of("s1n1", "s2n1")) {
             for (int shard = 0; shard < SHARD_COUNT; shard++) {
                 String prefix = "set-aside-shard-" + shard;
@@ -100,6 +124,12 @@ class ForcedRecoveryTest {
 
         assertBalances("s1", 7);
         assertThat(listEpochs()).hasSize(SHARD_COUNT).allMatch(epoch -> epoch > lastSourceEpoch);
+    }
+
+    /** Returns a token of the new participant. */
+    private JsonNode createParticipant(String site, String name) throws Exception {
+        createCaller(site).getResult("PUT /v1/participants/" + name, null, "{}");
+        return createCaller(site).getResult("POST /v1/participants/%s/tokens".formatted(name), null, "");
     }
 
     private List<Long> listEpochs() throws Exception {

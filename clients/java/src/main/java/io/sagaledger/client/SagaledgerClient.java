@@ -220,9 +220,22 @@ public final class SagaledgerClient implements AutoCloseable {
         return submitUpdate(createParticipantLine(name).put("approval_url", approvalUrl), Participant.class);
     }
 
-    /** Creates a participant or replaces both of its quotas. */
+    /** Creates a participant or replaces its approval URL and its quotas. */
+    public CompletableFuture<Participant> putParticipant(
+            String name, @Nullable String approvalUrl, Participant.Quotas quotas) {
+        return submitUpdate(
+                createParticipantLine(name).put("approval_url", approvalUrl).putPOJO("quotas", quotas),
+                Participant.class);
+    }
+
+    /** Replaces the approval URL of a participant that exists; null removes it. */
+    public CompletableFuture<Participant> setApprovalUrl(String name, @Nullable String approvalUrl) {
+        return updateParticipant(name, "approval_url", approvalUrl);
+    }
+
+    /** Replaces both quotas of a participant that exists. */
     public CompletableFuture<Participant> putQuotas(String name, Participant.Quotas quotas) {
-        return submitUpdate(createParticipantLine(name).putPOJO("quotas", quotas), Participant.class);
+        return updateParticipant(name, "quotas", quotas);
     }
 
     /** Rejects every undecided hold on the accounts of {@code participant}. The count omits those of an interrupted attempt. */
@@ -290,6 +303,11 @@ public final class SagaledgerClient implements AutoCloseable {
     @Override
     public void close() {
         dispatcher.close();
+    }
+
+    private CompletableFuture<Participant> updateParticipant(String name, String field, @Nullable Object value) {
+        return submitUpdate(
+                createLine("update_participant").put("name", name).putPOJO(field, value), Participant.class);
     }
 
     private CompletableFuture<Account> updateAccount(long id, String field, Object value) {

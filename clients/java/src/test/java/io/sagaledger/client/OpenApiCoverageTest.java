@@ -73,6 +73,10 @@ class OpenApiCoverageTest {
         addCalls(
                 "putParticipant",
                 client -> client.putParticipant("bank", "url"),
+                client -> client.putParticipant("bank", "url", new Participant.Quotas(1L, 2L)));
+        addCalls(
+                "updateParticipant",
+                client -> client.setApprovalUrl("bank", "url"),
                 client -> client.putQuotas("bank", new Participant.Quotas(1L, 2L)));
         addCalls("releaseHolds", client -> client.releaseHolds("bank"));
         addCalls("listHolds", client -> client.withLocalReads().listHolds(new HoldFilter(1L, "bank"), 2, "cursor"));

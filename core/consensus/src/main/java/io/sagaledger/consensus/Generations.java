@@ -16,7 +16,7 @@ public final class Generations {
     }
 
     /** Uses the wall time, so that two recoveries that know nothing of each other choose different terms, and the later one prevails. */
-    static long selectFirstTerm(long currentTerm, long wallMillis) {
+    public static long selectFirstTerm(long currentTerm, long wallMillis) {
         return Math.max(currentTerm + 2 * MIN_TERM_JUMP, wallMillis);
     }
 }

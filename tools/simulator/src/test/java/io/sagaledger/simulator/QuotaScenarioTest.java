@@ -17,37 +17,41 @@ import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
+/** Whether a pool runs out before the last waiting shard depends on the accounts' shards, so each test sends several batches. */
 class QuotaScenarioTest {
-    private static final int QUOTA = 100;
+    private static final int BATCH_SIZE = 100;
+    private static final int BATCH_COUNT = 15;
 
     private final Scenario scenario =
-            new Scenario(1, new ClusterConfig(1, 40, 2, ClusterConfig.Delays.WAN, ClusterConfig.Capacities.DEFAULT));
+            new Scenario(1, new ClusterConfig(1, 20, 2, ClusterConfig.Delays.WAN, ClusterConfig.Capacities.DEFAULT));
 
     @Test
-    void admitsABatchOfAccountsThatEqualsTheQuota() {
-        setQuotas(new Quotas(QUOTA, Quotas.UNLIMITED));
-
+    void admitsBatchesOfAccountsThatFillTheQuota() {
         assertAdmitsExactlyTheQuota(QuotaScenarioTest::createAccount);
     }
 
     @Test
-    void admitsABatchOfHoldsThatEqualsTheQuota() {
-        setQuotas(new Quotas(Quotas.UNLIMITED, QUOTA));
-        long payee = QUOTA + 2;
-        assertThat(listErrors(payee, QuotaScenarioTest::createAccount)).isEmpty();
+    void admitsBatchesOfHoldsThatFillTheQuota() {
+        setQuotas(Quotas.NONE);
+        long payee = BATCH_SIZE * BATCH_COUNT + 2;
+        assertThat(listErrors(1, payee, QuotaScenarioTest::createAccount)).isEmpty();
 
-        assertAdmitsExactlyTheQuota(payer -> scenario.createHold(payer, payee, 1, 60_000));
+        assertAdmitsExactlyTheQuota(payer -> scenario.createHold(payer, payee, 1, 3_600_000));
     }
 
     private void assertAdmitsExactlyTheQuota(LongFunction<Request> requestFactory) {
-        assertThat(listErrors(QUOTA, requestFactory)).isEmpty();
-        assertThat(scenario.awaitError(scenario.submitRequest("s1n1", requestFactory.apply(QUOTA + 1))))
-                .isEqualTo(ErrorCode.QUOTA_EXCEEDED);
+        for (long quota = BATCH_SIZE; quota <= BATCH_SIZE * BATCH_COUNT; quota += BATCH_SIZE) {
+            setQuotas(new Quotas(quota, quota));
+            assertThat(listErrors(quota - BATCH_SIZE + 1, quota, requestFactory))
+                    .as("quota=%d", quota)
+                    .isEmpty();
+            assertThat(listErrors(quota + 1, quota + 1, requestFactory)).containsExactly(ErrorCode.QUOTA_EXCEEDED);
+        }
     }
 
-    /** Submits the requests of the accounts from 1 to {@code lastAccount} concurrently. */
-    private List<ErrorCode> listErrors(long lastAccount, LongFunction<Request> requestFactory) {
-        List<Operation> operations = LongStream.rangeClosed(1, lastAccount)
+    /** Submits the requests of the accounts from {@code firstAccount} to {@code lastAccount} concurrently. */
+    private List<ErrorCode> listErrors(long firstAccount, long lastAccount, LongFunction<Request> requestFactory) {
+        List<Operation> operations = LongStream.rangeClosed(firstAccount, lastAccount)
                 .mapToObj(account -> scenario.submitRequest("s1n1", requestFactory.apply(account)))
                 .toList();
         return operations.stream()

@@ -62,6 +62,28 @@ public final class ParticipantCommand {
                 _ -> true);
     }
 
+    @Command(name = "update", description = "Set or remove the approval URL of a participant that exists.")
+    int updateParticipant(
+            @Mixin ApiInvocation api,
+            @Parameters(paramLabel = "NAME") String name,
+            @Option(
+                            names = "--approval-url",
+                            paramLabel = "URL",
+                            description = "The endpoint that approves its debits.")
+                    @Nullable
+                    String approvalUrl,
+            @Option(names = "--no-approval", description = "Remove the approval URL.") boolean noApproval,
+            @Mixin KeyOption key)
+            throws IOException {
+        if (noApproval == (approvalUrl != null)) {
+            throw new IllegalArgumentException("exactly one of --approval-url and --no-approval is required");
+        }
+        return api.runOperation(
+                client -> key.applyTo(client).setApprovalUrl(name, approvalUrl),
+                ParticipantCommand::formatParticipant,
+                _ -> true);
+    }
+
     @Command(name = "quotas", description = "Replace both quotas of a participant. An omitted one is unlimited.")
     int putQuotas(
             @Mixin ApiInvocation api,

@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -248,7 +250,7 @@ public final class ClusterCommand {
         try (ClusterApi client = new ClusterApi(connection.createConfig())) {
             List<ClusterApi.Node> nodes =
                     nodeId == null ? client.getPlacement().nodes() : List.of(getNode(client, nodeId));
-            int forcedCount = 0;
+            Set<Integer> forcedShards = new TreeSet<>();
             for (ClusterApi.Node node : nodes) {
                 Optional<ClusterApi.LocalState> state = client.findLocalState(node);
                 if (state.isEmpty() && nodeId != null) {
@@ -258,14 +260,15 @@ public final class ClusterCommand {
                         state.map(ClusterApi.LocalState::blockedShards).orElse(List.of());
                 if (!shards.isEmpty()) {
                     client.forceRecovery(node);
-                    forcedCount++;
+                    forcedShards.addAll(shards);
                     System.out.printf("Forced the recovery of shards %s on %s.%n", shards, node.id());
                 }
             }
-            System.out.println(
-                    forcedCount > 0
-                            ? "Run 'sagaledger audit --deep' to see what was lost."
-                            : Objects.requireNonNullElse(nodeId, "The cluster") + " has no blocked recovery.");
+            if (forcedShards.isEmpty()) {
+                System.out.println(Objects.requireNonNullElse(nodeId, "The cluster") + " has no blocked recovery.");
+            } else {
+                LostControlsReport.printReport(connection.createConfig(), forcedShards);
+            }
         }
     }
 

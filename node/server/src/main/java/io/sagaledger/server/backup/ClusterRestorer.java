@@ -1,5 +1,6 @@
 package io.sagaledger.server.backup;
 
+import io.sagaledger.consensus.Generations;
 import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.engine.SagaConfig;
@@ -36,6 +37,11 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
 
     /** Verifies the whole backup, and that {@code now} is not before it. */
     public ClusterRestorer(Path backupDirectory, Instant now) throws IOException {
+        this(backupDirectory, now, false);
+    }
+
+    /** With {@code trustsClock}, also accepts a backup that was taken while all clocks were ahead of {@code now}. */
+    public ClusterRestorer(Path backupDirectory, Instant now, boolean trustsClock) throws IOException {
         this.backupDirectory = backupDirectory;
         manifest = BackupManifest.readFrom(backupDirectory);
         manifest.verifyFiles(backupDirectory);
@@ -44,13 +50,18 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
         // or by earlier restores. A new generation starts at the Unix time in milliseconds, and elections are far
         // slower.
         long firstUnusedEpoch = now.plus(MAX_CLOCK_ERROR).toEpochMilli();
+        // Retention counts in log time, which continues from the cut if that is ahead.
+        long restoreMillis = now.toEpochMilli();
         long oldestFileAgeMillis = 0;
         long earliestCutMillis = Long.MAX_VALUE;
         for (int shard = 0; shard < sharding.getGroupCount(); shard++) {
             try (ShardArchive archive = openArchive(shard)) {
-                checkClock(now, archive.getPosition());
+                if (!trustsClock) {
+                    checkClock(now, archive.getPosition());
+                }
+                restoreMillis = Math.max(restoreMillis, archive.getPosition().timeMillis());
                 firstUnusedEpoch =
-                        Math.max(firstUnusedEpoch, archive.getPosition().term() + 1);
+                        Generations.selectFirstTerm(archive.getPosition().term(), firstUnusedEpoch);
                 historyEndOffsets.add(archive.getHistoryEndOffset());
                 oldestFileAgeMillis = Math.max(oldestFileAgeMillis, archive.getOldestFileAgeMillis());
                 earliestCutMillis =
@@ -65,7 +76,7 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
             settingsVersion = settings.version();
             retention = RestoredRetention.findSourceRetention(
                             manifest, settings.retention(), Duration.ofMillis(oldestFileAgeMillis))
-                    .continueAfterRestore(earliestCutMillis, now.toEpochMilli());
+                    .continueAfterRestore(earliestCutMillis, restoreMillis);
         }
     }
 
@@ -118,11 +129,14 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
         }
     }
 
+    /** Either time of a backup can be ahead: that of the host that took it, or the log time, for weeks after clocks were ahead. */
     private void checkClock(Instant now, LogPosition cut) throws IOException {
-        Instant cutTime = Instant.ofEpochMilli(cut.timeMillis());
-        if (now.plus(MAX_CLOCK_ERROR).isBefore(cutTime)) {
-            throw new IOException("this host's time=%s is behind the backup, which has time=%s; correct the clock"
-                    .formatted(now, cutTime));
+        Instant backupTime = Instant.ofEpochMilli(
+                Math.min(cut.timeMillis(), Instant.parse(manifest.startedAt()).toEpochMilli()));
+        if (now.plus(MAX_CLOCK_ERROR).isBefore(backupTime)) {
+            throw new IOException(
+                    "this host's time=%s is behind the backup, which has time=%s; correct the clock, or use --trust-clock if it is correct"
+                            .formatted(now, backupTime));
         }
     }
 

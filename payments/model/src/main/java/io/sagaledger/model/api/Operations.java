@@ -30,6 +30,7 @@ import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.settings.PutProperty;
 import io.sagaledger.model.operation.settings.PutRetention;
 import io.sagaledger.model.operation.settings.RevokeToken;
+import io.sagaledger.model.operation.settings.UpdateParticipant;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
@@ -59,6 +60,7 @@ public final class Operations {
             RejectHold.SPEC,
             SubmitVerdict.SPEC,
             PutParticipant.SPEC,
+            UpdateParticipant.SPEC,
             CreateToken.SPEC,
             RevokeToken.SPEC,
             PutFee.SPEC,

@@ -24,6 +24,7 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 
 /** Creates or updates a participant. An existing participant keeps its signing secret. */
 public record PutParticipant(String name, Patch<String> approvalUrl, Patch<Quotas> quotas, String signingSecret)
@@ -37,13 +38,7 @@ public record PutParticipant(String name, Patch<String> approvalUrl, Patch<Quota
             ShardKey.CONTROL,
             Idempotency.NONE,
             PutParticipant::readFields,
-            List.of(new ApiRoute(
-                    "put_participant",
-                    "PUT /v1/participants/{name}",
-                    Field.toMask(Field.NAME, Field.KEY),
-                    Field.toMask(Field.APPROVAL_URL, Field.QUOTAS, Field.QUOTA_ACCOUNTS, Field.QUOTA_OPEN_SAGAS),
-                    ResultShape.STORED_OBJECT,
-                    PutParticipant::executeRoute)));
+            List.of(createRoute("put_participant", "PUT", change -> change)));
 
     private static final int MAX_URL_LENGTH = 2_048;
     private static final int MAX_PORT = 65_535;
@@ -52,11 +47,23 @@ public record PutParticipant(String name, Patch<String> approvalUrl, Patch<Quota
         this(name, approvalUrl, Patch.ofAbsent(), signingSecret);
     }
 
-    private static void executeRoute(RequestFields fields, RouteCall call) {
+    static ApiRoute createRoute(String operation, String method, Function<PutParticipant, Request> requestFactory) {
+        return new ApiRoute(
+                operation,
+                method + " /v1/participants/{name}",
+                Field.toMask(Field.NAME, Field.KEY),
+                Field.toMask(Field.APPROVAL_URL, Field.QUOTAS, Field.QUOTA_ACCOUNTS, Field.QUOTA_OPEN_SAGAS),
+                ResultShape.STORED_OBJECT,
+                (fields, call) -> executeRoute(fields, call, requestFactory));
+    }
+
+    private static void executeRoute(
+            RequestFields fields, RouteCall call, Function<PutParticipant, Request> requestFactory) {
         Patch<String> approvalUrl = fields.getPatch(Field.APPROVAL_URL, () -> parseUrl(fields, Field.APPROVAL_URL));
         String name = FieldParsers.parseParticipantName(fields, Field.NAME);
         call.submitSettingsRequest(
-                new PutParticipant(name, approvalUrl, parseQuotas(fields), Tokens.generateSecret()),
+                requestFactory.apply(
+                        new PutParticipant(name, approvalUrl, parseQuotas(fields), Tokens.generateSecret())),
                 excerpt -> new View.Participant(excerpt.getParticipant(name)));
     }
 
