@@ -176,7 +176,7 @@ public final class ParticipantQueue {
     }
 
     /** Counts an operation against the configured limits. Unless its caller has {@code waited} for them, it throws a 429 beyond them. */
-    void acquireOperation(long nowNanos, boolean waited) {
+    public void acquireOperation(long nowNanos, boolean waited) {
         if (!waited && !hasOperationCapacity(nowNanos)) {
             throw limitExceeded;
         }
@@ -185,9 +185,13 @@ public final class ParticipantQueue {
         node.addOutstandingOperations(1);
     }
 
-    void releaseOperation() {
+    public void releaseOperation() {
         operationCount.decrementAndGet();
         node.addOutstandingOperations(-1);
+    }
+
+    public int getOutstandingCount() {
+        return operationCount.get();
     }
 
     /** Admits an event stream, or throws a 429. */

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
@@ -89,20 +90,20 @@ final class ClusterLoad {
                 .anyMatch(LoadReport.Usage::throttled);
     }
 
-    long computeHeaviestRate() {
-        return streamParticipantRates().max().orElse(0);
+    long computeHighestServedRate() {
+        return streamParticipantRates(LoadReport.Usage::servedRate).max().orElse(0);
     }
 
     /** Returns whether one participant uses more than all others together. */
     boolean hasDominantParticipant() {
-        return 2 * computeHeaviestRate() > streamParticipantRates().sum();
+        LongSummaryStatistics rates = streamParticipantRates(usage -> Math.max(usage.rate(), usage.servedRate()))
+                .summaryStatistics();
+        return 2 * Math.max(0, rates.getMax()) > rates.getSum();
     }
 
-    private LongStream streamParticipantRates() {
+    private LongStream streamParticipantRates(ToLongFunction<LoadReport.Usage> rate) {
         return usages.values().stream()
-                .mapToLong(byNode -> byNode.values().stream()
-                        .mapToLong(LoadReport.Usage::rate)
-                        .sum());
+                .mapToLong(byNode -> byNode.values().stream().mapToLong(rate).sum());
     }
 
     /** Returns the median of the nodes' proposals, so that all nodes apply the same share. */

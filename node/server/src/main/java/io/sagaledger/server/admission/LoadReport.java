@@ -26,17 +26,19 @@ record LoadReport(
      * One participant at one node.
      *
      * @param rate the admitted cost per second
+     * @param servedRate the cost per second of the operations that have ended
      * @param throttled whether it has recently asked for more
      */
-    record Usage(int participantId, long rate, boolean throttled) {
+    record Usage(int participantId, long rate, long servedRate, boolean throttled) {
         void writeTo(ByteWriter writer) {
             writer.writeVarLong(participantId);
             writer.writeVarLong(rate);
+            writer.writeVarLong(servedRate);
             writer.writeBoolean(throttled);
         }
 
         static Usage readFrom(ByteReader reader) {
-            return new Usage(reader.readVarInt(), reader.readVarLong(), reader.readBoolean());
+            return new Usage(reader.readVarInt(), reader.readVarLong(), reader.readVarLong(), reader.readBoolean());
         }
     }
 

@@ -24,8 +24,11 @@ final class ShareController {
     /** Both gains, per second of delay. Higher ones oscillate, because an admitted saga adds load for three commits. */
     private static final double GAIN = 1.5;
 
-    /** Keeps the backlog with which an overload starts from winding up the integral. */
-    private static final double MAX_DECREASE_PER_SECOND = 0.4;
+    /** The least share at the target delay, as a fraction of what a saturated cluster serves of its heaviest participant. */
+    private static final double MIN_SERVED_FRACTION = 0.85;
+
+    /** While a backlog drains, a smaller part of the share would also throttle much lighter participants. */
+    private static final double MIN_DRAINING_FRACTION = 0.3;
 
     /**
      * Without a queue the share's growth rate rises with time, because the delay does not show how much capacity is unused.
@@ -71,14 +74,23 @@ final class ShareController {
             return Share.UNLIMITED;
         }
         double error = GAIN * (delaySeconds - targetSeconds);
-        double growthPerSecond =
-                GROWTH_PER_SECOND_SQUARED * underloadedSeconds - Math.min(error, MAX_DECREASE_PER_SECOND);
+        double growthPerSecond = GROWTH_PER_SECOND_SQUARED * underloadedSeconds - error;
         baseRate = Math.max(MIN_RATE, baseRate * Math.exp(growthPerSecond * elapsedSeconds));
-        return new Share(Math.max(MIN_RATE, baseRate * Math.exp(-error)), remainingDelayingSeconds < 0);
+        if (error > 0) {
+            // Most of a backlog waits before the write windows, where the delay does not show it.
+            double servedRate = Math.max(MIN_RATE, (double) load.computeHighestServedRate());
+            baseRate = Math.clamp(
+                    baseRate,
+                    MIN_SERVED_FRACTION * servedRate,
+                    dominant ? servedRate : servedRate / MIN_SERVED_FRACTION);
+        }
+        // A dominant participant's backlog delays everyone else, so it is drained faster.
+        double rate = baseRate * Math.max(MIN_DRAINING_FRACTION, Math.exp(-error * TARGET_SECONDS / targetSeconds));
+        return new Share(Math.max(MIN_RATE, rate), remainingDelayingSeconds < 0);
     }
 
     private void startLimiting(ClusterLoad load, boolean dominant) {
-        baseRate = (double) load.computeHeaviestRate();
+        baseRate = (double) load.computeHighestServedRate();
         remainingDelayingSeconds = dominant ? LONG_BURST_SECONDS : 0;
         usedBurstFraction = 0;
         unthrottledSeconds = 0;

@@ -15,6 +15,8 @@ final class UsageMeter {
 
     private static final class Average {
         double rate;
+        double servedRate;
+        long outstandingCost;
         long throttledUntilNanos = Long.MIN_VALUE;
     }
 
@@ -26,13 +28,20 @@ final class UsageMeter {
         List<LoadReport.Usage> usages = new ArrayList<>();
         queues.forEachQueue((participantId, queue) -> {
             Average average = averagesByParticipantId.computeIfAbsent(participantId, _ -> new Average());
-            average.rate += weight * (queue.takeUsedCost() * NANOS_PER_SECOND / elapsedNanos - average.rate);
+            long usedCost = queue.takeUsedCost();
+            long outstandingCost = (long) queue.getOutstandingCount() * ParticipantQueue.WRITE_COST;
+            long servedCost = usedCost + average.outstandingCost - outstandingCost;
+            average.outstandingCost = outstandingCost;
+            average.rate += weight * (usedCost * NANOS_PER_SECOND / elapsedNanos - average.rate);
+            average.servedRate += weight * (servedCost * NANOS_PER_SECOND / elapsedNanos - average.servedRate);
             if (queue.takeThrottled()) {
                 average.throttledUntilNanos = nowNanos + AVERAGING_NANOS;
             }
             boolean throttled = nowNanos < average.throttledUntilNanos;
             if (throttled || average.rate >= ParticipantQueue.WRITE_COST / 10.0) {
-                usages.add(new LoadReport.Usage(participantId, Math.round(average.rate), throttled));
+                // An outstanding operation may be a cheap read, or wait for an approval instead of a worker.
+                long servedRate = Math.round(Math.max(average.servedRate, average.rate / 4));
+                usages.add(new LoadReport.Usage(participantId, Math.round(average.rate), servedRate, throttled));
             }
         });
         usages.sort(Comparator.comparingLong(LoadReport.Usage::rate).reversed());

@@ -8,6 +8,7 @@ import io.sagaledger.gateway.operation.ParticipantQueue.Source;
 import io.sagaledger.gateway.operation.ParticipantQueues;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.WorkClass;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -39,6 +40,8 @@ final class ClusterModel {
     private final List<Client> clients = new ArrayList<>();
     private final List<Runnable> deliveries = new ArrayList<>();
     private final double[] futureWork = new double[3 * STEPS_PER_COMMIT];
+    private final ArrayDeque<ParticipantQueue> outstandingWrites = new ArrayDeque<>();
+    private double unreleasedCount;
     private int step;
 
     /** Offers the same rate at each of the first {@code nodeCount} nodes. */
@@ -58,7 +61,11 @@ final class ClusterModel {
                 ParticipantQueue queue = queues.get(node).getQueue(principal);
                 for (int count = ratePerSecond / STEPS_PER_SECOND / nodeCount; count > 0; count--) {
                     Outcome outcome = queue.admitOperation(workClass, 0, source);
-                    admittedCount += outcome == Outcome.ADMITTED ? 1 : 0;
+                    if (outcome == Outcome.ADMITTED) {
+                        admittedCount++;
+                        queue.acquireOperation(getNowNanos(), true);
+                        outstandingWrites.add(queue);
+                    }
                     delayedCount += outcome == Outcome.DELAYED ? 1 : 0;
                     refusedCount += outcome == Outcome.REFUSED ? 1 : 0;
                 }
@@ -96,6 +103,11 @@ final class ClusterModel {
             double served = Math.min(backlog, (double) CAPACITY_PER_SECOND / STEPS_PER_SECOND);
             backlog -= served;
             servedCount += served;
+            for (unreleasedCount = Math.min(unreleasedCount + served, outstandingWrites.size());
+                    unreleasedCount >= 1;
+                    unreleasedCount--) {
+                outstandingWrites.remove().releaseOperation();
+            }
             long delayMillis = (long) (1_000 * backlog / CAPACITY_PER_SECOND);
             maxDelayMillis = Math.max(maxDelayMillis, delayMillis);
             if (getNowNanos() % LoadReporter.INTERVAL.toNanos() == 0) {

@@ -1,0 +1,57 @@
+# One queue per participant
+
+## Problem
+
+Four limits decided what to refuse: for a runaway participant, an overload, full links and a hot shard. They followed the worst link, guessed
+each participant's usual rate, and could only refuse. A payroll beside a second bank lost 69% of its lines on an idle cluster.
+
+## Design
+
+One controller sets one share, and each participant has a virtual queue per gateway that drains at its part of it. Work that can wait does.
+
+| | Before | After |
+|---|---|---|
+| Feedback controllers | 4 kinds, one of them per shard | 1 |
+| Classes that refuse between the socket and a worker, apart from memory | `OverloadFilter`, `Admission`, `AdmissionController`, `RequestDispatcher` | `ParticipantQueue`, `RequestDispatcher` |
+| Tuning constants of the controllers, meters and gateway admission | 36 | 29 |
+
+The replicas' `WriteWindow` and `AdmissionQueue`, and the bounds of the owner and the channels, remain. Using only those, with a latency target near the
+round trip, was rejected by calculation: batching at a high utilization adds latency that is no overload. The cost is counted in writes, bytes, shard
+reads and records, not in CPU time, because a timed thread that loses its core would charge the wrong participant.
+
+## Results
+
+Single runs of 5 x 1 nodes with 10 shards and `wan` delays, on 8 cores of a host with a load average of 8 to 35. The new builds also have other changes
+of the data path, so the durations do not isolate admission. A second bank sends about 10 transfers/s, with an idle median of 0.23 s.
+
+| | e83cf72 | Two new builds |
+|---|---|---|
+| Payroll of 1 M with a length | 687,691 refused | None refused; 9.3 and 9.4 s |
+| The same, streamed | 676,278 refused | 39,448 and 15,189 refused; 6.9 and 8.0 s |
+| The second bank's median during the first | 0.29 s | 0.39 and 0.41 s |
+| Its median and maximum beside 32 event replays per node | 0.44, 1.63 s | 0.39, 1.01 s; 0.47, 0.93 s |
+
+`noisy-neighbor` had 20,000/s and a flood of 200,000/s, about twice the capacity. The others had no miss in any run.
+
+| Controller | Flood served per s | Others' p99, ms | Their p99 in single seconds after the onset |
+|---|---|---|---|
+| e83cf72 | 22,000 | 1,650 | 390 to 416 |
+| Share starts at the admitted rate | 93,000; 103,000 | 2,766; 2,493 | 435 to 1,453 |
+| Share bounded by the served rate | 86,000 | 2,243 | 448 to 754 |
+| Also four times the proportional gain for a dominant participant | 95,000 | 1,821 | 469 to 1,000 |
+
+The last variant throttled light participants in `AdmissionControllerTest`, so the proportional term now keeps at least 0.3 of the share.
+
+## Wrong guesses
+
+- A growth rate that rose with the square of the time suited the fluid model. On a real cluster the admitted rate went from 46,000 to 238,000/s in
+  4 s, because the write windows hide a backlog from the workers' delay. The growth rate is now linear, and the served rate bounds the share.
+- A tolerance of 5 s for compilation refused 19,000 transfers on a cold cluster at 60,000/s.
+
+## Open
+
+- A flood beyond the capacity gets four times its former throughput, but the others' p99 does not return below 550 ms. The workers' delay is still 0 when that
+  p99 is 700 ms. The former limit on utilization saw this, at the price of the payroll.
+- A rising load also keeps the compiler busy, which delays the first 429. In one ramp it came about 5 s after the capacity was passed.
+- `HeapPlan` and `MemoryBudget` still promise more than the heap. By calculation, fitting the budget into what full tables leave would make
+  checkpoints more than twice as frequent.
