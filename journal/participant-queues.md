@@ -42,6 +42,9 @@ of the data path, so the durations do not isolate admission. A second bank sends
 
 The last variant throttled light participants in `AdmissionControllerTest`, so the proportional term now keeps at least 0.3 of the share.
 
+With that final controller, `transfers` at 400,000/s from 16 participants finished 87,000/s, with single seconds of 44,000 to 106,000/s, and the following
+60,000/s had no miss. The same run's cold start at 60,000/s refused 197,000 transfers, while the host's load average reached 47.
+
 ## Wrong guesses
 
 - A growth rate that rose with the square of the time suited the fluid model. On a real cluster the admitted rate went from 46,000 to 238,000/s in
