@@ -166,7 +166,7 @@ public final class CapacityGuard {
                 + (long) ledger.getProfileCount() * PROFILE_BYTES
                 + (long) ledger.getCreationTermsCount() * CREATION_TERMS_BYTES
                 + (long) ledger.getCurrencyCount() * CURRENCY_BYTES
-                + state.losses.estimateHeapBytes()
+                + (state.context.getRules().repairsLosses() ? state.losses.estimateHeapBytes() : 0)
                 + state.refunds.getCounts().getTotal() * REFUND_COUNTER_BYTES;
     }
 
