@@ -216,6 +216,7 @@ public final class LossTable {
                         .filter(Loss::isListed)
                         .limit(listsTransfers ? Math.min(listedCount, MAX_LISTED_COUNT) : 0)
                         .map(Loss::transfer)
+                        .sorted(Losses.Transfer.ORDER)
                         .toList(),
                 List.copyOf(gaps));
     }
