@@ -114,6 +114,13 @@ public final class ByteWriter {
         writeVarLong((value << 1) ^ (value >> 63));
     }
 
+    /** Appends {@code length} bytes that the caller fills, and returns their index. The array has 8 further bytes after them. */
+    int reserveBytes(int length) {
+        ensureCapacity(length + Long.BYTES);
+        size += length;
+        return size - length;
+    }
+
     /** Writes bytes without a length prefix. */
     public void writeRaw(byte[] source, int offset, int length) {
         ensureCapacity(length);

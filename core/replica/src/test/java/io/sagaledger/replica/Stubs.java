@@ -47,6 +47,8 @@ public final class Stubs {
                 createStub(
                         MachineResponse.class, (name, _) -> name.equals("toString") ? arguments[0].toString() : true);
             case "readRequest" -> TestRequest.readFrom((ByteReader) arguments[0]);
+            case "getRequestFormat" -> TestRequest.FORMAT;
+            case "getMessageFormat" -> TestMessage.FORMAT;
             case "readResponse" -> TestResponse.readFrom((ByteReader) arguments[0]);
             default -> null;
         });

@@ -3,6 +3,9 @@ package io.sagaledger.replica;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.codec.RecordFormat;
+import io.sagaledger.codec.Row;
+import io.sagaledger.codec.RowLayout;
 import io.sagaledger.replica.machine.CutRequest;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.Sharding;
@@ -11,6 +14,18 @@ import java.util.Set;
 
 /** A request of the test application, encoded as the code 1, the length 1 and {@code value}. */
 public record TestRequest(int value, boolean capturesSnapshot) implements CutRequest {
+    static final RecordFormat<TestRequest> FORMAT = new RecordFormat<>() {
+        @Override
+        public RowLayout getLayout(int typeCode) {
+            return RowLayout.EMPTY;
+        }
+
+        @Override
+        public TestRequest decodeRecord(int typeCode, Row row, ByteReader tail) {
+            return new TestRequest(tail.readByte());
+        }
+    };
+
     public TestRequest(int value) {
         this(value, false);
     }

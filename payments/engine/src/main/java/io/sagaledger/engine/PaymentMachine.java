@@ -12,6 +12,8 @@ import io.sagaledger.engine.issuance.IssuanceClaim;
 import io.sagaledger.engine.level1.Level1Migration;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.MessageCodec;
+import io.sagaledger.engine.message.StepReply;
+import io.sagaledger.engine.message.StepRequest;
 import io.sagaledger.engine.reconciliation.CreditRepeater;
 import io.sagaledger.engine.reconciliation.PaymentReconciler;
 import io.sagaledger.engine.runtime.CutCombiner;
@@ -32,6 +34,7 @@ import io.sagaledger.replica.machine.CutRequest;
 import io.sagaledger.replica.machine.EndpointCall;
 import io.sagaledger.replica.machine.HistoryWriter;
 import io.sagaledger.replica.machine.KeyUsage;
+import io.sagaledger.replica.machine.MachineMessage;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
@@ -115,8 +118,9 @@ public final class PaymentMachine implements ReplicatedStateMachine {
         boolean hasUnskippedGeneration = !context.getRules().skipsLostIdentifiers()
                 && Generations.startsGeneration(0, context.getStamp().epoch());
         context.setFeatureLevel(level);
+        state.restartStateHash(history.getNextOffset());
         if (leavesLevel1) {
-            Level1Migration.migrateState(state, engine, history.getNextOffset());
+            Level1Migration.migrateState(state, engine);
         }
         if (hasUnskippedGeneration) {
             state.skipLostIdentifiers(0, context.getStamp().epoch());
@@ -127,7 +131,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     }
 
     @Override
-    public void prefetchCommands(List<? extends MachineRequest> requests, List<ByteReader> messages) {
+    public void prefetchCommands(List<? extends MachineRequest> requests, List<? extends MachineMessage> messages) {
         prefetcher.prefetchCommands(requests, messages);
     }
 
@@ -138,10 +142,10 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     }
 
     @Override
-    public void applyMessage(int sourceShard, ByteReader message) {
-        switch (MessageCodec.readMessage(message)) {
-            case Message.StepRequest request -> engine.applyRequest(sourceShard, request);
-            case Message.StepReply reply -> engine.applyReply(sourceShard, reply);
+    public void applyMessage(int sourceShard, MachineMessage message) {
+        switch ((Message) message) {
+            case StepRequest request -> engine.applyRequest(sourceShard, request);
+            case Message.ForStep reply -> engine.applyReply(sourceShard, (StepReply) reply);
             case Message.SettingsChange(Request.SettingsWrite write) -> state.settings.applyChange(write);
             case Message.SettingsSnapshot(Settings snapshot) -> state.settings.applySnapshot(snapshot);
             case Message.SettingsConfirmation(long version) -> state.settings.applyConfirmation(sourceShard, version);

@@ -2,11 +2,11 @@ package io.sagaledger.engine;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
-import io.sagaledger.codec.ByteReader;
-import io.sagaledger.engine.message.MessageCodec;
+import io.sagaledger.engine.message.StepReply;
+import io.sagaledger.engine.message.StepRequest;
 import io.sagaledger.engine.state.MachineState;
-import io.sagaledger.ledger.table.SlotTable;
 import io.sagaledger.model.Request;
+import io.sagaledger.replica.machine.MachineMessage;
 import io.sagaledger.replica.machine.MachineRequest;
 import java.util.List;
 
@@ -18,7 +18,7 @@ final class Prefetcher {
     private final MachineState state;
     private final LongArrayList accountIds = new LongArrayList();
     private final LongArrayList keyHashes = new LongArrayList();
-    private final LongArrayList existingKeyHashes = new LongArrayList();
+
     private final IntArrayList sagaSlots = new IntArrayList();
     /** Keeps the compiler from eliminating the reads. */
     @SuppressWarnings("unused")
@@ -28,16 +28,16 @@ final class Prefetcher {
         this.state = state;
     }
 
-    void prefetchCommands(List<? extends MachineRequest> requests, List<ByteReader> messages) {
+    void prefetchCommands(List<? extends MachineRequest> requests, List<? extends MachineMessage> messages) {
         accountIds.clear();
         keyHashes.clear();
-        existingKeyHashes.clear();
+
         sagaSlots.clear();
         for (MachineRequest request : requests) {
             collectRequest(request);
         }
-        for (ByteReader message : messages) {
-            collectMessage(message.duplicate());
+        for (MachineMessage message : messages) {
+            collectMessage(message);
         }
         sink = readRows();
     }
@@ -46,32 +46,24 @@ final class Prefetcher {
         if (request instanceof Request.ForAccount forAccount) {
             accountIds.add(forAccount.account());
         }
-        if (request instanceof Request.ForKey forKey) {
-            keyHashes.add(state.context.hashKey(forKey.account(), forKey.key()));
-        } else if (request instanceof Request.ForTransfer forTransfer) {
+        if (request instanceof Request.ForTransfer forTransfer) {
             keyHashes.add(forTransfer.id().keyHash());
-            existingKeyHashes.add(forTransfer.id().keyHash());
         }
     }
 
-    private void collectMessage(ByteReader message) {
-        int tag = message.readByte();
-        if (tag == MessageCodec.CREDIT_REQUEST) {
-            accountIds.add(message.readVarLong());
-        } else if (tag == MessageCodec.CREDIT_REPLY) {
-            accountIds.add(message.readVarLong());
-            sagaSlots.add(message.readVarInt());
+    private void collectMessage(MachineMessage message) {
+        if (message instanceof StepRequest request) {
+            accountIds.add(request.getPayee());
+        } else if (message instanceof StepReply reply) {
+            sagaSlots.add(reply.getSlot());
         }
     }
 
     private long readRows() {
-        long sum = state.ledger.prefetchAccounts(accountIds) + state.sagas.prefetchKeys(keyHashes);
-        for (int index = 0; index < existingKeyHashes.size(); index++) {
-            int slot = state.sagas.getFirstSlot(existingKeyHashes.get(index));
-            if (slot != SlotTable.NO_SLOT) {
-                sagaSlots.add(slot);
-            }
+        long sum = state.sagas.prefetchKeys(keyHashes);
+        for (int index = 0; index < keyHashes.size(); index++) {
+            sagaSlots.add(state.sagas.guessSlot(keyHashes.get(index)));
         }
-        return sagaSlots.isEmpty() ? sum : sum + state.sagas.prefetchSagas(sagaSlots);
+        return sum + state.sagas.prefetchSagas(sagaSlots, accountIds) + state.ledger.prefetchAccounts(accountIds);
     }
 }

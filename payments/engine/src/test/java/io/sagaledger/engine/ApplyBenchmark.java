@@ -14,6 +14,7 @@ import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.settings.PutFee;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.machine.Effect;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.HistoryWriter;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.Sharding;
@@ -66,12 +67,9 @@ final class ApplyBenchmark implements HistoryWriter {
                 machines,
                 index -> new PaymentMachine(
                         new MachineState(new SagaConfig(index, SHARDING, 1), this::handleEffect), this));
-        Arrays.stream(machines).forEach(machine -> machine.activateFeatureLevel(2));
-        ByteWriter fee = new ByteWriter();
-        MessageCodec.writeMessage(new Message.SettingsChange(new PutFee("EUR", new Settings.FeeSchedule(2, 25))), fee);
-        Arrays.stream(machines)
-                .forEach(
-                        machine -> machine.applyMessage(SHARDING.getControlShard(), new ByteReader(fee.toByteArray())));
+        Arrays.stream(machines).forEach(machine -> machine.activateFeatureLevel(FeatureLevel.LATEST));
+        var fee = new Message.SettingsChange(new PutFee("EUR", new Settings.FeeSchedule(2, 25)));
+        Arrays.stream(machines).forEach(machine -> machine.applyMessage(SHARDING.getControlShard(), fee));
         long heapBytes = measureHeapBytes();
         for (long account = 1; account <= ACCOUNT_COUNT; account++) {
             shard = SHARDING.getShard(account);
@@ -111,10 +109,10 @@ final class ApplyBenchmark implements HistoryWriter {
         machine.beginEntry(1_800_000_000_000L + 20L * round, 1, 3);
         ByteWriter inbox = inboxes[round % inboxes.length][shard];
         IntArrayList sourceShards = new IntArrayList();
-        List<ByteReader> messages = new ArrayList<>();
+        List<Message> messages = new ArrayList<>();
         for (ByteReader reader = new ByteReader(inbox.getArray(), 0, inbox.size()); reader.hasRemaining(); ) {
             sourceShards.add(reader.readByte());
-            messages.add(reader.readSlice());
+            messages.add(MessageCodec.readMessage(reader.readSlice()));
         }
         for (int index = 0; index < writes.size(); index++) {
             if (index % PREFETCH_BATCH_SIZE == 0) {

@@ -39,7 +39,9 @@ class DetachedStateTest {
             assertThat(machine.getSettings().properties()).isEmpty();
             ByteWriter message = new ByteWriter();
             MessageCodec.writeMessage(new Message.SettingsChange(new PutProperty(name, null, "1")), message);
-            machine.applyMessage(TestCluster.SHARDING.getControlShard(), new ByteReader(message.toByteArray()));
+            machine.applyMessage(
+                    TestCluster.SHARDING.getControlShard(),
+                    MessageCodec.readMessage(new ByteReader(message.toByteArray())));
         }
         assertThat(machine.getSettings().properties()).containsOnlyKeys("later");
         assertThat(machine.getSettings().participants()).containsOnlyKeys("bank");

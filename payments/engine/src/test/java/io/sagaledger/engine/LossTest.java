@@ -9,8 +9,10 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
-import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.MessageCodec;
+import io.sagaledger.engine.message.StepRequest;
+import io.sagaledger.engine.step.SagaDefinitions;
+import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Reason;
@@ -69,8 +71,11 @@ class LossTest {
                 message.clear();
                 var id = new TransferId(PAYER_SHARD, 10 + index, 10 + index);
                 MessageCodec.writeMessage(
-                        new Message.StepRequest(Step.Name.CREDIT, PAYEE, 1, id, PAYER, "EUR", 1), message);
-                replica.machine.applyMessage(PAYER_SHARD, new ByteReader(message.toByteArray()));
+                        StepRequest.create(SagaDefinitions.TRANSFER.getCode(), Step.Name.CREDIT, 1, id)
+                                .setTerms(PAYER, PAYEE, CurrencyCodes.toNumber("EUR"), 1),
+                        message);
+                replica.machine.applyMessage(
+                        PAYER_SHARD, MessageCodec.readMessage(new ByteReader(message.toByteArray())));
             }
             replica.outbox.clear();
         });

@@ -68,7 +68,9 @@ class SettingsReplacementTest {
         MessageCodec.writeMessage(new Message.SettingsSnapshot(Settings.EMPTY.withVersion(10)), message);
         int controlShard = TestCluster.SHARDING.getControlShard();
         cluster.applyEntry(
-                0, replica -> replica.machine.applyMessage(controlShard, new ByteReader(message.toByteArray())));
+                0,
+                replica -> replica.machine.applyMessage(
+                        controlShard, MessageCodec.readMessage(new ByteReader(message.toByteArray()))));
     }
 
     /** Returns an environment whose abstract methods throw. */

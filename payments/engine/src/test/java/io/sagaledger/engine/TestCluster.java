@@ -3,6 +3,10 @@ package io.sagaledger.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.RecordBlock;
+import io.sagaledger.engine.message.Message;
+import io.sagaledger.engine.message.MessageCodec;
 import io.sagaledger.engine.runtime.PaymentProtocol;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.ErrorCode;
@@ -195,12 +199,23 @@ final class TestCluster {
         if (message != null) {
             owners.get(message.destination())
                     .machine
-                    .prefetchCommands(List.of(), List.of(new ByteReader(message.bytes())));
+                    .prefetchCommands(List.of(), List.of(decodeAsLogged(message.bytes())));
             applyEntry(
                     message.destination(),
-                    replica -> replica.machine.applyMessage(sourceShard, new ByteReader(message.bytes())));
+                    replica -> replica.machine.applyMessage(sourceShard, decodeAsLogged(message.bytes())));
         }
         return message != null;
+    }
+
+    /** Passes a message through the columns of a log entry, which omit some of its fields. */
+    private static Message decodeAsLogged(byte[] message) {
+        var block = new RecordBlock<>(MessageCodec.INSTANCE, RecordBlock.createEnvelopeLayout());
+        ByteReader reader = new ByteReader(message);
+        block.addRecord(reader.readByte(), reader);
+        ByteWriter columns = new ByteWriter();
+        block.moveTo(columns);
+        block.readFrom(new ByteReader(columns.toByteArray()));
+        return block.decodeRecord(block.getEnvelope(0));
     }
 
     void deliverAllMessages() {

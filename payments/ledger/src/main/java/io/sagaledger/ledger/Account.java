@@ -1,9 +1,10 @@
 package io.sagaledger.ledger;
 
-import io.sagaledger.ledger.table.Row;
+import io.sagaledger.codec.Row;
 import io.sagaledger.ledger.table.RowMap;
 import io.sagaledger.model.AccountControls;
 import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,11 @@ public final class Account {
 
     public String getCurrency() {
         return profile.currency().code;
+    }
+
+    /** Returns the currency in the form of {@link CurrencyCodes}. */
+    public long getCurrencyNumber() {
+        return profile.currency().number;
     }
 
     public int getParticipantId() {
@@ -147,12 +153,12 @@ public final class Account {
         return amount > getBalance() ? Reason.INSUFFICIENT_FUNDS : null;
     }
 
-    /** Returns why an amount in {@code currency} cannot be credited, or null if it can. */
-    public @Nullable Reason checkCredit(String currency) {
+    /** Returns why an amount in {@code currencyNumber} cannot be credited, or null if it can. */
+    public @Nullable Reason checkCredit(long currencyNumber) {
         if (getStatus() == AccountStatus.CLOSED) {
             return Reason.PAYEE_CLOSED;
         }
-        return getCurrency().equals(currency) ? null : Reason.CURRENCY_MISMATCH;
+        return getCurrencyNumber() == currencyNumber ? null : Reason.CURRENCY_MISMATCH;
     }
 
     public boolean exceedsLimits(long amount, long timeMillis) {

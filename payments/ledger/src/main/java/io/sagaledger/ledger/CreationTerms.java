@@ -1,8 +1,8 @@
 package io.sagaledger.ledger;
 
 import io.sagaledger.codec.ChunkReader;
+import io.sagaledger.codec.Row;
 import io.sagaledger.codec.SnapshotPart;
-import io.sagaledger.ledger.table.Row;
 import io.sagaledger.ledger.table.RowList;
 import io.sagaledger.model.Limits;
 

@@ -2,12 +2,14 @@ package io.sagaledger.ledger;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.Response;
 
 /** One shard's fee account and running totals in one currency. No total is derived from another. */
 final class CurrencyTotals {
     final int index;
     final String code;
+    final long number;
     /** Negative on a shard that has withdrawn money that other shards issued. */
     long issued;
 
@@ -18,6 +20,7 @@ final class CurrencyTotals {
     CurrencyTotals(int index, String code) {
         this.index = index;
         this.code = code;
+        number = CurrencyCodes.toNumber(code);
     }
 
     Response.Audit.Totals toAuditTotals() {

@@ -1,5 +1,6 @@
 package io.sagaledger.ledger;
 
+import com.carrotsearch.hppc.LongObjectHashMap;
 import io.sagaledger.ledger.table.TableSnapshot;
 import io.sagaledger.model.Response;
 import java.util.List;
@@ -9,18 +10,20 @@ import java.util.TreeMap;
 /** Sums captured account rows and hold records off the apply thread, once. */
 public final class DeepAudit {
     private final List<Sums> currencies;
+    private final LongObjectHashMap<Sums> sumsByCurrencyNumber = new LongObjectHashMap<>();
     private final List<AccountProfile> profiles;
     private final TableSnapshot accounts;
 
     DeepAudit(List<CurrencyTotals> currencies, List<AccountProfile> profiles, TableSnapshot accounts) {
         this.currencies = currencies.stream().map(Sums::new).toList();
+        currencies.forEach(totals -> sumsByCurrencyNumber.put(totals.number, this.currencies.get(totals.index)));
         this.profiles = profiles;
         this.accounts = accounts;
     }
 
     /** Adds one open hold that was captured together with this audit. */
-    public void addHold(int currencyIndex, long amount) {
-        currencies.get(currencyIndex).heldBySagas += amount;
+    public void addHold(long currencyNumber, long amount) {
+        sumsByCurrencyNumber.get(currencyNumber).heldBySagas += amount;
     }
 
     public Map<String, Response.Audit.Totals> computeTotals() {

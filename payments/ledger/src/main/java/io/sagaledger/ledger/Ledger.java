@@ -4,8 +4,8 @@ import com.carrotsearch.hppc.LongArrayList;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.ChunkReader;
+import io.sagaledger.codec.Row;
 import io.sagaledger.codec.SnapshotPart;
-import io.sagaledger.ledger.table.Row;
 import io.sagaledger.ledger.table.RowMap;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.Limits;
@@ -27,6 +27,9 @@ public final class Ledger {
     private final CreationTerms creationTerms = new CreationTerms();
     private final List<CurrencyTotals> currencies = new ArrayList<>();
     private final Map<String, CurrencyTotals> currenciesByCode = new HashMap<>();
+
+    /** The authorization and each step of a command look up the same account. Whatever invalidates a view clears this. */
+    private @Nullable Account lastAccount;
 
     /** What a snapshot stores of the controls in an account profile. */
     public enum ProfileFormat {
@@ -63,8 +66,13 @@ public final class Ledger {
     }
 
     public @Nullable Account findAccount(long id) {
-        Row row = accounts.findRow(id);
-        return row == null ? null : new Account(row, profiles);
+        Account account = lastAccount;
+        if (account == null || account.getId() != id) {
+            Row row = accounts.findRow(id);
+            account = row == null ? null : new Account(row, profiles);
+            lastAccount = account;
+        }
+        return account;
     }
 
     /** See {@link RowMap#prefetchRows}. */
@@ -90,17 +98,13 @@ public final class Ledger {
                 limitsByOperator ? limits : Limits.NONE,
                 limitsByOperator ? Limits.NONE : limits,
                 AccountStatus.OPEN);
+        lastAccount = null;
         return Account.initializeRow(
                 accounts.findOrInsert(id), profiles, profile, creationTerms.createHandle(openingBalance, limits));
     }
 
     public boolean wasCreatedWith(Account account, long openingBalance, Limits limits) {
         return creationTerms.matchesHandle(account.getTermsHandle(), openingBalance, limits);
-    }
-
-    /** Returns the small number that stands for {@code code} in this shard's tables. */
-    public int getCurrencyIndex(String code) {
-        return getTotals(code).index;
     }
 
     public String getCurrencyCode(int index) {
@@ -139,10 +143,12 @@ public final class Ledger {
     }
 
     public DeepAudit captureDeepAudit() {
+        lastAccount = null;
         return new DeepAudit(currencies, profiles.copyProfiles(), accounts.captureRows());
     }
 
     public SnapshotPart takeSnapshot() {
+        lastAccount = null;
         return SnapshotPart.concatenateParts(
                 SnapshotPart.encodeItem(this::writeCurrencies),
                 profiles.takeSnapshot(),

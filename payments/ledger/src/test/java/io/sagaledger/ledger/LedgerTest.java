@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sagaledger.model.AccountControls;
+import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.Limits;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
@@ -78,7 +79,7 @@ class LedgerTest {
         account.holdFunds(30);
         DeepAudit audit = ledger.captureDeepAudit();
         ledger.getAccount(1).depositFunds(1);
-        audit.addHold(ledger.getCurrencyIndex("EUR"), recordedHold);
+        audit.addHold(CurrencyCodes.toNumber("EUR"), recordedHold);
         assertThat(audit.computeTotals()).containsEntry("EUR", new Response.Audit.Totals(100, 70, recordedHold));
     }
 

@@ -1,9 +1,11 @@
 package io.sagaledger.model;
 
-/** Parses lower-case hexadecimal digits. The JDK's parsers also accept upper case, which would not be canonical. */
+/** Parses and formats lower-case hexadecimal digits. The JDK's parsers also accept upper case, which would not be canonical. */
 final class LowerCaseHex {
     private static final long ONE_PER_BYTE = 0x0101010101010101L;
     private static final long LOW_NIBBLES = 0xF * ONE_PER_BYTE;
+
+    private static final long LOW_BYTES = 0x00FF00FF00FF00FFL;
 
     private LowerCaseHex() {}
 
@@ -16,6 +18,12 @@ final class LowerCaseHex {
         // Bit 6 marks a letter, whose low nibble is its value minus 9.
         long nibbles = ((digits & LOW_NIBBLES) + 9 * ((digits >>> 6) & ONE_PER_BYTE)) & LOW_NIBBLES;
         return formatNibbles(nibbles) == digits ? Long.compress(Long.reverseBytes(nibbles), LOW_NIBBLES) : -1;
+    }
+
+    /** Returns the four digits of the low 16 bits of {@code value} in UTF-16, the first of them in the lowest bits. */
+    static long formatFourDigits(long value) {
+        long nibbles = Long.reverseBytes(Long.expand(value, LOW_NIBBLES & ~LOW_BYTES));
+        return formatNibbles(nibbles) & LOW_BYTES;
     }
 
     private static long formatNibbles(long nibbles) {

@@ -73,6 +73,10 @@ public interface Request extends MachineRequest {
     interface ForKey extends ForAccount {
         /** Returns the key in the syntax of the header; see {@link IdempotencyKeys}. */
         String key();
+
+        default PackedKey packedKey() {
+            return PackedKey.of(key());
+        }
     }
 
     /** A write that creates a transfer once per key. */

@@ -2,6 +2,7 @@ package io.sagaledger.model;
 
 import io.sagaledger.codec.CodeTable;
 import io.sagaledger.codec.Coded;
+import java.util.Objects;
 
 /** An executed saga step, with the site index and epoch of the owner that logged it. */
 public record Step(Name name, int site, long epoch, long timeMillis) {
@@ -21,8 +22,11 @@ public record Step(Name name, int site, long epoch, long timeMillis) {
 
         private final int code;
 
+        /** A transfer's row has room for the steps with codes below this. */
+        private static final int CODE_COUNT = 16;
+
         Name(int code) {
-            this.code = code;
+            this.code = Objects.checkIndex(code, CODE_COUNT);
         }
 
         @Override

@@ -3,6 +3,8 @@ package io.sagaledger.model;
 import static io.sagaledger.model.Mutations.replaceCharacter;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import java.util.Random;
@@ -49,5 +51,14 @@ class KeyCodecTest {
         ByteWriter writer = new ByteWriter();
         KeyCodec.writeKey(key, writer);
         return writer.toByteArray();
+    }
+
+    @Property
+    void hashesPackedUuidLikeItsText(@ForAll long highBits, @ForAll long lowBits, @ForAll long seed) {
+        Hasher64 hasher = Hashing.komihash5_0(seed);
+        String key = new UUID(highBits, lowBits).toString();
+
+        assertThat(PackedKey.of(key)).isEqualTo(new PackedKey(highBits, lowBits, null));
+        assertThat(PackedKey.of(key).hashCharacters(hasher)).isEqualTo(hasher.hashCharsToLong(key));
     }
 }

@@ -94,6 +94,7 @@ class ProtocolCodecTest {
                 random.nextBoolean()
                         ? new UUID(random.nextLong(), random.nextLong()).toString()
                         : "\u20ac" + random.nextInt();
+            case "io.sagaledger.model.PackedKey" -> PackedKey.of((String) generateValue(String.class, random));
             default -> generateInstance((Class<?>) type, random);
         };
     }

@@ -90,14 +90,14 @@ public final class ChannelState {
         return messageBuffer;
     }
 
-    public void recordEpochMarker(int source, Header header) {
+    public void recordEpochMarker(int source, long epoch) {
         appliedSequences[source]++;
-        epochs.applied()[source] = header.acknowledgedSequence();
+        epochs.applied()[source] = epoch;
     }
 
-    public void recordApplied(int source, Header header) {
+    public void recordApplied(int source, long acknowledgedSequence) {
         appliedSequences[source]++;
-        outboxes.trimThrough(source, header.acknowledgedSequence());
+        outboxes.trimThrough(source, acknowledgedSequence);
     }
 
     /** Suspends all channels of {@code shard}, whose log may have lost its entries after {@code divergenceMillis}. */

@@ -11,9 +11,9 @@ import io.sagaledger.codec.Coded;
 enum CommandType implements Coded {
     /** The level. */
     ACTIVATE_FEATURE_LEVEL(16),
-    /** Per message: the source shard, the low byte of the sequence, the length and the content. */
+    /** Only level 2 writes it. Per message: the source shard, the low byte of the sequence, the length and the content. */
     CHANNEL_MESSAGES(17),
-    /** The origin site and its first request id, then a principal and a request for each consecutive id. */
+    /** Only level 2 writes it. The origin site and its first request id, then a principal and a request for each consecutive id. */
     WRITES(18),
     /** The origin site and its request id. */
     RETRY(19),
@@ -21,6 +21,10 @@ enum CommandType implements Coded {
     TIMERS(20),
     /** The cut number. */
     CUT(21),
+    /** A {@link MessageBlock}. */
+    MESSAGE_BLOCK(22),
+    /** A {@link WriteBlock}. */
+    WRITE_BLOCK(23),
     /** One {@link io.sagaledger.replica.channel.ChannelControl}. */
     CHANNEL_CONTROL(30);
 

@@ -1,24 +1,34 @@
 package io.sagaledger.replica.log;
 
 import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.Row;
+import io.sagaledger.codec.RowBatch;
+import io.sagaledger.codec.RowLayout;
 import io.sagaledger.consensus.Generations;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.replica.FeatureLevelConfig;
 import io.sagaledger.replica.channel.ChannelControl;
 import io.sagaledger.replica.channel.ChannelState;
-import io.sagaledger.replica.machine.CommandSink;
 import io.sagaledger.replica.machine.FeatureLevel;
+import io.sagaledger.replica.machine.MachineMessage;
 import io.sagaledger.replica.machine.MachineProtocol;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Applies committed entries to a {@link ShardState}. It decodes several commands before it applies them, so that their cache misses overlap. */
-public final class EntryApplier implements CommandSink {
+public final class EntryApplier implements EntrySink {
     public static final int PREFETCH_BATCH_SIZE = 128;
+
+    private static final RowLayout MESSAGE = new RowLayout();
+    private static final int SOURCE_SHARD = MESSAGE.addColumn();
+    private static final int SEQUENCE = MESSAGE.addColumn();
+    private static final int ACKNOWLEDGED_SEQUENCE = MESSAGE.addColumn();
+    private static final int CUT_NUMBER = MESSAGE.addColumn();
 
     private final MachineProtocol protocol;
     private final FeatureLevelConfig featureLevels;
@@ -28,9 +38,15 @@ public final class EntryApplier implements CommandSink {
     private final ReplicatedStateMachine machine;
     private final ApplyObserver observer;
     private final int localSite;
-    private final List<Runnable> batchActions = new ArrayList<>();
-    private final List<MachineRequest> batchWrites = new ArrayList<>();
-    private final List<ByteReader> batchMessages = new ArrayList<>();
+    private final EntryDecoder decoder;
+
+    // The decoded commands that are not applied yet. The messages precede the writes.
+    private final List<MachineMessage> messages = new ArrayList<>();
+    private final RowBatch messageHeaders = new RowBatch(MESSAGE.getColumnCount());
+    private final List<MachineRequest> writes = new ArrayList<>();
+    private final Principal[] principals = new Principal[PREFETCH_BATCH_SIZE];
+    private final long[] requestIds = new long[PREFETCH_BATCH_SIZE];
+    private final boolean[] hasLocalOrigin = new boolean[PREFETCH_BATCH_SIZE];
 
     public EntryApplier(
             MachineProtocol protocol,
@@ -47,6 +63,7 @@ public final class EntryApplier implements CommandSink {
         channels = state.getChannels();
         machine = state.getMachine();
         this.localSite = localSite;
+        decoder = new EntryDecoder(protocol, this);
     }
 
     public void applyEntry(LogEntry entry) {
@@ -58,14 +75,14 @@ public final class EntryApplier implements CommandSink {
         if (Generations.startsGeneration(previous.term(), entry.term())) {
             channels.startGeneration(shard, entry.term(), previous.timeMillis());
         }
-        EntryDecoder.decodeEntry(entry.payload(), protocol, this);
-        applyBatch();
+        decoder.decodeEntry(entry.payload());
+        flushCommands();
     }
 
     /** Takes effect at once, because the commands that follow may be unknown to this node. */
     @Override
     public void addFeatureLevelActivation(int level) {
-        applyBatch();
+        flushCommands();
         if (level > machine.getFeatureLevel()) {
             checkSupported(level);
             machine.activateFeatureLevel(level);
@@ -78,82 +95,123 @@ public final class EntryApplier implements CommandSink {
 
     @Override
     public void addWrite(int originSite, long requestId, Principal principal, MachineRequest write) {
-        boolean respond = originSite == localSite;
-        batchWrites.add(write);
-        addAction(() -> observer.onWriteApplied(requestId, write, machine.applyWrite(principal, write, respond)));
+        int index = writes.size();
+        principals[index] = principal;
+        requestIds[index] = requestId;
+        hasLocalOrigin[index] = originSite == localSite;
+        writes.add(write);
+        if (writes.size() == PREFETCH_BATCH_SIZE) {
+            flushCommands();
+        }
     }
 
     @Override
     public void addRetry(int originSite, long requestId) {
         if (originSite == localSite) {
-            addAction(() -> observer.onRetryApplied(requestId));
+            flushCommands();
+            observer.onRetryApplied(requestId);
         }
     }
 
     @Override
     public void addMessage(int sourceShard, long sequence, ByteReader content) {
         ChannelState.Header header = ChannelState.Header.readFrom(content);
-        if (content.hasRemaining()) {
-            batchMessages.add(content);
+        addDecodedMessage(
+                sourceShard,
+                sequence,
+                header.acknowledgedSequence(),
+                header.cutNumber(),
+                content.hasRemaining() ? protocol.getMessageFormat().readBody(content.readByte(), content) : null);
+    }
+
+    @Override
+    public void addDecodedMessage(
+            int sourceShard,
+            long sequence,
+            long acknowledgedSequence,
+            long cutNumber,
+            @Nullable MachineMessage message) {
+        if (message == null || !writes.isEmpty() || messages.size() == PREFETCH_BATCH_SIZE) {
+            flushCommands();
         }
-        addAction(() -> applyMessage(sourceShard, (byte) sequence, header, content));
+        if (message == null) {
+            applyMessage(sourceShard, sequence, acknowledgedSequence, cutNumber, null);
+            return;
+        }
+        Row header = messageHeaders.appendRow();
+        header.set(SOURCE_SHARD, sourceShard);
+        header.set(SEQUENCE, sequence);
+        header.set(ACKNOWLEDGED_SEQUENCE, acknowledgedSequence);
+        header.set(CUT_NUMBER, cutNumber);
+        messages.add(message);
     }
 
     @Override
     public void addTimers(long epoch, int maxCount) {
-        addAction(() -> machine.applyTimers(epoch, maxCount));
+        flushCommands();
+        machine.applyTimers(epoch, maxCount);
     }
 
     @Override
     public void addCut(long cutNumber) {
-        addAction(() -> advanceCut(cutNumber));
+        flushCommands();
+        advanceCut(cutNumber);
     }
 
     @Override
     public void addChannelControl(ByteReader control) {
-        ChannelControl decoded = ChannelControl.readFrom(control);
-        addAction(() -> new ChannelControlApplier(channels, machine, observer, this::advanceCut).applyControl(decoded));
+        flushCommands();
+        new ChannelControlApplier(channels, machine, observer, this::advanceCut)
+                .applyControl(ChannelControl.readFrom(control));
     }
 
-    private void addAction(Runnable action) {
-        batchActions.add(action);
-        if (batchActions.size() == PREFETCH_BATCH_SIZE) {
-            applyBatch();
-        }
-    }
-
-    private void applyBatch() {
-        if (batchActions.isEmpty()) {
+    @Override
+    public void flushCommands() {
+        if (messages.isEmpty() && writes.isEmpty()) {
             return;
         }
-        machine.prefetchCommands(batchWrites, batchMessages);
-        for (Runnable action : batchActions) {
-            action.run();
+        machine.prefetchCommands(writes, messages);
+        for (int index = 0; index < messages.size(); index++) {
+            Row header = messageHeaders.get(index);
+            applyMessage(
+                    header.getInt(SOURCE_SHARD),
+                    header.get(SEQUENCE),
+                    header.get(ACKNOWLEDGED_SEQUENCE),
+                    header.get(CUT_NUMBER),
+                    messages.get(index));
         }
-        batchActions.clear();
-        batchWrites.clear();
-        batchMessages.clear();
+        for (int index = 0; index < writes.size(); index++) {
+            MachineRequest write = writes.get(index);
+            observer.onWriteApplied(
+                    requestIds[index], write, machine.applyWrite(principals[index], write, hasLocalOrigin[index]));
+        }
+        messages.clear();
+        messageHeaders.clear();
+        writes.clear();
     }
 
-    private void applyMessage(int source, byte sequenceLowByte, ChannelState.Header header, ByteReader message) {
+    private void applyMessage(
+            int source, long sequence, long acknowledgedSequence, long cutNumber, @Nullable MachineMessage message) {
         if (channels.getSuspensions().isSuspended(source)) {
             // The owner proposed it before it applied the suspension.
             return;
         }
         // The owner logs each message once and in order, so any other sequence would repeat or skip an effect.
-        if (sequenceLowByte != (byte) (channels.getAppliedSequence(source) + 1)) {
+        if (((sequence - channels.getAppliedSequence(source)) & MessageBlock.SEQUENCE_MASK) != 1) {
             throw new IllegalStateException(
-                    "message with sequenceLowByte=%d from shard=%d does not follow appliedSequence=%d"
+                    "message with sequenceLowBits=%d from shard=%d does not follow appliedSequence=%d"
                             .formatted(
-                                    Byte.toUnsignedInt(sequenceLowByte), source, channels.getAppliedSequence(source)));
+                                    sequence & MessageBlock.SEQUENCE_MASK,
+                                    source,
+                                    channels.getAppliedSequence(source)));
         }
         // A cut is consistent only if it includes no message that was sent after it.
-        advanceCut(header.cutNumber());
-        if (message.hasRemaining()) {
-            channels.recordApplied(source, header);
+        advanceCut(cutNumber);
+        if (message != null) {
+            channels.recordApplied(source, acknowledgedSequence);
             machine.applyMessage(source, message);
         } else {
-            channels.recordEpochMarker(source, header);
+            channels.recordEpochMarker(source, acknowledgedSequence);
         }
     }
 

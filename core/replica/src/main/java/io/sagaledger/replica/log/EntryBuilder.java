@@ -2,127 +2,129 @@ package io.sagaledger.replica.log;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.RecordBlock;
+import io.sagaledger.replica.channel.ChannelControl;
+import io.sagaledger.replica.channel.ChannelMessage;
 import io.sagaledger.replica.machine.CommandSink;
+import io.sagaledger.replica.machine.MachineProtocol;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.Principal;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
-/** Encodes the commands of the owner's next log entry, as {@link CommandType} describes. */
-public final class EntryBuilder implements CommandSink {
-    /** Precedes all other commands, so that they are applied under the new level. 0 if there is none. */
+/**
+ * Encodes the owner's next log entry, as {@link CommandType} describes: the activation of a feature level, the messages, the writes, and
+ * then all other commands. A message often frees a row, which a write then reuses while it is in the CPU cache.
+ */
+public final class EntryBuilder {
+    private final MessageBlock messages;
+    private final WriteBlock writes;
+    private final ByteWriter messageCommands = new ByteWriter();
+    private final ByteWriter writeCommands = new ByteWriter();
+    private final ByteWriter otherCommands = new ByteWriter();
+    private final ByteWriter scratch = new ByteWriter();
+
+    /** 0 if the entry activates no level. */
     private int activatedLevel;
 
-    /** Precede {@code commands} in the entry. A message often frees a row, which a write then reuses while it is in the CPU cache. */
-    private final ByteWriter messages = new ByteWriter(4096);
+    private int addedBytes;
 
-    private final ByteWriter commands = new ByteWriter(4096);
-
-    /** The body of the last command, which is not yet in {@code commands}. */
-    private final ByteWriter body = new ByteWriter(4096);
-
-    private final ByteWriter payload = new ByteWriter(4096);
-    private @Nullable CommandType bodyType;
-    private int lastOriginSite;
-    private long lastRequestId;
+    public EntryBuilder(MachineProtocol protocol) {
+        messages = new MessageBlock(protocol);
+        writes = new WriteBlock(protocol);
+    }
 
     public boolean isEmpty() {
         return activatedLevel == 0 && size() == 0;
     }
 
-    /** Returns the size of the payload, except for a few bytes of headers. */
+    /** Returns the size of the commands before they are packed into columns. */
     public int size() {
-        return messages.size() + commands.size() + body.size();
+        return addedBytes + otherCommands.size();
     }
 
-    @Override
     public void addFeatureLevelActivation(int level) {
         activatedLevel = level;
     }
 
-    @Override
+    /** Adds the next message of a channel, and its acknowledgement of the reverse channel if {@code acknowledges}. */
+    public void addMessage(ChannelMessage message, boolean acknowledges) {
+        addedBytes += message.content().getRemaining();
+        messages.addMessage(message, acknowledges);
+        if (messages.size() == RecordBlock.MAX_RECORD_COUNT) {
+            endMessageBlock();
+        }
+    }
+
+    /** See {@link CommandSink#addWrite}. */
     public void addWrite(int originSite, long requestId, Principal principal, MachineRequest write) {
-        if (bodyType != CommandType.WRITES
-                || originSite != lastOriginSite
-                || (originSite != NO_ORIGIN && requestId != lastRequestId + 1)) {
-            beginCommand(CommandType.WRITES);
-            writeOrigin(originSite, requestId);
+        scratch.clear();
+        write.writeTo(scratch);
+        addedBytes += scratch.size();
+        writes.addWrite(originSite, requestId, principal, new ByteReader(scratch.getArray(), 0, scratch.size()));
+        if (writes.size() == RecordBlock.MAX_RECORD_COUNT) {
+            endWriteBlock();
         }
-        lastOriginSite = originSite;
-        lastRequestId = requestId;
-        principal.writeTo(body);
-        write.writeTo(body);
     }
 
-    @Override
+    /** See {@link CommandSink#addRetry}. */
     public void addRetry(int originSite, long requestId) {
-        beginCommand(CommandType.RETRY);
-        writeOrigin(originSite, requestId);
-    }
-
-    private void writeOrigin(int originSite, long requestId) {
-        body.writeByte(originSite);
-        if (originSite != NO_ORIGIN) {
+        addCommand(CommandType.RETRY, otherCommands, body -> {
+            body.writeByte(originSite);
             body.writeLong(requestId);
-        }
+        });
     }
 
-    @Override
-    public void addMessage(int sourceShard, long sequence, ByteReader content) {
-        messages.writeVarLong(sourceShard);
-        messages.writeByte((int) sequence);
-        messages.writeBytes(content.getArray(), content.getPosition(), content.getRemaining());
-    }
-
-    @Override
     public void addTimers(long epoch, int maxCount) {
-        beginCommand(CommandType.TIMERS);
-        body.writeVarLong(epoch);
-        body.writeVarLong(maxCount);
+        addCommand(CommandType.TIMERS, otherCommands, body -> {
+            body.writeVarLong(epoch);
+            body.writeVarLong(maxCount);
+        });
     }
 
-    @Override
     public void addCut(long cutNumber) {
-        beginCommand(CommandType.CUT);
-        body.writeVarLong(cutNumber);
+        addCommand(CommandType.CUT, otherCommands, body -> body.writeVarLong(cutNumber));
     }
 
-    @Override
-    public void addChannelControl(ByteReader control) {
-        beginCommand(CommandType.CHANNEL_CONTROL);
-        body.writeRaw(control.getArray(), control.getPosition(), control.getRemaining());
+    public void addChannelControl(ChannelControl control) {
+        addCommand(CommandType.CHANNEL_CONTROL, otherCommands, control::writeTo);
     }
 
     public byte[] takePayload() {
-        endCommand();
-        payload.clear();
+        endMessageBlock();
+        endWriteBlock();
+        ByteWriter payload = new ByteWriter(messageCommands.size() + writeCommands.size() + otherCommands.size());
         if (activatedLevel != 0) {
-            body.writeVarLong(activatedLevel);
-            moveCommand(CommandType.ACTIVATE_FEATURE_LEVEL, body, payload);
-            activatedLevel = 0;
+            addCommand(CommandType.ACTIVATE_FEATURE_LEVEL, payload, body -> body.writeVarLong(activatedLevel));
         }
-        if (!messages.isEmpty()) {
-            moveCommand(CommandType.CHANNEL_MESSAGES, messages, payload);
-        }
-        payload.writeRaw(commands.getArray(), 0, commands.size());
-        commands.clear();
-        return payload.toByteArray();
+        moveBytes(messageCommands, payload);
+        moveBytes(writeCommands, payload);
+        moveBytes(otherCommands, payload);
+        activatedLevel = 0;
+        addedBytes = 0;
+        return payload.size() == payload.getArray().length ? payload.getArray() : payload.toByteArray();
     }
 
-    private void beginCommand(CommandType type) {
-        endCommand();
-        bodyType = type;
-    }
-
-    private void endCommand() {
-        if (bodyType != null) {
-            moveCommand(bodyType, body, commands);
-            bodyType = null;
+    private void endMessageBlock() {
+        if (messages.size() > 0) {
+            addCommand(CommandType.MESSAGE_BLOCK, messageCommands, messages::moveTo);
         }
     }
 
-    private static void moveCommand(CommandType type, ByteWriter source, ByteWriter target) {
+    private void endWriteBlock() {
+        if (writes.size() > 0) {
+            addCommand(CommandType.WRITE_BLOCK, writeCommands, writes::moveTo);
+        }
+    }
+
+    private void addCommand(CommandType type, ByteWriter target, Consumer<ByteWriter> bodyEncoder) {
+        scratch.clear();
+        bodyEncoder.accept(scratch);
         target.writeCode(type);
-        target.writeBytes(source.getArray(), 0, source.size());
+        target.writeBytes(scratch.getArray(), 0, scratch.size());
+    }
+
+    private static void moveBytes(ByteWriter source, ByteWriter target) {
+        target.writeRaw(source.getArray(), 0, source.size());
         source.clear();
     }
 }

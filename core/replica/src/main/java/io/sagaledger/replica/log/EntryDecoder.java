@@ -8,33 +8,44 @@ import io.sagaledger.replica.machine.Principal;
 
 /** Decodes the payload of a log entry of any feature level. */
 final class EntryDecoder {
-    private EntryDecoder() {}
+    private final MachineProtocol protocol;
+    private final EntrySink commands;
+    private final MessageBlock messages;
+    private final WriteBlock writes;
+
+    EntryDecoder(MachineProtocol protocol, EntrySink commands) {
+        this.protocol = protocol;
+        this.commands = commands;
+        messages = new MessageBlock(protocol);
+        writes = new WriteBlock(protocol);
+    }
 
     static boolean isLevel1(byte[] payload) {
         return payload.length > 0 && Byte.toUnsignedInt(payload[0]) < CommandType.MIN_CODE;
     }
 
-    static void decodeEntry(byte[] payload, MachineProtocol protocol, CommandSink commands) {
+    void decodeEntry(byte[] payload) {
         ByteReader reader = new ByteReader(payload);
         if (isLevel1(payload)) {
             protocol.translateLevel1Entry(reader, commands);
             return;
         }
         while (reader.hasRemaining()) {
-            decodeCommand(CommandType.readFrom(reader), reader.readSlice(), protocol, commands);
+            decodeCommand(CommandType.readFrom(reader), reader.readSlice());
         }
     }
 
-    private static void decodeCommand(
-            CommandType type, ByteReader body, MachineProtocol protocol, CommandSink commands) {
+    private void decodeCommand(CommandType type, ByteReader body) {
         switch (type) {
             case ACTIVATE_FEATURE_LEVEL -> commands.addFeatureLevelActivation(body.readVarInt());
+            case MESSAGE_BLOCK -> messages.decodeBlock(body, commands);
+            case WRITE_BLOCK -> writes.decodeBlock(body, commands);
             case CHANNEL_MESSAGES -> {
                 while (body.hasRemaining()) {
                     commands.addMessage(body.readVarInt(), body.readByte(), body.readSlice());
                 }
             }
-            case WRITES -> decodeWrites(body, protocol, commands);
+            case WRITES -> decodeWrites(body);
             case RETRY -> commands.addRetry(body.readByte(), body.readLong());
             case TIMERS -> commands.addTimers(body.readVarLong(), body.readVarInt());
             case CUT -> commands.addCut(body.readVarLong());
@@ -48,7 +59,7 @@ final class EntryDecoder {
         }
     }
 
-    private static void decodeWrites(ByteReader body, MachineProtocol protocol, CommandSink commands) {
+    private void decodeWrites(ByteReader body) {
         int originSite = body.readByte();
         long requestId = originSite == CommandSink.NO_ORIGIN ? 0 : body.readLong();
         while (body.hasRemaining()) {

@@ -1,6 +1,7 @@
 package io.sagaledger.replica.machine;
 
 import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.RecordFormat;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -14,8 +15,15 @@ public interface MachineProtocol {
     ReplicatedStateMachine restoreMachine(
             MachineConfig config, HistoryWriter history, Consumer<Effect> effects, Supplier<ByteReader> chunks);
 
+    RecordFormat<? extends MachineRequest> getRequestFormat();
+
+    /** Returns the format of channel messages. A message is a type code from 1, and a body. */
+    RecordFormat<? extends MachineMessage> getMessageFormat();
+
     /** Consumes exactly what {@link MachineRequest#writeTo} wrote. */
-    MachineRequest readRequest(ByteReader reader);
+    default MachineRequest readRequest(ByteReader reader) {
+        return getRequestFormat().readBody(reader.readByte(), reader.readSlice());
+    }
 
     /** Consumes exactly what {@link MachineResponse#writeTo} wrote. */
     MachineResponse readResponse(ByteReader reader);

@@ -24,17 +24,17 @@ public interface ReplicatedStateMachine {
     void activateFeatureLevel(int level);
 
     /**
-     * Loads into the CPU cache what executing about a hundred requests and messages will access, with overlapping cache misses. It is
-     * optional, changes no state and does not advance the readers.
+     * Loads into the CPU cache what executing a few hundred requests and messages will access, with overlapping cache misses. It is
+     * optional and changes no state.
      */
-    void prefetchCommands(List<? extends MachineRequest> requests, List<ByteReader> messages);
+    void prefetchCommands(List<? extends MachineRequest> requests, List<? extends MachineMessage> messages);
 
     /** Applies a write, and returns its result if {@code respond}. The owner has checked that the key of a keyed write is unused. */
     @Nullable
     ApplyResult applyWrite(Principal principal, MachineRequest write, boolean respond);
 
     /** Applies the next message of the channel from {@code sourceShard}. */
-    void applyMessage(int sourceShard, ByteReader message);
+    void applyMessage(int sourceShard, MachineMessage message);
 
     ChannelReconciler getChannelReconciler();
 

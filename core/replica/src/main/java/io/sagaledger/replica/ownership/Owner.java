@@ -1,7 +1,5 @@
 package io.sagaledger.replica.ownership;
 
-import io.sagaledger.codec.ByteReader;
-import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.NodeIds;
@@ -21,6 +19,7 @@ import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import io.sagaledger.replica.machine.WorkClass;
 import io.sagaledger.replica.worker.HostContext;
+import java.util.Arrays;
 
 /**
  * The ownership of a shard for one epoch. It exists once the leader has applied the first entry of its term, and so every earlier
@@ -31,6 +30,9 @@ final class Owner implements CallOwner {
     /** New work is refused above this volume of proposed and unapplied entries; decisions at twice this. */
     private static final long MAX_UNAPPLIED_BYTES = 8 << 20;
 
+    /** Every message acknowledges the reverse channel. The log keeps one of those per channel in this time, which saves 3 B per message. */
+    private static final long ACKNOWLEDGEMENT_INTERVAL_NANOS = 50_000_000;
+
     private static final int MAX_TIMERS_PER_TICK = 1024;
     private static final long RECONCILIATION_TIMEOUT_NANOS = 4_000_000_000L;
 
@@ -38,7 +40,8 @@ final class Owner implements CallOwner {
     private final OwnerPorts ports;
     private final long epoch;
     private final long startNanos;
-    private final EntryBuilder entry = new EntryBuilder();
+    private final EntryBuilder entry;
+    private final long[] nextAcknowledgementNanosBySource;
     private final KeyDeduplicator keys;
     private long unappliedBytes;
     private long nextProposalNanos = Long.MIN_VALUE;
@@ -51,6 +54,10 @@ final class Owner implements CallOwner {
         this.ports = ports;
         this.epoch = epoch;
         startNanos = context.getNowNanos();
+        entry = new EntryBuilder(context.getProtocol());
+        nextAcknowledgementNanosBySource =
+                new long[context.getTopology().sharding().getGroupCount()];
+        Arrays.fill(nextAcknowledgementNanosBySource, Long.MIN_VALUE);
         this.keys = new KeyDeduplicator(ports, entry);
         activateRequiredFeatureLevel();
     }
@@ -127,7 +134,11 @@ final class Owner implements CallOwner {
         if (entry.size() >= MAX_ENTRY_BYTES) {
             return false;
         }
-        entry.addMessage(message.source(), message.sequence(), message.content());
+        boolean acknowledges = context.getNowNanos() >= nextAcknowledgementNanosBySource[message.source()];
+        if (acknowledges) {
+            nextAcknowledgementNanosBySource[message.source()] = context.getNowNanos() + ACKNOWLEDGEMENT_INTERVAL_NANOS;
+        }
+        entry.addMessage(message, acknowledges);
         return true;
     }
 
@@ -155,9 +166,7 @@ final class Owner implements CallOwner {
     }
 
     void addChannelControl(ChannelControl control) {
-        ByteWriter writer = new ByteWriter();
-        control.writeTo(writer);
-        entry.addChannelControl(new ByteReader(writer.getArray(), 0, writer.size()));
+        entry.addChannelControl(control);
         proposeIfFull();
     }
 

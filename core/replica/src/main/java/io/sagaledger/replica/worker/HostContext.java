@@ -101,9 +101,9 @@ public final class HostContext {
         return ++lastUniqueId;
     }
 
-    /** Returns a random origin for a separate sequence of ids. */
+    /** Returns a random origin for a separate sequence of ids, which are positive and below 2^62. */
     public long createIdOrigin() {
-        return Hashing.komihash5_0().hashLongToLong(createUniqueId());
+        return Hashing.komihash5_0().hashLongToLong(createUniqueId()) >>> 3;
     }
 
     /** Returns a token that also exceeds those of a replica that this worker hosted earlier. */

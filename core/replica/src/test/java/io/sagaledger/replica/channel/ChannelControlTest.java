@@ -171,9 +171,9 @@ class ChannelControlTest {
             ByteReader message = source.getOutboxes().loadQueue(1).get(sequence);
             ChannelState.Header header = ChannelState.Header.readFrom(message);
             if (message.hasRemaining()) {
-                receiver.recordApplied(0, header);
+                receiver.recordApplied(0, header.acknowledgedSequence());
             } else {
-                receiver.recordEpochMarker(0, header);
+                receiver.recordEpochMarker(0, header.acknowledgedSequence());
             }
         }
     }

@@ -11,13 +11,16 @@ import io.sagaledger.engine.history.SagaDetails;
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.MessageCodec;
+import io.sagaledger.engine.message.StepRequest;
 import io.sagaledger.engine.state.KeyHasher;
 import io.sagaledger.engine.state.MachineContext;
 import io.sagaledger.engine.state.Stamp;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.Ledger;
 import io.sagaledger.model.AccountEntry;
+import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.Limits;
+import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.ResponseCodec;
@@ -80,9 +83,11 @@ class GoldenBytesTest {
     void pinsEveryChannelMessage() throws IOException {
         GoldenFile golden = new GoldenFile("channel-messages");
         golden.addSamples(
-                SampleGenerator.streamVariants(Message.class), MessageCodec::writeMessage, MessageCodec::readMessage);
-        // The messages of a credit have their own, shorter layout.
-        var request = new Message.StepRequest(Step.Name.CREDIT, 11, 12, new TransferId(1, 13, 14), 15, "EUR", 16);
+                SampleGenerator.streamVariants(Message.class).filter(Class::isRecord),
+                MessageCodec::writeMessage,
+                MessageCodec::readMessage);
+        var request = StepRequest.create(2, Step.Name.CREDIT, 12, new TransferId(1, 13, 14))
+                .setTerms(15, 11, CurrencyCodes.toNumber("EUR"), 16);
         Stamp stamp = SampleGenerator.FULL.createSample(Stamp.class);
         golden.<Message>addValue("StepRequest/credit", request, MessageCodec::writeMessage, MessageCodec::readMessage);
         golden.<Message>addValue(
@@ -94,7 +99,7 @@ class GoldenBytesTest {
     }
 
     @Test
-    void pinsEveryHistoryRecord() throws IOException, IllegalAccessException {
+    void pinsEveryHistoryRecord() throws IOException {
         GoldenFile golden = new GoldenFile("history-records");
         for (SampleGenerator generator : SampleGenerator.values()) {
             for (TransferKind kind : TransferKind.values()) {
@@ -127,11 +132,18 @@ class GoldenBytesTest {
         golden.assertUnchanged();
     }
 
-    private static TransferRecord createTransfer(SampleGenerator generator, TransferKind kind)
-            throws IllegalAccessException {
-        byte[] details = generator.createSample(SagaDetails.class).encode();
-        var transfer = new TransferRecord(generator.createSample(TransferId.class), kind, "EUR", 20_000_000, details);
-        generator.assignPublicFields(transfer);
+    private static TransferRecord createTransfer(SampleGenerator generator, TransferKind kind) {
+        var transfer = new TransferRecord(
+                generator.createSample(TransferId.class), kind, "EUR", generator.createSample(Long.class, "amount"));
+        transfer.setDetails(generator.createSample(SagaDetails.class));
+        transfer.setPayer(generator.createSample(Long.class, "payer"));
+        transfer.setPayee(generator.createSample(Long.class, "payee"));
+        transfer.setPayerParticipantId(generator.createSample(Integer.class, "payerParticipantId"));
+        transfer.setPayeeParticipantId(generator.createSample(Integer.class, "payeeParticipantId"));
+        transfer.setDeadlineMillis(generator.createSample(Long.class, "deadlineMillis"));
+        transfer.setCapturedAmount(generator.createSample(Long.class, "capturedAmount"));
+        transfer.setFee(generator.createSample(Long.class, "fee"));
+        transfer.setReason(generator == SampleGenerator.FULL ? generator.createSample(Reason.class) : null);
         for (Step.Name step :
                 generator == SampleGenerator.FULL ? List.of(Step.Name.values()) : List.of(Step.Name.HOLD)) {
             transfer.setStep(step, new Stamp(2, 3 + step.getCode(), 1_000 + step.getCode()));

@@ -2,6 +2,7 @@ package io.sagaledger.server.format;
 
 import io.sagaledger.codec.Coded;
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.SagaStatistics;
@@ -10,8 +11,6 @@ import io.sagaledger.model.operation.settings.PutFee;
 import io.sagaledger.replica.machine.MachineStatistics;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Constructor;
-import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -58,12 +57,8 @@ public enum SampleGenerator {
         return subject + "/" + name().toLowerCase(Locale.ROOT);
     }
 
-    void assignPublicFields(Object target) throws IllegalAccessException {
-        for (Field field : target.getClass().getFields()) {
-            if (!Modifier.isFinal(field.getModifiers())) {
-                field.set(target, createComponent(field.getAnnotatedType(), field.getName()));
-            }
-        }
+    <T> T createSample(Class<T> type, String name) {
+        return type.cast(createValue(type, name));
     }
 
     private @Nullable Object createComponent(AnnotatedType type, String path) {
@@ -88,6 +83,8 @@ public enum SampleGenerator {
             // Keys have a compact encoding for UUIDs.
             case "java.lang.String" ->
                 this == MINIMAL && path.endsWith("key") ? new UUID(number, 1).toString() : "s" + number;
+            case "io.sagaledger.model.PackedKey" ->
+                PackedKey.of((String) createValue(String.class, path.replace("packedKey", "key")));
             default -> createInstance(IMPLEMENTATIONS.getOrDefault((Class<?>) type, (Class<?>) type), path);
         };
     }

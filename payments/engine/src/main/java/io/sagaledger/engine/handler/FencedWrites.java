@@ -4,6 +4,7 @@ import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.history.UpdateKeyRecord;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
@@ -46,7 +47,7 @@ final class FencedWrites {
     private ApplyResult applyKeyedWrite(Caller caller, FencedWrite fenced) {
         Principal principal = caller.principal();
         String key = UpdateKeys.getKey(fenced);
-        Response.Problem problem = KeyLookup.checkPortable(key);
+        Response.Problem problem = KeyLookup.checkPortable(PackedKey.of(key));
         // The operator must be able to shorten the retention of a full disk.
         if (problem == null && !principal.isOperator()) {
             problem = state.capacity.checkHistory(principal, principal.participantId());

@@ -8,6 +8,7 @@ import io.sagaledger.engine.issuance.IssuanceClaim;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.model.AccountEntry;
+import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -37,7 +38,7 @@ final class IssuanceOperations {
         if (problem != null) {
             return new ApplyResult.Ready(problem);
         }
-        Reason refusal = account.checkCredit(account.getCurrency());
+        Reason refusal = account.checkCredit(account.getCurrencyNumber());
         if (refusal == null) {
             long keyHash = state.context.hashKey(request.account(), keys.getStoredKey(request));
             IssuanceAllowance.Outcome outcome = state.allowance.consumeAllowance(
@@ -48,11 +49,11 @@ final class IssuanceOperations {
             refusal = outcome == IssuanceAllowance.Outcome.DENIED ? Reason.ISSUANCE_LIMIT_EXCEEDED : null;
         }
         TransferRecord deposit = createRecord(request, TransferKind.DEPOSIT, account, request.amount());
-        deposit.payee = account.getId();
-        deposit.payeeParticipantId = account.getParticipantId();
+        deposit.setPayee(account.getId());
+        deposit.setPayeeParticipantId(account.getParticipantId());
         if (refusal == null) {
             account.depositFunds(request.amount());
-            history.appendEntry(account, AccountEntry.Type.DEPOSIT, request.amount(), deposit.id);
+            history.appendEntry(account, AccountEntry.Type.DEPOSIT, request.amount(), deposit.getId());
         }
         return finishRecord(deposit, Step.Name.CREDIT, refusal);
     }
@@ -65,31 +66,29 @@ final class IssuanceOperations {
         }
         Reason refusal = account.checkDebit(request.amount(), false);
         TransferRecord withdrawal = createRecord(request, TransferKind.WITHDRAWAL, account, request.amount());
-        withdrawal.payer = account.getId();
-        withdrawal.payerParticipantId = account.getParticipantId();
+        withdrawal.setPayer(account.getId());
+        withdrawal.setPayerParticipantId(account.getParticipantId());
         if (refusal == null) {
             account.withdrawFunds(request.amount());
             state.allowance.addAllowance(account.getCurrency(), request.amount());
-            history.appendEntry(account, AccountEntry.Type.WITHDRAWAL, request.amount(), withdrawal.id);
+            history.appendEntry(account, AccountEntry.Type.WITHDRAWAL, request.amount(), withdrawal.getId());
         }
         return finishRecord(withdrawal, Step.Name.SETTLE, refusal);
     }
 
     private TransferRecord createRecord(Request.KeyedWrite request, TransferKind kind, Account account, long amount) {
-        String key = keys.getStoredKey(request);
-        return new TransferRecord(
-                state.sagas.allocateId(request.account(), key),
-                kind,
-                account.getCurrency(),
-                amount,
-                new SagaDetails(key, null, null).encode());
+        PackedKey key = keys.getStoredKey(request);
+        var record =
+                new TransferRecord(state.sagas.allocateId(request.account(), key), kind, account.getCurrency(), amount);
+        record.setDetails(new SagaDetails(key, null, null));
+        return record;
     }
 
     private ApplyResult finishRecord(TransferRecord record, Step.Name successStep, @Nullable Reason refusal) {
-        record.state = refusal == null ? TransferState.COMPLETED : TransferState.COMPENSATED;
-        record.reason = refusal;
-        record.capturedAmount = refusal == null ? record.amount : 0;
-        record.deadlineMillis = state.context.getTimeMillis();
+        record.setState(refusal == null ? TransferState.COMPLETED : TransferState.COMPENSATED);
+        record.setReason(refusal);
+        record.setCapturedAmount(refusal == null ? record.getAmount() : 0);
+        record.setDeadlineMillis(state.context.getTimeMillis());
         record.setStep(refusal == null ? successStep : Step.Name.CHECK, state.context.getStamp());
         state.sagas.countTransfer(record);
         history.appendTransfer(record);

@@ -6,6 +6,7 @@ import io.sagaledger.engine.history.TransferRecords;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.IdempotencyKeys;
+import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.api.Field;
@@ -26,7 +27,7 @@ public final class KeyLookup {
     private final HistoryAppender history;
 
     /** One stored form of a key. Safe on any thread. */
-    private record Probe(int shard, long account, String key, long keyHash, long cutoffMillis)
+    private record Probe(int shard, long account, PackedKey key, long keyHash, long cutoffMillis)
             implements Predicate<TransferRecord> {
         @Override
         public boolean test(TransferRecord transfer) {
@@ -45,13 +46,13 @@ public final class KeyLookup {
     }
 
     /** Returns the key that a new transfer stores. */
-    String getStoredKey(Request.ForKey request) {
-        return state.context.getRules().normalizesKeys() ? IdempotencyKeys.parseSpelling(request.key()) : request.key();
+    PackedKey getStoredKey(Request.ForKey request) {
+        return state.context.getRules().normalizesKeys() ? request.packedKey().normalize() : request.packedKey();
     }
 
     /** Returns the same hash for every spelling of a key. */
     public long hashKey(Request.ForKey request) {
-        return state.context.hashKey(request.account(), IdempotencyKeys.parseSpelling(request.key()));
+        return state.context.hashKey(request.account(), request.packedKey().normalize());
     }
 
     /** Refuses an unused key that two routes could see as two keys. */
@@ -59,8 +60,8 @@ public final class KeyLookup {
         return state.context.getRules().normalizesKeys() ? checkPortable(getStoredKey(write)) : null;
     }
 
-    static Response.@Nullable Problem checkPortable(String key) {
-        if (IdempotencyKeys.isPortable(key)) {
+    static Response.@Nullable Problem checkPortable(PackedKey key) {
+        if (key.isPortable()) {
             return null;
         }
         return Response.Problem.ofInvalidField(
@@ -90,7 +91,7 @@ public final class KeyLookup {
         Saga saga = findInFlight(ownSpelling);
         Saga otherSaga = saga == null && probes.size() > 1 ? findInFlight(probes.getLast()) : null;
         // Only level 1 can have stored a finished transfer under the request's own spelling as well.
-        if (otherSaga != null && !state.level1Keys.containsSequence(otherSaga.id.sequence())) {
+        if (otherSaga != null && !state.level1Keys.containsSequence(otherSaga.getSequence())) {
             saga = otherSaga;
         }
         TransferRecord inMemory = saga != null ? saga : history.findRecentTransfer(ownSpelling.keyHash(), ownSpelling);
@@ -119,10 +120,10 @@ public final class KeyLookup {
         long account = request.account();
         long cutoffMillis = state.getKeyCutoffMillis();
         if (!state.level1Keys.mayExist(cutoffMillis)) {
-            return List.of(
-                    new Probe(shard, account, IdempotencyKeys.parseSpelling(request.key()), keyHash, cutoffMillis));
+            return List.of(new Probe(shard, account, request.packedKey().normalize(), keyHash, cutoffMillis));
         }
         return Stream.of(request.key(), IdempotencyKeys.getOtherSpelling(request.key()))
+                .map(PackedKey::of)
                 .map(key -> new Probe(shard, account, key, state.context.hashKey(account, key), cutoffMillis))
                 .toList();
     }

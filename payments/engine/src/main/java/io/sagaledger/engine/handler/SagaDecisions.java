@@ -52,7 +52,7 @@ final class SagaDecisions {
 
     ApplyResult acceptHold(Caller caller, AcceptHold request) {
         return decideHold(caller, request.id(), hold -> validateAccept(hold, request), saga -> {
-            saga.capturedAmount = getAcceptedAmount(saga, request);
+            saga.setCapturedAmount(getAcceptedAmount(saga, request));
             engine.continueSaga(saga, StepResult.Progress.DONE);
         });
     }
@@ -74,7 +74,7 @@ final class SagaDecisions {
                 return false;
             }
             Saga hold = state.sagas.loadSaga(slot);
-            if (hold.definition.isBeforePivot(hold.stepIndex)) {
+            if (hold.isBeforePivot()) {
                 if (!engine.expireIfOverdue(hold)) {
                     engine.compensateSaga(hold, Reason.REJECTED);
                 }
@@ -117,7 +117,7 @@ final class SagaDecisions {
                                 + context.getStamp().epoch())
                 : null;
         Validator validator = transfer -> {
-            if (principal.canAccess(transfer.payerParticipantId)) {
+            if (principal.canAccess(transfer.getPayerParticipantId())) {
                 return staleEpoch;
             }
             return transfer.isVisibleTo(principal)
@@ -127,7 +127,7 @@ final class SagaDecisions {
         Saga saga = state.sagas.findById(request.id());
         // The count is replicated, so it omits a participant's verdict on a finished saga, which only the history can
         // authorize.
-        boolean authorized = saga == null ? principal.isOperator() : principal.canAccess(saga.payerParticipantId);
+        boolean authorized = saga == null ? principal.isOperator() : principal.canAccess(saga.getPayerParticipantId());
         boolean effective = authorized && !context.fenceDecision(request.epoch());
         if (saga == null) {
             return answerFromHistory(request.id(), validator);
@@ -139,7 +139,10 @@ final class SagaDecisions {
         if (!effective) {
             return new ApplyResult.Ready(Objects.requireNonNull(validator.findProblem(saga)));
         }
-        if (saga.isWaitingFor(StepKind.CALL_ENDPOINT) && !engine.expireIfOverdue(saga)) {
+        if (saga.isWaitingFor(StepKind.CALL_ENDPOINT)
+                && saga.getCurrentStep().name() == request.step()
+                && request.leg() == 0
+                && !engine.expireIfOverdue(saga)) {
             engine.continueSaga(saga, StepResult.ofCheck(request.approved() ? null : Reason.DECLINED));
         }
         // An approved hold is still reported as approving until its payee is resolved.
@@ -168,14 +171,14 @@ final class SagaDecisions {
         if (!transfer.isVisibleTo(principal)) {
             return Problems.TRANSFER_NOT_FOUND;
         }
-        boolean payeeKnown = transfer.payeeParticipantId != Response.Transfer.UNKNOWN_PARTICIPANT;
-        if (payeeKnown && !principal.canAccess(transfer.payeeParticipantId)) {
+        boolean payeeKnown = transfer.getPayeeParticipantId() != Response.Transfer.UNKNOWN_PARTICIPANT;
+        if (payeeKnown && !principal.canAccess(transfer.getPayeeParticipantId())) {
             return Problems.NOT_PAYEE;
         }
-        if (transfer.kind != TransferKind.HOLD) {
+        if (transfer.getKind() != TransferKind.HOLD) {
             return createProblem(ErrorCode.INVALID_STATE, transfer, "is not a hold");
         }
-        if (transfer.state == TransferState.APPROVING) {
+        if (transfer.getState() == TransferState.APPROVING) {
             return createProblem(ErrorCode.INVALID_STATE, transfer, "has state=approving, expected held");
         }
         return payeeKnown || principal.isOperator()
@@ -184,26 +187,26 @@ final class SagaDecisions {
     }
 
     private static Response.@Nullable Problem validateAccept(TransferRecord hold, AcceptHold request) {
-        if (request.amount() > hold.amount) {
+        if (request.amount() > hold.getAmount()) {
             return Response.Problem.ofInvalidField(
                     Field.AMOUNT.getName(),
-                    "amount=%d exceeds the held amount %d".formatted(request.amount(), hold.amount));
+                    "amount=%d exceeds the held amount %d".formatted(request.amount(), hold.getAmount()));
         }
         long amount = getAcceptedAmount(hold, request);
-        if (hold.capturedAmount != 0 && hold.capturedAmount != amount) {
+        if (hold.getCapturedAmount() != 0 && hold.getCapturedAmount() != amount) {
             return createProblem(
                     ErrorCode.INVALID_STATE,
                     hold,
-                    "was accepted with captured_amount=%d, not amount=%d".formatted(hold.capturedAmount, amount));
+                    "was accepted with captured_amount=%d, not amount=%d".formatted(hold.getCapturedAmount(), amount));
         }
         return null;
     }
 
     private static long getAcceptedAmount(TransferRecord hold, AcceptHold request) {
-        return request.amount() == 0 ? hold.amount : request.amount();
+        return request.amount() == 0 ? hold.getAmount() : request.amount();
     }
 
     private static Response.Problem createProblem(ErrorCode code, TransferRecord transfer, String condition) {
-        return new Response.Problem(code, "transfer id=" + transfer.id.toApiString() + " " + condition);
+        return new Response.Problem(code, "transfer id=" + transfer.getId().toApiString() + " " + condition);
     }
 }

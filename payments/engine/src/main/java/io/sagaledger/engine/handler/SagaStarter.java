@@ -15,6 +15,7 @@ import io.sagaledger.engine.step.SagaDefinitions;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.Money;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
@@ -55,7 +56,8 @@ final class SagaStarter {
             return refusal;
         }
         SagaDefinition definition = selectDefinition(request.hold() ? SagaDefinitions.HOLD : SagaDefinitions.TRANSFER);
-        Saga saga = createSaga(request, definition, payer.getCurrency(), request.amount(), request.reference(), null);
+        Saga saga =
+                createSaga(request, definition, payer.getCurrencyNumber(), request.amount(), request.reference(), null);
         setPaymentTerms(saga, payer, request.payee(), request.timeoutMillis());
         return runSaga(caller, request, saga);
     }
@@ -83,7 +85,8 @@ final class SagaStarter {
             return new ApplyResult.Ready(problem);
         }
         SagaDefinition definition = selectDefinition(SagaDefinitions.REFUND);
-        Saga saga = createSaga(request, definition, payer.getCurrency(), request.amount(), null, request.original());
+        Saga saga =
+                createSaga(request, definition, payer.getCurrencyNumber(), request.amount(), null, request.original());
         setPaymentTerms(saga, payer, request.payee(), CreateTransfer.DEFAULT_TIMEOUT_MILLIS);
         return runSaga(caller, request, saga);
     }
@@ -96,10 +99,10 @@ final class SagaStarter {
                     "account=%d has currency=%s, expected %s"
                             .formatted(payee.getId(), payee.getCurrency(), request.currency())));
         }
-        Saga saga = createSaga(request, SagaDefinitions.FEE_SWEEP, request.currency(), 0, null, null);
-        saga.payee = payee.getId();
-        saga.payeeParticipantId = payee.getParticipantId();
-        saga.deadlineMillis = state.context.getTimeMillis();
+        Saga saga = createSaga(request, SagaDefinitions.FEE_SWEEP, payee.getCurrencyNumber(), 0, null, null);
+        saga.setPayee(payee.getId());
+        saga.setPayeeParticipantId(payee.getParticipantId());
+        saga.setDeadlineMillis(state.context.getTimeMillis());
         return runSaga(caller, request, saga);
     }
 
@@ -126,28 +129,26 @@ final class SagaStarter {
     private Saga createSaga(
             Request.KeyedWrite request,
             SagaDefinition definition,
-            String currency,
+            long currencyNumber,
             long amount,
             @Nullable String reference,
             @Nullable TransferId refundOf) {
-        String key = keys.getStoredKey(request);
-        return new Saga(
-                state.sagas.allocateId(request.account(), key),
-                definition,
-                currency,
-                amount,
-                new SagaDetails(key, reference, refundOf).encode());
+        PackedKey key = keys.getStoredKey(request);
+        Saga saga = state.sagas.createSaga(
+                state.sagas.allocateId(request.account(), key), definition, currencyNumber, amount);
+        saga.setDetails(new SagaDetails(key, reference, refundOf));
+        return saga;
     }
 
     private void setPaymentTerms(Saga saga, Account payer, long payee, long timeoutMillis) {
-        saga.payer = payer.getId();
-        saga.payerParticipantId = payer.getParticipantId();
-        saga.payee = payee;
-        state.capacity.recordTransfer(saga.payerParticipantId, saga.details.length);
-        saga.deadlineMillis = state.context.getTimeMillis() + timeoutMillis;
-        if (saga.definition.isMetered()) {
-            saga.feeSchedule = state.settings.getFeeSchedule(saga.currency);
-            saga.fee = Money.calculateFee(saga.feeSchedule, saga.amount);
+        saga.setPayer(payer.getId());
+        saga.setPayerParticipantId(payer.getParticipantId());
+        saga.setPayee(payee);
+        state.capacity.recordTransfer(saga.getPayerParticipantId(), saga.getDetailBytes());
+        saga.setDeadlineMillis(state.context.getTimeMillis() + timeoutMillis);
+        if (saga.getDefinition().isMetered()) {
+            saga.setFeeSchedule(state.settings.getFeeSchedule(payer.getCurrency()));
+            saga.setFee(Money.calculateFee(saga.getFeeSchedule(), saga.getAmount()));
         }
     }
 

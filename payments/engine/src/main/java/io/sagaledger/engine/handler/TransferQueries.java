@@ -50,7 +50,7 @@ final class TransferQueries {
             // The caller may have seen the credit already. The reply of the payee's shard tells whether it is the
             // payee's participant.
             return new ApplyResult.Pending(
-                    saga.id.sequence(),
+                    saga.getSequence(),
                     changed -> ((Response.Transfer) changed).isVisibleTo(principal)
                             ? changed
                             : Problems.TRANSFER_NOT_FOUND);

@@ -23,9 +23,9 @@ final class TransferResults {
         if (!caller.awaitsResult()) {
             return Caller.NO_RESULT;
         }
-        return condition.test(transfer.state)
+        return condition.test(transfer.getState())
                 ? new ApplyResult.Ready(transfer.toResponse())
-                : awaitChange(transfer.id, condition);
+                : awaitChange(transfer.getId(), condition);
     }
 
     private static ApplyResult awaitChange(TransferId id, Predicate<TransferState> condition) {

@@ -67,9 +67,15 @@ public final class CreditWindow {
                 TransferRecord transfer =
                         TransferRecords.readTransfer(shard, new HistoryReader.IndexedRecord(keyHash, content));
                 Stamp credit = transfer.findStep(Step.Name.CREDIT);
-                if (credit != null && transfer.reason == null && sharding.getShard(transfer.payee) == payeeShard) {
+                if (credit != null
+                        && transfer.getReason() == null
+                        && sharding.getShard(transfer.getPayee()) == payeeShard) {
                     window.addCredit(new Credit(
-                            transfer.id, transfer.payee, transfer, transfer.capturedAmount, credit.timeMillis()));
+                            transfer.getId(),
+                            transfer.getPayee(),
+                            transfer,
+                            transfer.getCapturedAmount(),
+                            credit.timeMillis()));
                 }
             }
             return true;

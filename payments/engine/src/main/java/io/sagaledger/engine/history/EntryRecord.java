@@ -105,7 +105,7 @@ public record EntryRecord(long account, long previousOffset, AccountEntry entry)
             throw new MalformedDataException(
                     "the transfer at transferOffset=%d has no settle step".formatted(transferOffset));
         }
-        return new Origin(transfer.payer, transfer.id, settled.timeMillis());
+        return new Origin(transfer.getPayer(), transfer.getId(), settled.timeMillis());
     }
 
     private record Origin(long account, @Nullable TransferId id, long timeMillis) {}

@@ -40,7 +40,7 @@ public final class HistoryAppender {
     public long appendTransfer(TransferRecord transfer) {
         record.clear();
         TransferRecords.writeTransfer(transfer, record);
-        long offset = history.appendIndexed(transfer.id.keyHash(), record);
+        long offset = history.appendIndexed(transfer.getKeyHash(), record);
         context.getStateHash().add(offset, record);
         return offset;
     }

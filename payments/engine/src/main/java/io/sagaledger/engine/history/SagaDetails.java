@@ -2,18 +2,18 @@ package io.sagaledger.engine.history;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
-import io.sagaledger.model.KeyCodec;
+import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.TransferId;
 import org.jspecify.annotations.Nullable;
 
 /** The variable-length fields of a saga. They stay encoded unless a client reads the saga. */
 public record SagaDetails(
-        String key, @Nullable String reference, @Nullable TransferId refundOf) {
+        PackedKey key, @Nullable String reference, @Nullable TransferId refundOf) {
     private static final int TYPICAL_BYTES = 32;
 
     public byte[] encode() {
         ByteWriter writer = new ByteWriter(TYPICAL_BYTES);
-        KeyCodec.writeKey(key, writer);
+        key.writeTo(writer);
         writer.writeNullableString(reference);
         writer.writeNullable(refundOf, TransferId::writeTo);
         return writer.toByteArray();
@@ -22,6 +22,6 @@ public record SagaDetails(
     public static SagaDetails decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
         return new SagaDetails(
-                KeyCodec.readKey(reader), reader.readNullableString(), reader.readNullable(TransferId::readFrom));
+                PackedKey.readFrom(reader), reader.readNullableString(), reader.readNullable(TransferId::readFrom));
     }
 }

@@ -1,6 +1,8 @@
 package io.sagaledger.engine.history;
 
 import io.sagaledger.engine.state.Stamp;
+import io.sagaledger.model.CurrencyCodes;
+import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
@@ -9,106 +11,260 @@ import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.replica.machine.Principal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The short-lived working copy of what the history keeps of a transfer of any kind. */
+/** A transfer of any kind, as the typed view of a private {@link TransferRow}. */
 public class TransferRecord {
     private static final Step.Name[] STEP_NAMES = Step.Name.values();
+    private static final int STAMP_NUMBER_BITS = 4;
+    private static final long STAMP_NUMBER_MASK = (1 << STAMP_NUMBER_BITS) - 1;
 
-    public final TransferId id;
-    public final TransferKind kind;
-    public final String currency;
+    /** The length of encoded {@link SagaDetails} that have only a UUID. */
+    private static final int PLAIN_DETAILS_BYTES = 19;
 
-    /** The encoded {@link SagaDetails}. */
-    public final byte[] details;
+    protected final long[] values = new long[TransferRow.getColumnCount(STEP_NAMES.length)];
 
-    public long amount;
+    /** The encoded {@link SagaDetails}, or null if they are only a UUID key, which the row holds. */
+    protected byte @Nullable [] details;
 
-    /** 0 for a deposit or a fee sweep. */
-    public long payer;
+    protected int shard;
 
-    /** 0 for a withdrawal. */
-    public long payee;
+    protected TransferRecord() {}
 
-    public int payerParticipantId = Response.Transfer.UNKNOWN_PARTICIPANT;
-    public int payeeParticipantId = Response.Transfer.UNKNOWN_PARTICIPANT;
-    public long deadlineMillis;
-    public TransferState state = TransferState.APPROVING;
-    public @Nullable Reason reason;
+    /** Creates a transfer without parties, key or steps. */
+    public TransferRecord(TransferId id, TransferKind kind, String currency, long amount) {
+        initializeFields(id, kind, CurrencyCodes.toNumber(currency), amount);
+    }
 
-    /** The amount that is being or has been credited, and otherwise 0. */
-    public long capturedAmount;
+    protected final void initializeFields(TransferId id, TransferKind kind, long currencyNumber, long amount) {
+        Arrays.fill(values, 0);
+        details = null;
+        shard = id.shard();
+        TransferRow.SEQUENCE.set(values, id.sequence());
+        TransferRow.KEY_HASH.set(values, id.keyHash());
+        TransferRow.KIND.set(values, kind.getCode());
+        TransferRow.CURRENCY.set(values, currencyNumber);
+        setAmount(amount);
+        setState(TransferState.APPROVING);
+        setPayerParticipantId(Response.Transfer.UNKNOWN_PARTICIPANT);
+        setPayeeParticipantId(Response.Transfer.UNKNOWN_PARTICIPANT);
+    }
 
-    /** The fee on {@code amount} while in flight, and the charged fee afterwards. */
-    public long fee;
+    public final TransferId getId() {
+        return new TransferId(shard, getSequence(), getKeyHash());
+    }
 
-    private final @Nullable Stamp[] stampsByName = new Stamp[STEP_NAMES.length];
+    public final long getSequence() {
+        return TransferRow.SEQUENCE.get(values);
+    }
 
-    public TransferRecord(TransferId id, TransferKind kind, String currency, long amount, byte[] details) {
-        this.id = id;
-        this.kind = kind;
-        this.currency = currency;
-        this.amount = amount;
-        this.details = details;
+    public final long getKeyHash() {
+        return TransferRow.KEY_HASH.get(values);
+    }
+
+    public final TransferKind getKind() {
+        return TransferKind.CODES.get((int) TransferRow.KIND.get(values));
+    }
+
+    public final long getCurrencyNumber() {
+        return TransferRow.CURRENCY.get(values);
+    }
+
+    public final String getCurrency() {
+        return CurrencyCodes.toCode(getCurrencyNumber());
+    }
+
+    public final long getAmount() {
+        return TransferRow.AMOUNT.get(values);
+    }
+
+    public final void setAmount(long amount) {
+        TransferRow.AMOUNT.set(values, amount);
+    }
+
+    /** Returns 0 for a deposit or a fee sweep. */
+    public final long getPayer() {
+        return TransferRow.PAYER.get(values);
+    }
+
+    public final void setPayer(long payer) {
+        TransferRow.PAYER.set(values, payer);
+    }
+
+    /** Returns 0 for a withdrawal. */
+    public final long getPayee() {
+        return TransferRow.PAYEE.get(values);
+    }
+
+    public final void setPayee(long payee) {
+        TransferRow.PAYEE.set(values, payee);
+    }
+
+    public final int getPayerParticipantId() {
+        return (int) TransferRow.PAYER_PARTICIPANT_ID.get(values);
+    }
+
+    public final void setPayerParticipantId(int payerParticipantId) {
+        TransferRow.PAYER_PARTICIPANT_ID.set(values, payerParticipantId);
+    }
+
+    public final int getPayeeParticipantId() {
+        return (int) TransferRow.PAYEE_PARTICIPANT_ID.get(values);
+    }
+
+    public final void setPayeeParticipantId(int payeeParticipantId) {
+        TransferRow.PAYEE_PARTICIPANT_ID.set(values, payeeParticipantId);
+    }
+
+    public final long getDeadlineMillis() {
+        return TransferRow.DEADLINE_MILLIS.get(values);
+    }
+
+    public final void setDeadlineMillis(long deadlineMillis) {
+        TransferRow.DEADLINE_MILLIS.set(values, deadlineMillis);
+    }
+
+    /** Returns the amount that is being or has been credited, and otherwise 0. */
+    public final long getCapturedAmount() {
+        return TransferRow.CAPTURED_AMOUNT.get(values);
+    }
+
+    public final void setCapturedAmount(long capturedAmount) {
+        TransferRow.CAPTURED_AMOUNT.set(values, capturedAmount);
+    }
+
+    /** Returns the fee on the whole amount while in flight, and the charged fee afterwards. */
+    public final long getFee() {
+        return TransferRow.FEE.get(values);
+    }
+
+    public final void setFee(long fee) {
+        TransferRow.FEE.set(values, fee);
+    }
+
+    public final TransferState getState() {
+        return TransferState.CODES.get((int) TransferRow.STATE.get(values));
+    }
+
+    public final void setState(TransferState state) {
+        TransferRow.STATE.set(values, state.getCode());
+    }
+
+    public final @Nullable Reason getReason() {
+        int number = (int) TransferRow.REASON.get(values);
+        return number == 0 ? null : Reason.CODES.get(number - 1);
+    }
+
+    public final void setReason(@Nullable Reason reason) {
+        TransferRow.REASON.set(values, reason == null ? 0 : reason.getCode() + 1);
+    }
+
+    public final SagaDetails getDetails() {
+        return details != null
+                ? SagaDetails.decode(details)
+                : new SagaDetails(
+                        new PackedKey(
+                                TransferRow.KEY_HIGH_BITS.get(values), TransferRow.KEY_LOW_BITS.get(values), null),
+                        null,
+                        null);
+    }
+
+    public final void setDetails(SagaDetails newDetails) {
+        PackedKey key = newDetails.key();
+        boolean fitsInRow = key.text() == null && newDetails.reference() == null && newDetails.refundOf() == null;
+        TransferRow.KEY_HIGH_BITS.set(values, fitsInRow ? key.highBits() : 0);
+        TransferRow.KEY_LOW_BITS.set(values, fitsInRow ? key.lowBits() : 0);
+        details = fitsInRow ? null : newDetails.encode();
+    }
+
+    /** Returns the length of the encoded {@link #getDetails}. */
+    public final int getDetailBytes() {
+        return details == null ? PLAIN_DETAILS_BYTES : details.length;
+    }
+
+    public final boolean hasStep(Step.Name name) {
+        return getStampNumber(name) != 0;
     }
 
     public final @Nullable Stamp findStep(Step.Name name) {
-        return stampsByName[name.ordinal()];
+        int number = getStampNumber(name);
+        return number == 0 ? null : getStamp(number - 1);
     }
 
-    public final void setStep(Step.Name name, @Nullable Stamp stamp) {
-        stampsByName[name.ordinal()] = stamp;
+    /** Records a step. Consecutive steps of one commit share a stamp. */
+    public final void setStep(Step.Name name, Stamp stamp) {
+        int count = (int) TransferRow.STAMP_COUNT.get(values);
+        int end = TransferRow.getColumnCount(count);
+        if (count == 0 || values[end - 2] != stamp.packOwner() || values[end - 1] != stamp.timeMillis()) {
+            values[end] = stamp.packOwner();
+            values[end + 1] = stamp.timeMillis();
+            TransferRow.STAMP_COUNT.set(values, ++count);
+        }
+        int shift = STAMP_NUMBER_BITS * name.getCode();
+        TransferRow.STAMP_NUMBERS.set(
+                values,
+                (TransferRow.STAMP_NUMBERS.get(values) & ~(STAMP_NUMBER_MASK << shift)) | ((long) count << shift));
     }
 
     public final Stamp getFirstStep() {
-        for (Stamp stamp : stampsByName) {
-            if (stamp != null) {
-                return stamp;
-            }
+        if (TransferRow.STAMP_COUNT.get(values) == 0) {
+            throw new IllegalStateException("transfer id=%s has no step".formatted(getId().toApiString()));
         }
-        throw new IllegalStateException("transfer id=%s has no step".formatted(id.toApiString()));
+        return getStamp(0);
     }
 
     /** Returns the time of the latest step. */
     public final long getLastStepMillis() {
         long timeMillis = Long.MIN_VALUE;
-        for (Stamp stamp : stampsByName) {
-            timeMillis = stamp == null ? timeMillis : Math.max(timeMillis, stamp.timeMillis());
+        for (int index = 0; index < TransferRow.STAMP_COUNT.get(values); index++) {
+            timeMillis = Math.max(timeMillis, getStamp(index).timeMillis());
         }
         return timeMillis;
     }
 
     /** Returns whether this transfer was created with exactly {@code key} in the scope of {@code account}. */
-    public final boolean hasKey(long account, String key) {
-        return account == (payer == 0 ? payee : payer)
-                && SagaDetails.decode(details).key().equals(key);
+    public final boolean hasKey(long account, PackedKey key) {
+        return account == (getPayer() == 0 ? getPayee() : getPayer())
+                && getDetails().key().equals(key);
     }
 
     public final boolean isVisibleTo(Principal principal) {
-        return kind.isVisibleTo(principal, payerParticipantId, payeeParticipantId, findStep(Step.Name.CREDIT) != null);
+        return getKind()
+                .isVisibleTo(principal, getPayerParticipantId(), getPayeeParticipantId(), hasStep(Step.Name.CREDIT));
     }
 
     public final Response.Transfer toResponse() {
-        SagaDetails decoded = SagaDetails.decode(details);
+        SagaDetails decoded = getDetails();
         return new Response.Transfer(
-                id,
-                kind,
-                decoded.key(),
-                payer,
-                payee,
-                payerParticipantId,
-                payeeParticipantId,
-                amount,
-                fee,
-                currency,
-                state,
-                capturedAmount,
-                reason,
-                deadlineMillis,
+                getId(),
+                getKind(),
+                decoded.key().toString(),
+                getPayer(),
+                getPayee(),
+                getPayerParticipantId(),
+                getPayeeParticipantId(),
+                getAmount(),
+                getFee(),
+                getCurrency(),
+                getState(),
+                getCapturedAmount(),
+                getReason(),
+                getDeadlineMillis(),
                 decoded.reference(),
                 decoded.refundOf(),
                 listSteps());
+    }
+
+    private int getStampNumber(Step.Name name) {
+        return (int)
+                ((TransferRow.STAMP_NUMBERS.get(values) >>> (STAMP_NUMBER_BITS * name.getCode())) & STAMP_NUMBER_MASK);
+    }
+
+    private Stamp getStamp(int index) {
+        int column = TransferRow.getColumnCount(index);
+        return Stamp.fromPackedOwner(values[column], values[column + 1]);
     }
 
     private List<Step> listSteps() {

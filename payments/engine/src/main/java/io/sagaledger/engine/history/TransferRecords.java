@@ -33,20 +33,21 @@ public final class TransferRecords {
 
     /** Writes {@code transfer} without its shard and key hash, which the history already knows. */
     static void writeTransfer(TransferRecord transfer, ByteWriter writer) {
-        writer.writeByte(TRANSFER_FLAG | transfer.kind.getCode());
-        writer.writeVarLong(transfer.id.sequence());
-        writer.writeString(transfer.currency);
-        writer.writeVarLong(transfer.amount);
-        writer.writeBytes(transfer.details);
-        writer.writeVarLong(transfer.payer);
-        writer.writeVarLong(transfer.payee);
-        writer.writeSignedVarLong(transfer.payerParticipantId);
-        writer.writeSignedVarLong(transfer.payeeParticipantId);
-        writer.writeNullableCode(transfer.reason);
-        writer.writeVarLong(transfer.amount - transfer.capturedAmount);
-        writer.writeVarLong(transfer.fee);
+        writer.writeByte(TRANSFER_FLAG | transfer.getKind().getCode());
+        writer.writeVarLong(transfer.getSequence());
+        writer.writeString(transfer.getCurrency());
+        writer.writeVarLong(transfer.getAmount());
+        writer.writeBytes(transfer.getDetails().encode());
+        writer.writeVarLong(transfer.getPayer());
+        writer.writeVarLong(transfer.getPayee());
+        writer.writeSignedVarLong(transfer.getPayerParticipantId());
+        writer.writeSignedVarLong(transfer.getPayeeParticipantId());
+        writer.writeNullableCode(transfer.getReason());
+        writer.writeVarLong(transfer.getAmount() - transfer.getCapturedAmount());
+        writer.writeVarLong(transfer.getFee());
         writeSteps(transfer, writer);
-        writer.writeVarLong(transfer.deadlineMillis - transfer.getFirstStep().timeMillis());
+        writer.writeVarLong(
+                transfer.getDeadlineMillis() - transfer.getFirstStep().timeMillis());
     }
 
     /** Returns whether the indexed {@code record} is a transfer. Does not advance the reader. */
@@ -58,17 +59,18 @@ public final class TransferRecords {
         ByteReader reader = record.content();
         TransferKind kind = TransferKind.CODES.get(reader.readByte() ^ TRANSFER_FLAG);
         TransferId id = new TransferId(shard, reader.readVarLong(), record.keyHash());
-        var transfer = new TransferRecord(id, kind, reader.readString(), reader.readVarLong(), reader.readBytes());
-        transfer.payer = reader.readVarLong();
-        transfer.payee = reader.readVarLong();
-        transfer.payerParticipantId = (int) reader.readSignedVarLong();
-        transfer.payeeParticipantId = (int) reader.readSignedVarLong();
-        transfer.reason = reader.readNullableCode(Reason.CODES);
-        transfer.state = transfer.reason == null ? TransferState.COMPLETED : TransferState.COMPENSATED;
-        transfer.capturedAmount = transfer.amount - reader.readVarLong();
-        transfer.fee = reader.readVarLong();
+        var transfer = new TransferRecord(id, kind, reader.readString(), reader.readVarLong());
+        transfer.setDetails(SagaDetails.decode(reader.readBytes()));
+        transfer.setPayer(reader.readVarLong());
+        transfer.setPayee(reader.readVarLong());
+        transfer.setPayerParticipantId((int) reader.readSignedVarLong());
+        transfer.setPayeeParticipantId((int) reader.readSignedVarLong());
+        transfer.setReason(reader.readNullableCode(Reason.CODES));
+        transfer.setState(transfer.getReason() == null ? TransferState.COMPLETED : TransferState.COMPENSATED);
+        transfer.setCapturedAmount(transfer.getAmount() - reader.readVarLong());
+        transfer.setFee(reader.readVarLong());
         readSteps(transfer, reader);
-        transfer.deadlineMillis = transfer.getFirstStep().timeMillis() + reader.readVarLong();
+        transfer.setDeadlineMillis(transfer.getFirstStep().timeMillis() + reader.readVarLong());
         return transfer;
     }
 
@@ -87,7 +89,10 @@ public final class TransferRecords {
     public static @Nullable TransferRecord findById(HistoryReader history, TransferId id) {
         return history.findNewest(
                 id.keyHash(),
-                record -> findFirstMatch(List.of(record), id.shard(), transfer -> transfer.id.equals(id)));
+                record -> findFirstMatch(
+                        List.of(record),
+                        id.shard(),
+                        transfer -> transfer.getId().equals(id)));
     }
 
     /** Scans on past other indexed records, because an event stream pauses after a page that is not full. */

@@ -1,7 +1,7 @@
 package io.sagaledger.engine.level1;
 
 import io.sagaledger.codec.MalformedDataException;
-import io.sagaledger.engine.message.Message;
+import io.sagaledger.engine.message.StepReply;
 import io.sagaledger.engine.saga.Compensation;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.saga.SagaDefinition;
@@ -83,9 +83,9 @@ public final class Level1Definitions {
     /** Ends only a hold without a payee, which whoever creates that id could capture. The credit still makes the other checks. */
     private static final class FindPayeeStep extends ResolvePayeeStep {
         @Override
-        public StepResult applyReply(Saga saga, int sourceShard, Message.StepReply reply, StepContext context) {
-            saga.payeeParticipantId = reply.payeeParticipantId();
-            return reply.refusal() == Reason.PAYEE_NOT_FOUND
+        public StepResult applyReply(Saga saga, int sourceShard, StepReply reply, StepContext context) {
+            saga.setPayeeParticipantId(reply.getPayeeParticipantId());
+            return reply.getRefusal() == Reason.PAYEE_NOT_FOUND
                     ? new StepResult.Refused(Reason.PAYEE_NOT_FOUND, false)
                     : StepResult.Progress.SKIPPED;
         }

@@ -9,6 +9,7 @@ import io.sagaledger.model.Patch;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.api.Level2Requests;
 import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.UpdateAccount;
@@ -20,9 +21,7 @@ import io.sagaledger.model.operation.settings.PutProperty;
 import io.sagaledger.model.operation.settings.RevokeToken;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateRefund;
-import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.RejectHold;
-import io.sagaledger.model.operation.transfer.SubmitVerdict;
 
 /** Reads the writes in the log entries and channel messages of level 1: a type code, then the components without a length. */
 public final class Level1Requests {
@@ -31,16 +30,7 @@ public final class Level1Requests {
     public static Request readWrite(ByteReader reader) {
         int typeCode = reader.readByte();
         return switch (typeCode) {
-            case 1 ->
-                new CreateTransfer(
-                        reader.readVarLong(),
-                        KeyCodec.readKey(reader),
-                        reader.readVarLong(),
-                        reader.readVarLong(),
-                        reader.readVarLong(),
-                        reader.readNullableString(),
-                        reader.readBoolean(),
-                        reader.readBoolean());
+            case 1 -> Level2Requests.readTransfer(reader);
             case 2 ->
                 new CreateRefund(
                         reader.readVarLong(),
@@ -66,7 +56,7 @@ public final class Level1Requests {
                         reader.readNullable(Limits::readFrom));
             case 7 -> new AcceptHold(TransferId.readFrom(reader), reader.readVarLong());
             case 8 -> new RejectHold(TransferId.readFrom(reader));
-            case 9 -> new SubmitVerdict(TransferId.readFrom(reader), reader.readBoolean(), reader.readVarLong());
+            case 9 -> Level2Requests.readVerdict(reader);
             case 10 ->
                 new PutParticipant(reader.readString(), Patch.of(reader.readNullableString()), reader.readString());
             case 11 -> new CreateToken(reader.readString(), reader.readString());

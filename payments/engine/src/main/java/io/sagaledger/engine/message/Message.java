@@ -1,43 +1,20 @@
 package io.sagaledger.engine.message;
 
+import io.sagaledger.codec.Row;
 import io.sagaledger.engine.capacity.QuotaId;
 import io.sagaledger.engine.issuance.IssuanceClaim;
-import io.sagaledger.engine.state.Stamp;
 import io.sagaledger.model.Losses;
-import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Settings;
-import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
-import org.jspecify.annotations.Nullable;
+import io.sagaledger.replica.machine.MachineMessage;
 
 /** What one shard sends to another through their exactly-once FIFO channel. */
-public sealed interface Message {
-    /** Asks a shard to execute a remote step of the saga in {@code slot} of the sending shard. */
-    record StepRequest(Step.Name step, long payee, int slot, TransferId id, long payer, String currency, long amount)
-            implements Message {
-        public StepReply createReply(long movedAmount, @Nullable Reason refusal, int payeeParticipantId, Stamp stamp) {
-            return new StepReply(
-                    step, payer, slot, id.sequence(), currency, movedAmount, refusal, payeeParticipantId, stamp);
-        }
+public sealed interface Message extends MachineMessage {
+    /** A message about one step of a saga. It is a view of its row. */
+    non-sealed interface ForStep extends Message {
+        Row row();
     }
-
-    /**
-     * Answers a {@link StepRequest}. It has the payer and the amount, so that a consistent cut can account for replies in transit.
-     *
-     * @param refusal null if the step was executed
-     */
-    record StepReply(
-            Step.Name step,
-            long payer,
-            int slot,
-            long sequence,
-            String currency,
-            long amount,
-            @Nullable Reason refusal,
-            int payeeParticipantId,
-            Stamp stamp)
-            implements Message {}
 
     /** Asks the payee's shard to execute again a {@code credit} that it has lost. */
     record RepeatCredit(Losses.Transfer credit) implements Message {}

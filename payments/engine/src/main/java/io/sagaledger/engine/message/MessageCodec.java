@@ -3,24 +3,25 @@ package io.sagaledger.engine.message;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.codec.RecordFormat;
+import io.sagaledger.codec.Row;
+import io.sagaledger.codec.RowLayout;
 import io.sagaledger.engine.capacity.QuotaId;
 import io.sagaledger.engine.issuance.IssuanceClaim;
 import io.sagaledger.engine.level1.Level1Requests;
-import io.sagaledger.engine.state.Stamp;
 import io.sagaledger.model.Losses;
-import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.api.Operations;
 
-/** The binary form of a {@link Message}: a type code, then the components in order. The channel stores the length. The prefetcher reads the leading components of the credit messages. */
-public final class MessageCodec {
-    /** A credit has type codes of its own, which save the step's code. */
-    public static final int CREDIT_REQUEST = 1;
+/** The binary form of a {@link Message}: a type code, then the components in order. The channel stores the length.  */
+public final class MessageCodec implements RecordFormat<Message> {
+    public static final MessageCodec INSTANCE = new MessageCodec();
 
-    public static final int CREDIT_REPLY = 2;
+    private static final int LEVEL_2_CREDIT_REQUEST = 1;
+    private static final int LEVEL_2_CREDIT_REPLY = 2;
     private static final int LEVEL_1_SETTINGS_CHANGE = 3;
     private static final int SETTINGS_CONFIRMATION = 4;
     private static final int ALLOWANCE_REQUEST = 5;
@@ -28,8 +29,10 @@ public final class MessageCodec {
     private static final int ALLOWANCE_RECALL = 7;
     private static final int ALLOWANCE_RETURN = 8;
     private static final int SETTINGS_CHANGE = 9;
-    private static final int STEP_REQUEST = 10;
-    private static final int STEP_REPLY = 11;
+    private static final int LEVEL_2_STEP_REQUEST = 10;
+    private static final int LEVEL_2_STEP_REPLY = 11;
+    private static final int STEP_REQUEST = 12;
+    private static final int STEP_REPLY = 13;
     private static final int SETTINGS_SNAPSHOT = 20;
     private static final int QUOTA_REQUEST = 21;
     private static final int QUOTA_GRANT = 22;
@@ -42,8 +45,11 @@ public final class MessageCodec {
 
     public static void writeMessage(Message message, ByteWriter writer) {
         switch (message) {
-            case Message.StepRequest request -> writeStepRequest(request, writer);
-            case Message.StepReply reply -> writeStepReply(reply, writer);
+            case Message.ForStep step -> {
+                int typeCode = step instanceof StepRequest ? STEP_REQUEST : STEP_REPLY;
+                writer.writeByte(typeCode);
+                INSTANCE.getLayout(typeCode).writeRow(step.row(), writer);
+            }
             case Message.SettingsChange(Request.SettingsWrite write) -> {
                 writer.writeByte(SETTINGS_CHANGE);
                 write.writeTo(writer);
@@ -109,12 +115,33 @@ public final class MessageCodec {
     }
 
     public static Message readMessage(ByteReader reader) {
-        int tag = reader.readByte();
+        return INSTANCE.readBody(reader.readByte(), reader);
+    }
+
+    @Override
+    public RowLayout getLayout(int typeCode) {
+        return switch (typeCode) {
+            case STEP_REQUEST -> StepRequest.LAYOUT;
+            case STEP_REPLY -> StepReply.LAYOUT;
+            default -> RowLayout.EMPTY;
+        };
+    }
+
+    @Override
+    public Message decodeRecord(int typeCode, Row row, ByteReader tail) {
+        return switch (typeCode) {
+            case STEP_REQUEST -> new StepRequest(row);
+            case STEP_REPLY -> new StepReply(row);
+            default -> readComponents(typeCode, tail);
+        };
+    }
+
+    private static Message readComponents(int tag, ByteReader reader) {
         return switch (tag) {
-            case CREDIT_REQUEST -> readStepRequest(Step.Name.CREDIT, reader);
-            case CREDIT_REPLY -> readStepReply(Step.Name.CREDIT, reader);
-            case STEP_REQUEST -> readStepRequest(reader.readCode(Step.Name.CODES), reader);
-            case STEP_REPLY -> readStepReply(reader.readCode(Step.Name.CODES), reader);
+            case LEVEL_2_CREDIT_REQUEST -> Level2StepMessages.readRequest(Step.Name.CREDIT, reader);
+            case LEVEL_2_CREDIT_REPLY -> Level2StepMessages.readReply(Step.Name.CREDIT, reader);
+            case LEVEL_2_STEP_REQUEST -> Level2StepMessages.readRequest(reader.readCode(Step.Name.CODES), reader);
+            case LEVEL_2_STEP_REPLY -> Level2StepMessages.readReply(reader.readCode(Step.Name.CODES), reader);
             case SETTINGS_CHANGE -> toSettingsChange(Operations.readRequest(reader));
             case LEVEL_1_SETTINGS_CHANGE -> toSettingsChange(Level1Requests.readWrite(reader));
             case REPEAT_CREDIT -> new Message.RepeatCredit(Losses.Transfer.readFrom(reader));
@@ -134,61 +161,6 @@ public final class MessageCodec {
                 new Message.AllowanceReturn(reader.readString(), reader.readVarLong(), reader.readVarLong());
             default -> throw new MalformedDataException("unknown message tag=" + tag);
         };
-    }
-
-    private static void writeStepType(Step.Name step, int creditTypeCode, int typeCode, ByteWriter writer) {
-        if (step == Step.Name.CREDIT) {
-            writer.writeByte(creditTypeCode);
-        } else {
-            writer.writeByte(typeCode);
-            writer.writeCode(step);
-        }
-    }
-
-    private static void writeStepRequest(Message.StepRequest request, ByteWriter writer) {
-        writeStepType(request.step(), CREDIT_REQUEST, STEP_REQUEST, writer);
-        writer.writeVarLong(request.payee());
-        writer.writeVarLong(request.slot());
-        request.id().writeTo(writer);
-        writer.writeVarLong(request.payer());
-        writer.writeString(request.currency());
-        writer.writeVarLong(request.amount());
-    }
-
-    private static Message readStepRequest(Step.Name step, ByteReader reader) {
-        return new Message.StepRequest(
-                step,
-                reader.readVarLong(),
-                reader.readVarInt(),
-                TransferId.readFrom(reader),
-                reader.readVarLong(),
-                reader.readString(),
-                reader.readVarLong());
-    }
-
-    private static void writeStepReply(Message.StepReply reply, ByteWriter writer) {
-        writeStepType(reply.step(), CREDIT_REPLY, STEP_REPLY, writer);
-        writer.writeVarLong(reply.payer());
-        writer.writeVarLong(reply.slot());
-        writer.writeVarLong(reply.sequence());
-        writer.writeString(reply.currency());
-        writer.writeVarLong(reply.amount());
-        writer.writeNullableCode(reply.refusal());
-        writer.writeSignedVarLong(reply.payeeParticipantId());
-        reply.stamp().writeTo(writer, 0);
-    }
-
-    private static Message readStepReply(Step.Name step, ByteReader reader) {
-        return new Message.StepReply(
-                step,
-                reader.readVarLong(),
-                reader.readVarInt(),
-                reader.readVarLong(),
-                reader.readString(),
-                reader.readVarLong(),
-                reader.readNullableCode(Reason.CODES),
-                (int) reader.readSignedVarLong(),
-                Stamp.readFrom(reader, 0));
     }
 
     private static Message toSettingsChange(Request request) {

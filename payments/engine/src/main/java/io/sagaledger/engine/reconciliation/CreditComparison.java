@@ -45,7 +45,7 @@ final class CreditComparison {
             TransferRecord transfer =
                     TransferRecords.findById(history, credit.transfer().id());
             unmatched.add(
-                    transfer == null || transfer.reason != null
+                    transfer == null || transfer.getReason() != null
                             ? credit
                             : createMissingCredit(transfer)
                                     .withState(
@@ -58,16 +58,16 @@ final class CreditComparison {
     private static Loss createMissingCredit(TransferRecord transfer) {
         return new Loss(
                 new Losses.Transfer(
-                        transfer.id,
+                        transfer.getId(),
                         false,
-                        transfer.payee,
-                        transfer.currency,
-                        transfer.capturedAmount,
+                        transfer.getPayee(),
+                        transfer.getCurrency(),
+                        transfer.getCapturedAmount(),
                         Objects.requireNonNull(transfer.findStep(Step.Name.CREDIT))
                                 .timeMillis(),
-                        transfer.payer,
-                        transfer.payerParticipantId,
-                        transfer.payeeParticipantId),
+                        transfer.getPayer(),
+                        transfer.getPayerParticipantId(),
+                        transfer.getPayeeParticipantId()),
                 Loss.State.REPEAT_PENDING);
     }
 }

@@ -6,6 +6,7 @@ import io.sagaledger.engine.state.Loss;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.model.AccountEntry;
+import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.Losses;
 
 /** Executes a lost credit again: at most once per transfer, and only on the account that had received it. */
@@ -27,7 +28,7 @@ public record CreditRepeater(MachineState state, HistoryAppender history) {
         long creditMillis = Message.RepeatResult.REFUSED;
         if (payee != null
                 && payee.getParticipantId() == credit.payeeParticipantId()
-                && payee.checkCredit(credit.currency()) == null
+                && payee.checkCredit(CurrencyCodes.toNumber(credit.currency())) == null
                 && state.losses.isOriginalAccount(credit.payee(), credit.timeMillis())) {
             payee.creditFunds(credit.amount());
             history.appendEntry(payee, AccountEntry.Type.CREDIT, credit.amount(), credit.id());

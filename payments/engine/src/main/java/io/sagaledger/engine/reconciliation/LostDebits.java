@@ -30,13 +30,13 @@ public final class LostDebits {
     static boolean matchesSaga(Loss loss, Saga saga, MachineContext context) {
         Losses.Transfer transfer = loss.transfer();
         return transfer.debitMissing()
-                && transfer.payee() == saga.payee
-                && transfer.currency().equals(saga.currency)
-                && (saga.kind == TransferKind.HOLD
-                        ? transfer.amount() <= saga.amount
-                        : transfer.amount() == saga.amount)
+                && transfer.payee() == saga.getPayee()
+                && transfer.currency().equals(saga.getCurrency())
+                && (saga.getKind() == TransferKind.HOLD
+                        ? transfer.amount() <= saga.getAmount()
+                        : transfer.amount() == saga.getAmount())
                 && (context.getRules().repairsLosses()
-                        || transfer.id().equals(saga.id)
+                        || transfer.id().equals(saga.getId())
                         || context.getTimeMillis() - transfer.timeMillis() < LEVEL_2_MAX_RETRY_AGE_MILLIS);
     }
 
@@ -68,8 +68,8 @@ public final class LostDebits {
         if (saga.request instanceof CreateRefund refund) {
             state.refunds.recordRefund(refund, refund.amount());
         }
-        saga.fee = 0;
-        saga.state = TransferState.COMPLETED;
+        saga.setFee(0);
+        saga.setState(TransferState.COMPLETED);
         saga.setStep(Step.Name.CHECK, state.context.getStamp());
         saga.setStep(Step.Name.SETTLE, state.context.getStamp());
         state.sagas.countTransfer(saga);
@@ -78,7 +78,7 @@ public final class LostDebits {
     }
 
     private static @Nullable Loss findLoss(Saga saga, Loss.State lossState, MachineState state) {
-        for (Loss loss : state.losses.listByKeyHash(saga.id.keyHash())) {
+        for (Loss loss : state.losses.listByKeyHash(saga.getKeyHash())) {
             if (loss.state() == lossState && matchesSaga(loss, saga, state.context)) {
                 return loss;
             }
@@ -88,13 +88,13 @@ public final class LostDebits {
 
     private static void reuseCredit(Saga saga, Loss loss, MachineState state) {
         Losses.Transfer credit = loss.transfer();
-        if (state.context.getRules().repairsLosses() && !credit.id().equals(saga.id)) {
-            state.losses.putLoss(loss.withState(Loss.State.RETRIED, saga.id.sequence()));
+        if (state.context.getRules().repairsLosses() && !credit.id().equals(saga.getId())) {
+            state.losses.putLoss(loss.withState(Loss.State.RETRIED, saga.getSequence()));
         } else {
             state.losses.removeLoss(loss);
         }
-        saga.capturedAmount = credit.amount();
-        saga.payeeParticipantId = credit.payeeParticipantId();
+        saga.setCapturedAmount(credit.amount());
+        saga.setPayeeParticipantId(credit.payeeParticipantId());
         Stamp stamp = state.context.getStamp();
         saga.setStep(Step.Name.CREDIT, new Stamp(stamp.site(), stamp.epoch(), credit.timeMillis()));
     }

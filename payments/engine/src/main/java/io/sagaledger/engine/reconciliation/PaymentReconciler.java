@@ -223,9 +223,9 @@ public final class PaymentReconciler implements ChannelReconciler {
         for (int slot = 1; slot < state.sagas.getSlotLimit(); slot++) {
             Saga hold = state.sagas.findBySlot(slot);
             if (hold != null
-                    && hold.state == TransferState.HELD
+                    && hold.getState() == TransferState.HELD
                     && hold.isResolvingPayee()
-                    && context.getSharding().getShard(hold.payee) == peerShard) {
+                    && context.getSharding().getShard(hold.getPayee()) == peerShard) {
                 engine.runSaga(hold);
             }
         }

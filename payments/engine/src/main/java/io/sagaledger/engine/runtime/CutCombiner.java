@@ -3,6 +3,7 @@ package io.sagaledger.engine.runtime;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.MessageCodec;
+import io.sagaledger.engine.message.StepReply;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
@@ -23,24 +24,24 @@ import java.util.TreeMap;
  */
 public final class CutCombiner {
     private final List<MachineResponse> parts;
-    private final List<Message.StepReply> repliesInTransit;
+    private final List<StepReply> repliesInTransit;
 
     CutCombiner(List<MachineResponse> parts, List<ByteReader> messagesInTransit) {
         this.parts = parts;
         repliesInTransit = messagesInTransit.stream()
-                .map(message -> (Message.StepReply) MessageCodec.readMessage(message))
+                .map(message -> (StepReply) MessageCodec.readMessage(message))
                 .toList();
     }
 
     public static boolean affectsResult(CutRequest query, Message message) {
-        if (!(message instanceof Message.StepReply reply) || reply.refusal() != null) {
+        if (!(message instanceof StepReply reply) || reply.getRefusal() != null) {
             return false;
         }
-        boolean credited = reply.step() == Step.Name.CREDIT;
-        boolean carriesFees = reply.step() == Step.Name.COLLECT_FEES && reply.amount() > 0;
+        boolean credited = reply.getStep() == Step.Name.CREDIT;
+        boolean carriesFees = reply.getStep() == Step.Name.COLLECT_FEES && reply.getMovedAmount() > 0;
         return switch (query) {
-            case GetAccounts(long[] ids) -> credited && Arrays.stream(ids).anyMatch(id -> id == reply.payer());
-            case GetAccruedFees(String currency) -> carriesFees && currency.equals(reply.currency());
+            case GetAccounts(long[] ids) -> credited && Arrays.stream(ids).anyMatch(id -> id == reply.getPayer());
+            case GetAccruedFees(String currency) -> carriesFees && currency.equals(reply.getCurrency());
             default -> credited || carriesFees;
         };
     }
@@ -55,7 +56,8 @@ public final class CutCombiner {
 
     private Response buildAccounts(long[] accountIds) {
         Map<Long, Long> creditedByPayer = new HashMap<>();
-        repliesInTransit.forEach(credit -> creditedByPayer.merge(credit.payer(), credit.amount(), Long::sum));
+        repliesInTransit.forEach(
+                credit -> creditedByPayer.merge(credit.getPayer(), credit.getRequestedAmount(), Long::sum));
         Map<Long, Response.Account> accounts = new HashMap<>();
         for (MachineResponse part : parts) {
             for (Response.Account account : ((Response.Accounts) part).accounts()) {
@@ -84,7 +86,7 @@ public final class CutCombiner {
                 .mapToLong(part -> ((Response.AccruedFees) part).amount())
                 .sum();
         long inTransit =
-                repliesInTransit.stream().mapToLong(Message.StepReply::amount).sum();
+                repliesInTransit.stream().mapToLong(StepReply::getMovedAmount).sum();
         return new Response.AccruedFees(currency, onShards + inTransit);
     }
 
@@ -99,11 +101,11 @@ public final class CutCombiner {
             inFlight += audit.inFlight();
             losses = losses.plus(audit.losses());
         }
-        for (Message.StepReply reply : repliesInTransit) {
-            var correction = reply.step() == Step.Name.CREDIT
-                    ? new Response.Audit.Totals(0, 0, -reply.amount())
-                    : new Response.Audit.Totals(0, reply.amount(), 0);
-            currencies.merge(reply.currency(), correction, Response.Audit.Totals::plus);
+        for (StepReply reply : repliesInTransit) {
+            var correction = reply.getStep() == Step.Name.CREDIT
+                    ? new Response.Audit.Totals(0, 0, -reply.getRequestedAmount())
+                    : new Response.Audit.Totals(0, reply.getMovedAmount(), 0);
+            currencies.merge(reply.getCurrency(), correction, Response.Audit.Totals::plus);
         }
         return new Response.Audit(currencies, inFlight, losses);
     }

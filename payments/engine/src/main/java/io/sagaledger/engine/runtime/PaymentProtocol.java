@@ -5,6 +5,7 @@ import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.engine.PaymentMachine;
 import io.sagaledger.engine.SagaConfig;
 import io.sagaledger.engine.level1.EntryTranslator;
+import io.sagaledger.engine.message.MessageCodec;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
@@ -12,7 +13,7 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.ResponseCodec;
 import io.sagaledger.model.Retention;
 import io.sagaledger.model.SagaStatistics;
-import io.sagaledger.model.api.Operations;
+import io.sagaledger.model.api.RequestFormat;
 import io.sagaledger.model.operation.cluster.SetCapacity;
 import io.sagaledger.replica.machine.CommandSink;
 import io.sagaledger.replica.machine.CutRequest;
@@ -58,8 +59,13 @@ public final class PaymentProtocol implements MachineProtocol {
     }
 
     @Override
-    public Request readRequest(ByteReader reader) {
-        return Operations.readRequest(reader);
+    public RequestFormat getRequestFormat() {
+        return RequestFormat.INSTANCE;
+    }
+
+    @Override
+    public MessageCodec getMessageFormat() {
+        return MessageCodec.INSTANCE;
     }
 
     @Override

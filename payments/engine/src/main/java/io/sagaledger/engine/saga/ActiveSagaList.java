@@ -2,18 +2,32 @@ package io.sagaledger.engine.saga;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
-import io.sagaledger.ledger.table.Row;
+import io.sagaledger.codec.ChunkReader;
+import io.sagaledger.codec.SnapshotPart;
+import io.sagaledger.engine.history.TransferRow;
 import io.sagaledger.ledger.table.SlotTable;
-import java.util.function.IntConsumer;
+import java.util.Arrays;
+import java.util.Objects;
 
-/** The sagas that wait for anything but a decision, in the order of their activation, as a doubly linked list through their rows. */
+/**
+ * The slots of the sagas that wait for anything but a decision, in the order of their activation. It is a ring, and each row has its
+ * position, so a removal only leaves a gap and touches no other row.
+ */
 final class ActiveSagaList {
+    private static final int MIN_CAPACITY = 16;
+
     private final SlotTable sagas;
-    private int firstSlot = SlotTable.NO_SLOT;
-    private int lastSlot = SlotTable.NO_SLOT;
+    private int[] ring = new int[MIN_CAPACITY];
+
+    // Positions wrap around, so only their differences have a meaning.
+    private int firstPosition;
+    private int endPosition;
     private int size;
-    /** The number of elements that were activated under an earlier epoch. */
+
+    /** The leading elements that were activated under an earlier epoch. */
     private int inheritedCount;
+
+    private int inheritedEndPosition;
 
     ActiveSagaList(SlotTable sagas) {
         this.sagas = sagas;
@@ -23,64 +37,93 @@ final class ActiveSagaList {
         return inheritedCount;
     }
 
-    /** Returns the activation time of the first element, or 0 if there is none. */
-    long getOldestActivationMillis() {
-        return size == 0 ? 0 : SagaRow.getActivation(sagas.get(firstSlot)).timeMillis();
+    /** Returns {@link SlotTable#NO_SLOT} if the list is empty. */
+    int getFirstSlot() {
+        skipLeadingGaps();
+        return ring[getIndex(firstPosition)];
     }
 
-    /** {@code action} may remove its slot. */
-    void forEachSlot(IntConsumer action) {
-        int slot = firstSlot;
-        while (slot != SlotTable.NO_SLOT) {
-            int nextSlot = sagas.get(slot).getInt(SagaRow.NEXT_ACTIVE);
-            action.accept(slot);
-            slot = nextSlot;
+    int[] listSlots() {
+        int[] slots = new int[size];
+        for (int position = firstPosition, count = 0; count < size; position++) {
+            if (ring[getIndex(position)] != SlotTable.NO_SLOT) {
+                slots[count++] = ring[getIndex(position)];
+            }
         }
+        return slots;
     }
 
     void markAllInherited() {
         inheritedCount = size;
+        inheritedEndPosition = endPosition;
     }
 
-    void add(int slot) {
-        linkSlots(lastSlot, slot);
-        linkSlots(slot, SlotTable.NO_SLOT);
+    /** Appends {@code slot}, and returns the position that the caller stores in its row. */
+    int add(int slot) {
+        if (endPosition - firstPosition == ring.length) {
+            skipLeadingGaps();
+        }
+        if (endPosition - firstPosition == ring.length) {
+            compactRing();
+        }
+        ring[getIndex(endPosition)] = slot;
         size++;
+        return endPosition++;
     }
 
-    void remove(int slot, long currentEpoch) {
-        Row row = sagas.get(slot);
-        linkSlots(row.getInt(SagaRow.PREVIOUS_ACTIVE), row.getInt(SagaRow.NEXT_ACTIVE));
+    void remove(int position) {
+        ring[getIndex(position)] = SlotTable.NO_SLOT;
         size--;
-        if (inheritedCount > 0 && SagaRow.getActivation(row).epoch() < currentEpoch) {
+        if (inheritedCount > 0 && position - inheritedEndPosition < 0) {
             inheritedCount--;
         }
     }
 
-    void writeTo(ByteWriter writer) {
-        writer.writeVarLong(firstSlot);
-        writer.writeVarLong(lastSlot);
-        writer.writeVarLong(size);
-        writer.writeVarLong(inheritedCount);
+    /** Removes the gaps, and leaves the ring a quarter to half full. */
+    void compactRing() {
+        replaceSlots(listSlots(), inheritedCount);
     }
 
-    void restore(ByteReader reader) {
-        firstSlot = reader.readVarInt();
-        lastSlot = reader.readVarInt();
-        size = reader.readVarInt();
-        inheritedCount = reader.readVarInt();
+    void replaceSlots(int[] slots, int leadingInheritedCount) {
+        ring = Arrays.copyOf(slots, Math.max(MIN_CAPACITY, 4 * Integer.highestOneBit(slots.length)));
+        firstPosition = 0;
+        endPosition = slots.length;
+        size = slots.length;
+        inheritedCount = leadingInheritedCount;
+        inheritedEndPosition = leadingInheritedCount;
+        for (int position = 0; position < slots.length; position++) {
+            TransferRow.ACTIVE_POSITION.set(
+                    sagas.get(Objects.checkIndex(slots[position], sagas.getSlotLimit())), position);
+        }
     }
 
-    private void linkSlots(int previousSlot, int nextSlot) {
-        if (previousSlot == SlotTable.NO_SLOT) {
-            firstSlot = nextSlot;
-        } else {
-            sagas.get(previousSlot).set(SagaRow.NEXT_ACTIVE, nextSlot);
+    SnapshotPart takeSnapshot() {
+        int[] slots = listSlots();
+        int capturedInheritedCount = inheritedCount;
+        return chunks -> {
+            ByteWriter writer = new ByteWriter();
+            writer.writeVarLongs(Arrays.stream(slots).asLongStream().toArray());
+            writer.writeVarLong(capturedInheritedCount);
+            chunks.writeLargeItem(writer);
+        };
+    }
+
+    void restore(ChunkReader chunks) {
+        ByteReader reader = chunks.readLargeItem();
+        replaceSlots(
+                Arrays.stream(reader.readVarLongs())
+                        .mapToInt(slot -> (int) slot)
+                        .toArray(),
+                reader.readVarInt());
+    }
+
+    private void skipLeadingGaps() {
+        while (firstPosition != endPosition && ring[getIndex(firstPosition)] == SlotTable.NO_SLOT) {
+            firstPosition++;
         }
-        if (nextSlot == SlotTable.NO_SLOT) {
-            lastSlot = previousSlot;
-        } else {
-            sagas.get(nextSlot).set(SagaRow.PREVIOUS_ACTIVE, previousSlot);
-        }
+    }
+
+    private int getIndex(int position) {
+        return position & (ring.length - 1);
     }
 }

@@ -1,6 +1,7 @@
 package io.sagaledger.engine.saga;
 
-import io.sagaledger.ledger.table.Row;
+import io.sagaledger.codec.Row;
+import io.sagaledger.engine.history.TransferRow;
 
 /**
  * Selects sagas by an account and a participant, each of which may be {@link #ANY}.
@@ -12,7 +13,7 @@ public record PartyFilter(long account, int participantId, boolean includesPayee
     public static final int ANY = 0;
 
     boolean matchesRow(Row row) {
-        return matchesId(account, row.get(SagaRow.PAYER), row.get(SagaRow.PAYEE))
+        return matchesId(account, TransferRow.PAYER.get(row), TransferRow.PAYEE.get(row))
                 && matchesId(participantId, SagaRow.getPayerParticipantId(row), SagaRow.getPayeeParticipantId(row));
     }
 

@@ -1,7 +1,8 @@
 package io.sagaledger.engine.saga;
 
 import com.carrotsearch.hppc.IntObjectHashMap;
-import io.sagaledger.ledger.table.Row;
+import io.sagaledger.codec.Row;
+import io.sagaledger.engine.history.TransferRow;
 import io.sagaledger.ledger.table.SlotTable;
 import java.util.Arrays;
 import java.util.Objects;
@@ -49,8 +50,8 @@ final class PartyIndex {
             tags = new long[BLOCK_SIZE];
             tagsByBlock[block] = tags;
         }
-        tags[slot % BLOCK_SIZE] = ((long) hashId(row.get(SagaRow.PAYER)) << PAYER_SHIFT)
-                | ((long) hashId(row.get(SagaRow.PAYEE)) << PAYEE_SHIFT)
+        tags[slot % BLOCK_SIZE] = ((long) hashId(TransferRow.PAYER.get(row)) << PAYER_SHIFT)
+                | ((long) hashId(TransferRow.PAYEE.get(row)) << PAYEE_SHIFT)
                 | ((long) hashId(SagaRow.getPayerParticipantId(row)) << PAYER_PARTICIPANT_SHIFT)
                 | ((long) hashId(SagaRow.getPayeeParticipantId(row)) << PAYEE_PARTICIPANT_SHIFT);
         countRow(row, block, 1);

@@ -1,27 +1,21 @@
 package io.sagaledger.engine.saga;
 
+import io.sagaledger.codec.Row;
 import io.sagaledger.engine.history.TransferRecord;
+import io.sagaledger.engine.history.TransferRow;
+import io.sagaledger.engine.state.Stamp;
+import io.sagaledger.engine.step.SagaDefinitions;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.table.SlotTable;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The short-lived working copy of a saga. Between log entries it is a row of {@link SagaTable}, and at its end a history record. */
+/** The working copy of a saga's row. {@link SagaTable} copies it in and out whole, and reuses one instance for the frequent commands. */
 public final class Saga extends TransferRecord {
-    /** Changes only when an upgrade migrates the saga. */
-    public SagaDefinition definition;
-
-    /** The step that is being executed or awaited. */
-    public int stepIndex;
-
-    /** The schedule at the saga's start. */
-    public Settings.FeeSchedule feeSchedule = Settings.FeeSchedule.NONE;
-
-    public boolean approvalRequested;
-
     /** The request that starts the saga, for the steps of its first commit. */
     public @Nullable Request request;
 
@@ -31,31 +25,115 @@ public final class Saga extends TransferRecord {
     /** The payer, once its hold is settled. The settle entry follows the transfer's record, to which it points. */
     public @Nullable Account settledPayer;
 
-    /** The shards that have yet to answer the present remote step. */
-    public int pendingReplyCount;
-
     int slot = SlotTable.NO_SLOT;
 
-    public Saga(TransferId id, SagaDefinition definition, String currency, long amount, byte[] details) {
-        super(id, definition.getKind(), currency, amount, details);
-        this.definition = definition;
+    /** Makes this a saga that has no parties, key or steps, and is not stored. */
+    public Saga initialize(TransferId id, SagaDefinition definition, long currencyNumber, long amount) {
+        initializeFields(id, definition.getKind(), currencyNumber, amount);
+        setDefinition(definition);
+        clearTransientFields(SlotTable.NO_SLOT);
+        return this;
+    }
+
+    void copyFrom(int ownShard, int rowSlot, Row row, byte @Nullable [] rowDetails) {
+        row.copyTo(values, SagaRow.COLUMN_COUNT);
+        shard = ownShard;
+        details = rowDetails;
+        clearTransientFields(rowSlot);
+    }
+
+    long[] getValues() {
+        return values;
+    }
+
+    /** Returns the details that the row does not hold. */
+    byte @Nullable [] getEncodedDetails() {
+        return details;
+    }
+
+    private void clearTransientFields(int newSlot) {
+        slot = newSlot;
+        request = null;
+        startedByOperator = false;
+        settledPayer = null;
+    }
+
+    public SagaDefinition getDefinition() {
+        return SagaDefinitions.CODES.get((int) TransferRow.DEFINITION.get(values));
+    }
+
+    /** Only the start and the migration of an upgrade call this. */
+    public void setDefinition(SagaDefinition definition) {
+        TransferRow.DEFINITION.set(values, definition.getCode());
+    }
+
+    /** Returns the step that is being executed or awaited. */
+    public int getStepIndex() {
+        return (int) TransferRow.STEP_INDEX.get(values);
+    }
+
+    public void setStepIndex(int stepIndex) {
+        TransferRow.STEP_INDEX.set(values, stepIndex);
+    }
+
+    /** Returns how many shards have yet to answer the present remote step. */
+    public int getPendingReplyCount() {
+        return (int) TransferRow.PENDING_REPLY_COUNT.get(values);
+    }
+
+    public void setPendingReplyCount(int pendingReplyCount) {
+        TransferRow.PENDING_REPLY_COUNT.set(values, pendingReplyCount);
+    }
+
+    /** Returns the schedule at the saga's start. */
+    public Settings.FeeSchedule getFeeSchedule() {
+        return new Settings.FeeSchedule(
+                TransferRow.FIXED_FEE.get(values), (int) TransferRow.FEE_BASIS_POINTS.get(values));
+    }
+
+    public void setFeeSchedule(Settings.FeeSchedule schedule) {
+        TransferRow.FIXED_FEE.set(values, schedule.fixed());
+        TransferRow.FEE_BASIS_POINTS.set(values, schedule.basisPoints());
+    }
+
+    public boolean isApprovalRequested() {
+        return TransferRow.APPROVAL_REQUESTED.get(values) != 0;
+    }
+
+    public void setApprovalRequested(boolean requested) {
+        TransferRow.APPROVAL_REQUESTED.set(values, requested ? 1 : 0);
     }
 
     public StepDefinition getCurrentStep() {
-        return definition.getStep(stepIndex);
+        return getDefinition().getStep(getStepIndex());
+    }
+
+    public boolean isBeforePivot() {
+        return getDefinition().isBeforePivot(getStepIndex());
     }
 
     public long getHeldAmount() {
-        return amount + fee;
+        return getAmount() + getFee();
     }
 
     /** Returns whether the saga is in flight and waits for a step of {@code kind}. */
     public boolean isWaitingFor(StepKind kind) {
-        return !state.isTerminal() && getCurrentStep().kind() == kind;
+        return !getState().isTerminal() && getCurrentStep().kind() == kind;
     }
 
     /** Returns whether a reply that is on its way can tell who holds the payee. */
     public boolean isResolvingPayee() {
-        return payeeParticipantId == Response.Transfer.UNKNOWN_PARTICIPANT && isWaitingFor(StepKind.REMOTE);
+        return getPayeeParticipantId() == Response.Transfer.UNKNOWN_PARTICIPANT && isWaitingFor(StepKind.REMOTE);
+    }
+
+    /** Returns the stamp since which an active saga has not been waiting for a decision. */
+    Stamp getActivation() {
+        for (int index = getStepIndex() - 1; index >= 0; index--) {
+            StepDefinition step = getDefinition().getStep(index);
+            if (step.kind() == StepKind.AWAIT_DECISION) {
+                return Objects.requireNonNull(findStep(step.name()));
+            }
+        }
+        return getFirstStep();
     }
 }

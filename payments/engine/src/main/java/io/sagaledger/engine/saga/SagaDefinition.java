@@ -4,14 +4,13 @@ import io.sagaledger.codec.Coded;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferKind;
 import java.util.Arrays;
-import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * The steps of one kind of saga. A saga stores its definition's code, so a released definition never changes: new rules get a new code,
  * and sagas in flight keep the old ones.
  *
- * <p>Until its pivot step starts, a saga ends at its deadline. Afterwards only the pivot's own refusal compensates it.
+ * <p>Until its pivot step starts, a saga ends at its deadline. Afterwards only the pivot's own refusal compensates it: a later step, local or
+ * remote, cannot fail.
  */
 public final class SagaDefinition implements Coded {
     private final int code;
@@ -32,10 +31,16 @@ public final class SagaDefinition implements Coded {
         this.steps = steps.clone();
         pivotIndex = getStepIndex(pivot);
         if (steps[0].kind() != StepKind.LOCAL
-                || Arrays.stream(steps).skip(pivotIndex + 1L).anyMatch(step -> step.kind() != StepKind.LOCAL)) {
+                || Arrays.stream(steps)
+                        .skip(pivotIndex + 1L)
+                        .anyMatch(step -> step.kind() != StepKind.LOCAL && step.kind() != StepKind.REMOTE)
+                || Arrays.stream(steps)
+                                .filter(step -> step.kind() != StepKind.LOCAL)
+                                .count()
+                        > SagaRow.MAX_WAIT_COUNT) {
             throw new IllegalArgumentException(
-                    "definition code=%d needs a local first step and only local steps after pivot=%s"
-                            .formatted(code, pivot));
+                    "definition code=%d needs a local first step, only local or remote steps after pivot=%s, and at most %d steps that wait"
+                            .formatted(code, pivot, SagaRow.MAX_WAIT_COUNT));
         }
     }
 
@@ -61,26 +66,20 @@ public final class SagaDefinition implements Coded {
     }
 
     public int getStepIndex(Step.Name name) {
-        return IntStream.range(0, steps.length)
-                .filter(index -> steps[index].name() == name)
-                .findFirst()
-                .orElseThrow(() ->
-                        new IllegalArgumentException("definition code=%d has no step name=%s".formatted(code, name)));
+        for (int index = 0; index < steps.length; index++) {
+            if (steps[index].name() == name) {
+                return index;
+            }
+        }
+        throw new IllegalArgumentException("definition code=%d has no step name=%s".formatted(code, name));
     }
 
     public boolean isBeforePivot(int stepIndex) {
         return stepIndex < pivotIndex;
     }
 
-    List<StepDefinition> listSteps() {
-        return List.of(steps);
-    }
-
-    /** Returns the number of steps before the pivot that can wait. */
-    int countWaitsBeforePivot() {
-        return (int) Arrays.stream(steps, 0, pivotIndex)
-                .filter(step -> step.kind() != StepKind.LOCAL)
-                .count();
+    boolean isAfterPivot(int stepIndex) {
+        return stepIndex > pivotIndex;
     }
 
     @Override

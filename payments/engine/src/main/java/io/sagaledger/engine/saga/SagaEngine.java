@@ -3,7 +3,8 @@ package io.sagaledger.engine.saga;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.engine.ApprovalTask;
 import io.sagaledger.engine.history.HistoryAppender;
-import io.sagaledger.engine.message.Message;
+import io.sagaledger.engine.message.StepReply;
+import io.sagaledger.engine.message.StepRequest;
 import io.sagaledger.engine.state.MachineContext;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.engine.step.SagaDefinitions;
@@ -15,9 +16,7 @@ import io.sagaledger.replica.machine.Effect;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 
 /** Runs sagas through the steps of their definitions, and compensates them in reverse. It knows no particular step. */
@@ -25,19 +24,11 @@ public final class SagaEngine {
     private final MachineContext context;
     private final SagaTable sagas;
     private final StepContext stepContext;
-    private final Map<Step.Name, RemoteAction> remoteActions = new EnumMap<>(Step.Name.class);
 
     public SagaEngine(MachineState state, HistoryAppender history) {
         context = state.context;
         sagas = state.sagas;
         stepContext = new StepContext(state, history);
-        for (SagaDefinition definition : SagaDefinitions.ALL) {
-            for (StepDefinition step : definition.listSteps()) {
-                if (step.action() instanceof RemoteAction action) {
-                    remoteActions.putIfAbsent(step.name(), action);
-                }
-            }
-        }
     }
 
     /** Executes steps from the current one until the saga waits or ends. */
@@ -58,7 +49,8 @@ public final class SagaEngine {
             if (result == StepResult.Progress.DONE) {
                 recordStep(saga);
             }
-            if (++saga.stepIndex == saga.definition.getStepCount()) {
+            saga.setStepIndex(saga.getStepIndex() + 1);
+            if (saga.getStepIndex() == saga.getDefinition().getStepCount()) {
                 finishSaga(saga, TransferState.COMPLETED);
                 return;
             }
@@ -67,21 +59,26 @@ public final class SagaEngine {
 
     /** Undoes the steps of a saga whose pivot has not been and will never be executed. */
     public void compensateSaga(Saga saga, Reason reason) {
-        // A local step that refuses has had no effect, whereas a waiting step may have had one.
-        int lastIndex = saga.getCurrentStep().kind() == StepKind.LOCAL ? saga.stepIndex - 1 : saga.stepIndex;
-        for (int index = lastIndex; index >= 0; index--) {
-            saga.definition.getStep(index).compensation().compensateStep(saga, stepContext);
+        if (saga.getDefinition().isAfterPivot(saga.getStepIndex())) {
+            throw new IllegalStateException(
+                    "step=%s of the saga with id=%s follows the pivot, but refused with reason=%s"
+                            .formatted(
+                                    saga.getCurrentStep().name(), saga.getId().toApiString(), reason));
         }
-        saga.reason = reason;
-        saga.capturedAmount = 0;
-        saga.fee = 0;
+        // A local step that refuses has had no effect, whereas a waiting step may have had one.
+        int lastIndex = saga.getCurrentStep().kind() == StepKind.LOCAL ? saga.getStepIndex() - 1 : saga.getStepIndex();
+        for (int index = lastIndex; index >= 0; index--) {
+            saga.getDefinition().getStep(index).compensation().compensateStep(saga, stepContext);
+        }
+        saga.setReason(reason);
+        saga.setCapturedAmount(0);
+        saga.setFee(0);
         finishSaga(saga, TransferState.COMPENSATED);
     }
 
     /** Compensates {@code saga} if it has reached its deadline, which its timer can trail, and returns whether it did. */
     public boolean expireIfOverdue(Saga saga) {
-        boolean overdue =
-                saga.definition.isBeforePivot(saga.stepIndex) && context.getTimeMillis() >= saga.deadlineMillis;
+        boolean overdue = saga.isBeforePivot() && context.getTimeMillis() >= saga.getDeadlineMillis();
         if (overdue) {
             compensateSaga(saga, Reason.EXPIRED);
         }
@@ -99,12 +96,12 @@ public final class SagaEngine {
     }
 
     /** Executes a remote step for a saga of {@code sourceShard}. */
-    public void applyRequest(int sourceShard, Message.StepRequest request) {
-        RemoteAction action = remoteActions.get(request.step());
-        if (action == null) {
-            throw new MalformedDataException("step=%s is not remote".formatted(request.step()));
+    public void applyRequest(int sourceShard, StepRequest request) {
+        SagaDefinition definition = SagaDefinitions.CODES.get(request.getDefinitionCode());
+        if (!(definition.getStep(definition.getStepIndex(request.getStep())).action() instanceof RemoteAction action)) {
+            throw new MalformedDataException("step=%s of %s is not remote".formatted(request.getStep(), definition));
         }
-        context.sendMessage(sourceShard, action.executeRequest(request, stepContext));
+        context.sendMessage(sourceShard, action.executeRequest(sourceShard, request, stepContext));
     }
 
     /** Sends again the requests that {@code shard} has not answered, after its channels were reset. */
@@ -112,7 +109,7 @@ public final class SagaEngine {
         sagas.forEachActiveSaga((step, _) -> step.kind() == StepKind.REMOTE, saga -> {
             int[] shards = ((RemoteAction) saga.getCurrentStep().action()).selectShards(saga, context.getSharding());
             if (Arrays.stream(shards).anyMatch(selected -> selected == shard)
-                    && !stepContext.state().partialReplies.hasReplied(saga.id.sequence(), shard)) {
+                    && !stepContext.state().partialReplies.hasReplied(saga.getSequence(), shard)) {
                 context.sendMessage(shard, createRequest(saga));
             }
         });
@@ -120,19 +117,21 @@ public final class SagaEngine {
 
     /** Continues {@code saga} at the step {@code name}. No reply to its current step may be on its way. */
     public void skipToStep(Saga saga, Step.Name name) {
-        for (int index = saga.definition.getStepIndex(name); saga.stepIndex < index; saga.stepIndex++) {
+        for (int index = saga.getDefinition().getStepIndex(name);
+                saga.getStepIndex() < index;
+                saga.setStepIndex(saga.getStepIndex() + 1)) {
             recordStep(saga);
         }
         runSaga(saga);
     }
 
-    public void applyReply(int sourceShard, Message.StepReply reply) {
-        Saga saga = sagas.findBySlot(reply.slot());
-        if (saga == null || saga.id.sequence() != reply.sequence()) {
+    public void applyReply(int sourceShard, StepReply reply) {
+        Saga saga = sagas.findForCommand(reply.getSlot());
+        if (saga == null || saga.getSequence() != reply.getSequence()) {
             checkSagaCanEndWithout(reply);
-        } else if (saga.getCurrentStep().name() != reply.step()) {
+        } else if (saga.getCurrentStep().name() != reply.getStep()) {
             throw new IllegalStateException("%s does not match the step=%s of the saga with id=%s"
-                    .formatted(reply, saga.getCurrentStep().name(), saga.id.toApiString()));
+                    .formatted(reply, saga.getCurrentStep().name(), saga.getId().toApiString()));
         } else if (!expireIfOverdue(saga)) {
             StepResult result = countReply(saga, sourceShard, reply);
             if (result == StepResult.Progress.WAITING) {
@@ -143,15 +142,11 @@ public final class SagaEngine {
     }
 
     /** A saga can expire while it waits for a step before its pivot. A pivot's reply without a saga would lose money. */
-    private static void checkSagaCanEndWithout(Message.StepReply reply) {
-        for (SagaDefinition definition : SagaDefinitions.ALL) {
-            for (int index = 0; definition.isBeforePivot(index); index++) {
-                if (definition.getStep(index).name() == reply.step()) {
-                    return;
-                }
-            }
+    private static void checkSagaCanEndWithout(StepReply reply) {
+        SagaDefinition definition = SagaDefinitions.CODES.get(reply.getDefinitionCode());
+        if (!definition.isBeforePivot(definition.getStepIndex(reply.getStep()))) {
+            throw new IllegalStateException("%s matches no saga in flight".formatted(reply));
         }
-        throw new IllegalStateException("%s matches no saga in flight".formatted(reply));
     }
 
     /** Returns the calls of the sagas that wait for a verdict, in deadline order. */
@@ -184,10 +179,11 @@ public final class SagaEngine {
     /** Executes the step on the saga's own shard at once, and sends it to the others. */
     private StepResult callShards(Saga saga, RemoteAction action) {
         int[] shards = action.selectShards(saga, context.getSharding());
-        saga.pendingReplyCount = shards.length;
+        saga.setPendingReplyCount(shards.length);
         for (int shard : shards) {
             if (shard == context.getShard()) {
-                StepResult result = countReply(saga, shard, action.executeRequest(createRequest(saga), stepContext));
+                StepResult result =
+                        countReply(saga, shard, action.executeRequest(shard, createRequest(saga), stepContext));
                 if (result != StepResult.Progress.WAITING) {
                     return result;
                 }
@@ -202,28 +198,27 @@ public final class SagaEngine {
         return StepResult.Progress.WAITING;
     }
 
-    private StepResult countReply(Saga saga, int sourceShard, Message.StepReply reply) {
-        stepContext.state().partialReplies.recordReply(saga.id.sequence(), sourceShard, saga.pendingReplyCount == 1);
+    private StepResult countReply(Saga saga, int sourceShard, StepReply reply) {
+        stepContext
+                .state()
+                .partialReplies
+                .recordReply(saga.getSequence(), sourceShard, saga.getPendingReplyCount() == 1);
         StepResult result =
                 ((RemoteAction) saga.getCurrentStep().action()).applyReply(saga, sourceShard, reply, stepContext);
-        return --saga.pendingReplyCount > 0 ? StepResult.Progress.WAITING : result;
+        saga.setPendingReplyCount(saga.getPendingReplyCount() - 1);
+        return saga.getPendingReplyCount() > 0 ? StepResult.Progress.WAITING : result;
     }
 
-    private static Message.StepRequest createRequest(Saga saga) {
-        return new Message.StepRequest(
-                saga.getCurrentStep().name(),
-                saga.payee,
-                saga.slot,
-                saga.id,
-                saga.payer,
-                saga.currency,
-                saga.capturedAmount);
+    private static StepRequest createRequest(Saga saga) {
+        return StepRequest.create(
+                        saga.getDefinition().getCode(), saga.getCurrentStep().name(), saga.slot, saga.getId())
+                .setTerms(saga.getPayer(), saga.getPayee(), saga.getCurrencyNumber(), saga.getCapturedAmount());
     }
 
     /** Keeps the stamp of a step that has recorded that of another shard. */
     private void recordStep(Saga saga) {
         Step.Name name = saga.getCurrentStep().name();
-        if (saga.findStep(name) == null) {
+        if (!saga.hasStep(name)) {
             saga.setStep(name, context.getStamp());
         }
     }
@@ -235,19 +230,21 @@ public final class SagaEngine {
     private void finishSaga(Saga saga, TransferState terminalState) {
         long recordOffset = stepContext.history().appendTransfer(saga);
         if (saga.settledPayer != null) {
-            stepContext.history().appendSettleEntry(saga.settledPayer, saga.capturedAmount + saga.fee, recordOffset);
+            stepContext
+                    .history()
+                    .appendSettleEntry(saga.settledPayer, saga.getCapturedAmount() + saga.getFee(), recordOffset);
         }
-        stepContext.state().level1Keys.onSagaEnded(saga.id.sequence(), context.getTimeMillis());
+        stepContext.state().level1Keys.onSagaEnded(saga.getSequence(), context.getTimeMillis());
         storeSaga(saga, terminalState);
     }
 
     private void storeSaga(Saga saga, TransferState state) {
         // No client can wait for a saga that has not been stored before.
         boolean wasInFlight = saga.slot != SlotTable.NO_SLOT;
-        saga.state = state;
+        saga.setState(state);
         sagas.storeSaga(saga);
         if (wasInFlight) {
-            context.emitEffect(new Effect.NotifyWaiter(saga.id.sequence(), saga::toResponse));
+            context.emitEffect(new Effect.NotifyWaiter(saga.getSequence(), saga::toResponse));
         }
     }
 }

@@ -4,24 +4,27 @@ import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ChunkReader;
+import io.sagaledger.codec.Row;
 import io.sagaledger.codec.SnapshotPart;
 import io.sagaledger.engine.capacity.UsageCounter;
 import io.sagaledger.engine.history.SagaDetails;
 import io.sagaledger.engine.history.TransferRecord;
+import io.sagaledger.engine.history.TransferRow;
 import io.sagaledger.engine.state.MachineContext;
 import io.sagaledger.engine.state.RefundCounters;
-import io.sagaledger.engine.state.SnapshotFormat;
 import io.sagaledger.ledger.DeepAudit;
 import io.sagaledger.ledger.Ledger;
 import io.sagaledger.ledger.table.BlobTable;
 import io.sagaledger.ledger.table.DeadlineQueue;
-import io.sagaledger.ledger.table.Row;
 import io.sagaledger.ledger.table.SlotTable;
 import io.sagaledger.ledger.table.TableSnapshot;
+import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -54,6 +57,11 @@ public final class SagaTable {
 
     private long lastSequence;
 
+    /** The most that {@code detailBytes} has been since the last compaction. Unlike the size of {@code details}, it is replicated. */
+    private long allocatedDetailBytes;
+
+    private final Saga reusedSaga = new Saga();
+
     /** By the payer's participant. */
     private final UsageCounter sagaCounts = new UsageCounter();
 
@@ -71,7 +79,7 @@ public final class SagaTable {
         this.ledger = ledger;
     }
 
-    public TransferId allocateId(long account, String key) {
+    public TransferId allocateId(long account, PackedKey key) {
         return new TransferId(context.getShard(), ++lastSequence, context.hashKey(account, key));
     }
 
@@ -92,7 +100,7 @@ public final class SagaTable {
     }
 
     public long getAllocatedDetailBytes() {
-        return details.getAllocatedBytes();
+        return allocatedDetailBytes;
     }
 
     public long getLastSequence() {
@@ -133,21 +141,32 @@ public final class SagaTable {
     }
 
     private void indexParties(Saga saga) {
-        PartyIndex index = findPartyIndex(saga.kind, saga.state);
+        PartyIndex index = findPartyIndex(saga.getKind(), saga.getState());
         if (index != null) {
             index.add(saga.slot);
         }
     }
 
+    /** Like {@link #findBySlot}, but the result is valid only until the next command. */
+    @Nullable
+    Saga findForCommand(int slot) {
+        return slot >= getSlotLimit() || SagaRow.isFree(rows.get(slot)) ? null : loadSaga(slot, reusedSaga);
+    }
+
+    /** Returns a new saga, which is valid only until the next command. */
+    public Saga createSaga(TransferId id, SagaDefinition definition, long currencyNumber, long amount) {
+        return reusedSaga.initialize(id, definition, currencyNumber, amount);
+    }
+
     public Saga loadSaga(int slot) {
+        return loadSaga(slot, new Saga());
+    }
+
+    private Saga loadSaga(int slot, Saga target) {
         Row row = rows.get(slot);
-        Saga saga = SagaRow.readSaga(
-                row,
-                context.getShard(),
-                ledger.getCurrencyCode(row.getInt(SagaRow.CURRENCY_INDEX)),
-                details.get(row.getInt(SagaRow.DETAILS_HANDLE)));
-        saga.slot = slot;
-        return saga;
+        int handle = SagaRow.getDetailsHandle(row);
+        target.copyFrom(context.getShard(), slot, row, handle == SlotTable.NO_SLOT ? null : details.get(handle));
+        return target;
     }
 
     public @Nullable Saga findById(TransferId id) {
@@ -162,47 +181,39 @@ public final class SagaTable {
     }
 
     private int findSlot(TransferId id) {
-        int slot = keyIndex.getFirstSlot(id.keyHash());
-        while (slot != SlotTable.NO_SLOT
-                && !SagaRow.getId(rows.get(slot), context.getShard()).equals(id)) {
-            slot = keyIndex.getNextSlot(slot);
-        }
-        return slot;
+        return id.shard() == context.getShard()
+                ? keyIndex.findSlot(id.keyHash(), slot -> TransferRow.SEQUENCE.get(rows.get(slot)) == id.sequence())
+                : SlotTable.NO_SLOT;
     }
 
-    /** Returns any saga whose key has {@code keyHash}. */
+    /** Returns the newest saga whose key has {@code keyHash}. */
     public @Nullable Saga findByKeyHash(long keyHash) {
-        int slot = keyIndex.getFirstSlot(keyHash);
-        while (slot != SlotTable.NO_SLOT && rows.get(slot).get(SagaRow.KEY_HASH) != keyHash) {
-            slot = keyIndex.getNextSlot(slot);
-        }
-        return slot == SlotTable.NO_SLOT ? null : loadSaga(slot);
+        List<Saga> matches = new ArrayList<>();
+        var _ = keyIndex.findSlot(keyHash, slot -> !matches.add(loadSaga(slot)));
+        return matches.stream().max(Comparator.comparingLong(Saga::getSequence)).orElse(null);
     }
 
-    public @Nullable Saga findByKey(long keyHash, long account, String key) {
-        for (int slot = keyIndex.getFirstSlot(keyHash); slot != SlotTable.NO_SLOT; slot = keyIndex.getNextSlot(slot)) {
-            Saga saga = loadSaga(slot);
-            if (saga.hasKey(account, key)) {
-                return saga;
-            }
-        }
-        return null;
+    public @Nullable Saga findByKey(long keyHash, long account, PackedKey key) {
+        int slot = keyIndex.findSlot(keyHash, candidate -> loadSaga(candidate).hasKey(account, key));
+        return slot == SlotTable.NO_SLOT ? null : loadSaga(slot);
     }
 
     /** Returns the saga before its pivot with the earliest deadline, if the log time has reached that. */
     @Nullable
     Saga findOverdue() {
-        return deadlines.getFirstDeadline() <= context.getTimeMillis() ? loadSaga(deadlines.getFirstSlot()) : null;
+        return deadlines.getFirstDeadline() <= context.getTimeMillis()
+                ? loadSaga(deadlines.getFirstSlot(), reusedSaga)
+                : null;
     }
 
     /** Visits, in activation order, the sagas that are not held and satisfy {@code filter}. {@code action} may end its saga. */
     public void forEachActiveSaga(StepFilter filter, Consumer<Saga> action) {
-        activeSagas.forEachSlot(slot -> {
+        for (int slot : activeSagas.listSlots()) {
             Row row = rows.get(slot);
-            if (filter.matchesStep(SagaRow.getStep(row), row.get(SagaRow.PAYER))) {
+            if (filter.matchesStep(SagaRow.getStep(row), TransferRow.PAYER.get(row))) {
                 action.accept(loadSaga(slot));
             }
-        });
+        }
     }
 
     /** Stores a new saga or the new state of a loaded one. A terminal saga leaves the table. */
@@ -210,63 +221,66 @@ public final class SagaTable {
         countTransfer(saga);
         if (saga.slot != SlotTable.NO_SLOT) {
             updateRow(saga);
-        } else if (!saga.state.isTerminal()) {
+        } else if (!saga.getState().isTerminal()) {
             insertRow(saga);
         }
     }
 
     /** Counts the entry of {@code transfer} into its state. */
     public void countTransfer(TransferRecord transfer) {
-        context.getStateHash().add(transfer.id.sequence(), transfer.deadlineMillis + transfer.state.getCode());
-        stateCounts[transfer.state.getCode()]++;
+        context.getStateHash()
+                .add(
+                        transfer.getSequence(),
+                        transfer.getDeadlineMillis() + transfer.getState().getCode());
+        stateCounts[transfer.getState().getCode()]++;
     }
 
-    public int getFirstSlot(long keyHash) {
-        return keyIndex.getFirstSlot(keyHash);
+    /** Returns the probable slot of the saga with {@code keyHash}, for a prefetch. */
+    public int guessSlot(long keyHash) {
+        return keyIndex.guessSlot(keyHash);
     }
 
     public long prefetchKeys(LongArrayList keyHashes) {
-        return keyIndex.prefetchChains(keyHashes);
+        return keyIndex.prefetchBuckets(keyHashes);
     }
 
-    /** Prefetches the rows in {@code slots}, and then what they point to. A slot or a link may predate {@link #shrinkTables}. */
-    public long prefetchSagas(IntArrayList slots) {
+    /** Prefetches the rows in {@code slots} and what they point to, and adds their payers to {@code payers}. A slot may be stale. */
+    public long prefetchSagas(IntArrayList slots, LongArrayList payers) {
         long sum = rows.prefetchRows(slots);
-        LongArrayList keyHashes = new LongArrayList(slots.size());
-        IntArrayList detailHandles = new IntArrayList(slots.size());
-        IntArrayList adjacentSlots = new IntArrayList(2 * slots.size());
+        IntArrayList detailHandles = new IntArrayList();
         IntArrayList expiringSlots = new IntArrayList();
         for (int index = 0; index < slots.size(); index++) {
-            if (slots.get(index) >= getSlotLimit()) {
+            int slot = slots.get(index);
+            Row row = slot < getSlotLimit() ? rows.get(slot) : null;
+            if (row == null || SagaRow.isFree(row)) {
                 continue;
             }
-            Row row = rows.get(slots.get(index));
-            keyHashes.add(row.get(SagaRow.KEY_HASH));
-            detailHandles.add(row.getInt(SagaRow.DETAILS_HANDLE));
-            adjacentSlots.add(row.getInt(SagaRow.PREVIOUS_ACTIVE), row.getInt(SagaRow.NEXT_ACTIVE));
-            if (!SagaRow.isFree(row) && SagaRow.canExpire(row)) {
-                expiringSlots.add(slots.get(index));
+            payers.add(TransferRow.PAYER.get(row));
+            if (SagaRow.getDetailsHandle(row) != SlotTable.NO_SLOT) {
+                detailHandles.add(SagaRow.getDetailsHandle(row));
+            }
+            if (SagaRow.canExpire(row)) {
+                expiringSlots.add(slot);
             }
         }
-        return sum
-                + details.prefetchBlobs(detailHandles)
-                + rows.prefetchColumn(adjacentSlots, SagaRow.NEXT_ACTIVE)
-                + deadlines.prefetchNodes(expiringSlots)
-                + prefetchKeys(keyHashes);
+        return sum + details.prefetchBlobs(detailHandles) + deadlines.prefetchNodes(expiringSlots);
     }
 
     /** Frees the memory that a past peak left behind. A saga keeps its slot, so the rows below an open one stay allocated. */
     public void shrinkTables() {
         if (getSlotLimit() > MIN_SHRINK_SLOT_COUNT + SHRINK_DIVISOR * sagaCounts.getTotal()) {
+            keyIndex.applyChanges();
+            activeSagas.compactRing();
             rows.trimSlots(SagaRow::isFree);
             deadlines.trimSlots(getSlotLimit());
         }
-        if (details.getAllocatedBytes() > MIN_SHRINK_DETAIL_BYTES + SHRINK_DIVISOR * detailBytes.getTotal()) {
+        if (allocatedDetailBytes > MIN_SHRINK_DETAIL_BYTES + SHRINK_DIVISOR * detailBytes.getTotal()) {
+            allocatedDetailBytes = detailBytes.getTotal();
             BlobTable compacted = new BlobTable();
             for (int slot = 1; slot < getSlotLimit(); slot++) {
-                Row row = rows.get(slot);
-                if (!SagaRow.isFree(row)) {
-                    row.set(SagaRow.DETAILS_HANDLE, compacted.add(details.get(row.getInt(SagaRow.DETAILS_HANDLE))));
+                int handle = SagaRow.getDetailsHandle(rows.get(slot));
+                if (handle != SlotTable.NO_SLOT) {
+                    TransferRow.DETAILS_HANDLE.set(rows.get(slot), compacted.add(details.get(handle)));
                 }
             }
             details = compacted;
@@ -295,7 +309,7 @@ public final class SagaTable {
                 getCount(TransferState.COMPLETED),
                 getCount(TransferState.COMPENSATED),
                 context.getFencedDecisionCount(),
-                activeSagas.getOldestActivationMillis(),
+                getOldestActivationMillis(),
                 getNextDeadlineMillis());
     }
 
@@ -304,7 +318,7 @@ public final class SagaTable {
         TableSnapshot snapshot = rows.takeSnapshot();
         return () -> snapshot.forEachRow(row -> {
             if (!SagaRow.isFree(row)) {
-                audit.addHold(row.getInt(SagaRow.CURRENCY_INDEX), SagaRow.getHeldAmount(row));
+                audit.addHold(TransferRow.CURRENCY.get(row), SagaRow.getHeldAmount(row));
             }
         });
     }
@@ -313,40 +327,86 @@ public final class SagaTable {
         SnapshotPart counters = SnapshotPart.encodeItem(writer -> {
             writer.writeVarLong(lastSequence);
             writer.writeVarLongs(stateCounts);
-            activeSagas.writeTo(writer);
+            writer.writeVarLong(allocatedDetailBytes);
         });
         return SnapshotPart.concatenateParts(
                 counters,
-                SagaRow.takeSnapshot(rows),
+                rows.takeSnapshot(),
                 details.takeSnapshot(),
-                keyIndex.takeSnapshot(),
-                deadlines.takeSnapshot());
+                deadlines.takeSnapshot(),
+                activeSagas.takeSnapshot());
     }
 
-    public void restore(ChunkReader chunks, SnapshotFormat format) {
-        ByteReader counters = chunks.beginItem();
-        lastSequence = counters.readVarLong();
-        stateCounts = counters.readVarLongs();
-        activeSagas.restore(counters);
-        format.restoreSagaRows(chunks, rows);
+    public void restore(ChunkReader chunks) {
+        allocatedDetailBytes = restoreCounters(chunks).readVarLong();
+        rows.restore(chunks);
         details.restore(chunks);
-        keyIndex.restore(chunks);
         deadlines.restore(chunks);
+        activeSagas.restore(chunks);
+        forEachSaga(this::indexSaga);
+    }
+
+    /** Loads a snapshot of level 1 or 2, whose rows {@code format} converts. Every saga keeps its slot. */
+    public void restore(ChunkReader chunks, Level2SagaFormat format) {
+        ByteReader activeList = restoreCounters(chunks);
+        format.readActiveList(activeList);
+        format.restoreRows(chunks, rows, ledger);
+        BlobTable storedDetails = new BlobTable();
+        storedDetails.restore(chunks);
+        allocatedDetailBytes = storedDetails.getAllocatedBytes();
+        format.skipKeyIndex(chunks);
+        deadlines.restore(chunks);
+        format.restoreActiveList(rows, activeSagas);
         for (int slot = 1; slot < getSlotLimit(); slot++) {
-            Saga saga = findBySlot(slot);
-            if (saga != null) {
-                countUsage(saga, 1);
-                indexParties(saga);
+            Row row = rows.get(slot);
+            if (!SagaRow.isFree(row)) {
+                reusedSaga.copyFrom(context.getShard(), slot, row, null);
+                reusedSaga.setDetails(SagaDetails.decode(storedDetails.get(SagaRow.getDetailsHandle(row))));
+                storeDetails(reusedSaga);
+                row.copyFrom(reusedSaga.getValues(), SagaRow.COLUMN_COUNT);
+                indexSaga(reusedSaga);
             }
         }
     }
 
+    private ByteReader restoreCounters(ChunkReader chunks) {
+        ByteReader counters = chunks.beginItem();
+        lastSequence = counters.readVarLong();
+        stateCounts = counters.readVarLongs();
+        return counters;
+    }
+
+    private void forEachSaga(Consumer<Saga> action) {
+        for (int slot = 1; slot < getSlotLimit(); slot++) {
+            Saga saga = findForCommand(slot);
+            if (saga != null) {
+                action.accept(saga);
+            }
+        }
+    }
+
+    private long getOldestActivationMillis() {
+        int slot = activeSagas.getFirstSlot();
+        return slot == SlotTable.NO_SLOT ? 0 : loadSaga(slot).getActivation().timeMillis();
+    }
+
+    private void indexSaga(Saga saga) {
+        keyIndex.add(saga.getKeyHash(), saga.slot);
+        countUsage(saga, 1);
+        indexParties(saga);
+        allocatedDetailBytes = Math.max(allocatedDetailBytes, detailBytes.getTotal());
+    }
+
+    private void storeDetails(Saga saga) {
+        byte[] encoded = saga.getEncodedDetails();
+        TransferRow.DETAILS_HANDLE.set(saga.getValues(), encoded == null ? SlotTable.NO_SLOT : details.add(encoded));
+    }
+
     private void countUsage(Saga saga, int sign) {
-        sagaCounts.add(saga.payerParticipantId, sign);
-        detailBytes.add(saga.payerParticipantId, sign * BlobTable.getStoredBytes(saga.details.length));
-        TransferId original = saga.kind == TransferKind.REFUND
-                ? SagaDetails.decode(saga.details).refundOf()
-                : null;
+        sagaCounts.add(saga.getPayerParticipantId(), sign);
+        detailBytes.add(saga.getPayerParticipantId(), sign * BlobTable.getStoredBytes(saga.getDetailBytes()));
+        TransferId original =
+                saga.getKind() == TransferKind.REFUND ? saga.getDetails().refundOf() : null;
         if (original != null) {
             refunds.countInFlight(original, sign);
         }
@@ -354,52 +414,52 @@ public final class SagaTable {
 
     private void insertRow(Saga saga) {
         saga.slot = rows.allocateSlot();
+        storeDetails(saga);
         Row row = rows.get(saga.slot);
-        SagaRow.writeSaga(saga, row);
-        row.set(SagaRow.CURRENCY_INDEX, ledger.getCurrencyIndex(saga.currency));
-        row.set(SagaRow.DETAILS_HANDLE, details.add(saga.details));
-        keyIndex.add(saga.id.keyHash(), saga.slot);
-        countUsage(saga, 1);
-        updateIndexes(saga, false, false);
-        indexParties(saga);
+        updateIndexes(saga, row, false, false);
+        row.copyFrom(saga.getValues(), SagaRow.COLUMN_COUNT);
+        indexSaga(saga);
     }
 
     private void updateRow(Saga saga) {
         Row row = rows.get(saga.slot);
         TransferState previousState = SagaRow.getState(row);
         stateCounts[previousState.getCode()]--;
-        updateIndexes(saga, SagaRow.canExpire(row), isActive(previousState));
-        PartyIndex previousIndex = findPartyIndex(saga.kind, previousState);
-        boolean reindexed = !Objects.equals(previousIndex, findPartyIndex(saga.kind, saga.state))
-                || SagaRow.getPayeeParticipantId(row) != saga.payeeParticipantId;
+        updateIndexes(saga, row, SagaRow.canExpire(row), isActive(previousState));
+        PartyIndex previousIndex = findPartyIndex(saga.getKind(), previousState);
+        boolean reindexed = !Objects.equals(previousIndex, findPartyIndex(saga.getKind(), saga.getState()))
+                || SagaRow.getPayeeParticipantId(row) != saga.getPayeeParticipantId();
         if (reindexed && previousIndex != null) {
             previousIndex.remove(saga.slot);
         }
-        if (saga.state.isTerminal()) {
-            keyIndex.remove(saga.id.keyHash(), saga.slot);
-            details.remove(row.getInt(SagaRow.DETAILS_HANDLE));
+        if (saga.getState().isTerminal()) {
+            keyIndex.remove(saga.getKeyHash(), saga.slot);
+            details.remove(SagaRow.getDetailsHandle(row));
             rows.freeSlot(saga.slot);
             countUsage(saga, -1);
         } else {
-            SagaRow.writeSaga(saga, row);
+            row.copyFrom(saga.getValues(), SagaRow.COLUMN_COUNT);
             if (reindexed) {
                 indexParties(saga);
             }
         }
     }
 
-    private void updateIndexes(Saga saga, boolean couldExpire, boolean wasActive) {
-        boolean canExpire = !saga.state.isTerminal() && saga.definition.isBeforePivot(saga.stepIndex);
+    private void updateIndexes(Saga saga, Row row, boolean couldExpire, boolean wasActive) {
+        boolean canExpire = !saga.getState().isTerminal() && saga.isBeforePivot();
         if (canExpire && !couldExpire) {
-            deadlines.add(saga.slot, saga.deadlineMillis);
+            deadlines.add(saga.slot, saga.getDeadlineMillis());
         } else if (!canExpire && couldExpire) {
             deadlines.remove(saga.slot);
         }
-        if (isActive(saga.state) && !wasActive) {
-            activeSagas.add(saga.slot);
-        } else if (!isActive(saga.state) && wasActive) {
-            activeSagas.remove(saga.slot, context.getStamp().epoch());
+        // A compaction of the list since the saga was loaded has changed only its row.
+        int position = (int) TransferRow.ACTIVE_POSITION.get(row);
+        if (isActive(saga.getState()) && !wasActive) {
+            position = activeSagas.add(saga.slot);
+        } else if (!isActive(saga.getState()) && wasActive) {
+            activeSagas.remove(position);
         }
+        TransferRow.ACTIVE_POSITION.set(saga.getValues(), position);
     }
 
     private long getCount(TransferState state) {

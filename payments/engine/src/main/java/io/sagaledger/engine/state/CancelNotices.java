@@ -1,10 +1,10 @@
 package io.sagaledger.engine.state;
 
 import io.sagaledger.codec.ChunkReader;
+import io.sagaledger.codec.Row;
 import io.sagaledger.codec.SnapshotPart;
 import io.sagaledger.engine.ApprovalTask;
 import io.sagaledger.engine.capacity.UsageCounter;
-import io.sagaledger.ledger.table.Row;
 import io.sagaledger.ledger.table.RowMap;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.replica.machine.Effect;

@@ -5,6 +5,7 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.SagaConfig;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.MessageCodec;
+import io.sagaledger.model.PackedKey;
 import io.sagaledger.replica.machine.Effect;
 import io.sagaledger.replica.machine.Sharding;
 import java.util.function.Consumer;
@@ -54,12 +55,10 @@ public final class MachineContext {
 
     public void setFeatureLevel(int level) {
         featureLevel = level;
-        stateHash.add(level, 0);
     }
 
-    /** Restarts the values that level 1 computed differently, so that they agree on replicas that replayed different parts of its log. */
-    public void resetHashAndCounters() {
-        stateHash.setValue(0);
+    /** Restarts the count, which level 1 computed differently, so that it agrees on replicas that replayed different parts of its log. */
+    public void resetFencedDecisionCount() {
         fencedDecisionCount = 0;
     }
 
@@ -68,6 +67,10 @@ public final class MachineContext {
     }
 
     public long hashKey(long account, String key) {
+        return hashKey(account, PackedKey.of(key));
+    }
+
+    public long hashKey(long account, PackedKey key) {
         return keyHasher.hashKey(account, key);
     }
 

@@ -15,10 +15,10 @@ import io.sagaledger.engine.issuance.IssuanceAllowance;
 import io.sagaledger.engine.issuance.IssuancePool;
 import io.sagaledger.engine.level1.Level1Keys;
 import io.sagaledger.engine.level1.Level1SnapshotFormat;
-import io.sagaledger.engine.saga.SagaRow;
+import io.sagaledger.engine.saga.Level2SagaFormat;
 import io.sagaledger.engine.saga.SagaTable;
 import io.sagaledger.ledger.Ledger;
-import io.sagaledger.ledger.table.SlotTable;
+import io.sagaledger.model.Response;
 import io.sagaledger.model.Retention;
 import io.sagaledger.model.Settings;
 import io.sagaledger.replica.machine.Effect;
@@ -111,6 +111,20 @@ public final class MachineState {
         }
     }
 
+    /**
+     * Starts the hash again, from the settings and a summary of everything else. Releases hash the same entry differently, and each replica
+     * may have applied another part of the log before its upgrade.
+     */
+    public void restartStateHash(long historyOffset) {
+        context.getStateHash().setValue(context.getFeatureLevel());
+        settings.hashSettings();
+        ByteWriter summary = new ByteWriter();
+        new Response.Audit(ledger.getAuditTotals(), sagas.getInFlightCount()).writeTo(summary);
+        summary.writeVarLong(ledger.getAccountCount());
+        summary.writeVarLong(sagas.getLastSequence());
+        context.getStateHash().add(historyOffset, summary);
+    }
+
     public Snapshot takeSnapshot() {
         ByteWriter header = new ByteWriter();
         writeHeader(header);
@@ -167,7 +181,7 @@ public final class MachineState {
         format.readHeaderTail(header, this);
         settings.restore(chunks, format::readSettings);
         ledger.restore(chunks, format.getProfileFormat());
-        sagas.restore(chunks, format);
+        format.restoreSagas(chunks, sagas);
         refunds.restore(chunks);
         losses.restoreLosses(chunks);
         cancelNotices.restore(chunks);
@@ -185,6 +199,11 @@ public final class MachineState {
     }
 
     private static final class CurrentFormat extends Level2Format {
+        @Override
+        public void restoreSagas(ChunkReader chunks, SagaTable sagas) {
+            sagas.restore(chunks);
+        }
+
         @Override
         public Ledger.ProfileFormat getProfileFormat() {
             return Ledger.ProfileFormat.SEPARATE_CONTROLS;
@@ -218,8 +237,8 @@ public final class MachineState {
         }
 
         @Override
-        public void restoreSagaRows(ChunkReader chunks, SlotTable rows) {
-            SagaRow.restoreRows(chunks, rows);
+        public void restoreSagas(ChunkReader chunks, SagaTable sagas) {
+            sagas.restore(chunks, new Level2SagaFormat());
         }
     }
 }

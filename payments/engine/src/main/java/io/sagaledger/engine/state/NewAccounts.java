@@ -2,8 +2,8 @@ package io.sagaledger.engine.state;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ChunkReader;
+import io.sagaledger.codec.Row;
 import io.sagaledger.codec.SnapshotPart;
-import io.sagaledger.ledger.table.Row;
 import io.sagaledger.ledger.table.RowMap;
 
 /** The accounts that were created in a shard's latest generations. One of them can have the id of an account that a recovery lost. */

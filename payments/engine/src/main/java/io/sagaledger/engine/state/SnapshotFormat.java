@@ -2,8 +2,8 @@ package io.sagaledger.engine.state;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ChunkReader;
+import io.sagaledger.engine.saga.SagaTable;
 import io.sagaledger.ledger.Ledger;
-import io.sagaledger.ledger.table.SlotTable;
 import io.sagaledger.model.Settings;
 
 /** How the parts of a snapshot that differ between format versions are read. */
@@ -15,5 +15,5 @@ public interface SnapshotFormat {
 
     Ledger.ProfileFormat getProfileFormat();
 
-    void restoreSagaRows(ChunkReader chunks, SlotTable rows);
+    void restoreSagas(ChunkReader chunks, SagaTable sagas);
 }

@@ -23,8 +23,8 @@ public final class ApproveStep implements EndpointAction {
 
     @Override
     public StepResult executeStep(Saga saga, StepContext context) {
-        saga.approvalRequested = context.state().settings.hasApprovalEndpoint(saga.payerParticipantId);
-        return saga.approvalRequested ? StepResult.Progress.WAITING : StepResult.Progress.SKIPPED;
+        saga.setApprovalRequested(context.state().settings.hasApprovalEndpoint(saga.getPayerParticipantId()));
+        return saga.isApprovalRequested() ? StepResult.Progress.WAITING : StepResult.Progress.SKIPPED;
     }
 
     @Override
@@ -33,13 +33,19 @@ public final class ApproveStep implements EndpointAction {
     }
 
     private static void sendCancelNotice(Saga saga, StepContext context) {
-        if (saga.approvalRequested && context.state().settings.hasApprovalEndpoint(saga.payerParticipantId)) {
+        if (saga.isApprovalRequested() && context.state().settings.hasApprovalEndpoint(saga.getPayerParticipantId())) {
             context.state().cancelNotices.sendNotice(createTask(saga, true));
         }
     }
 
     private static ApprovalTask createTask(Saga saga, boolean cancel) {
         return new ApprovalTask(
-                cancel, saga.payerParticipantId, saga.id, saga.payer, saga.payee, saga.amount, saga.deadlineMillis);
+                cancel,
+                saga.getPayerParticipantId(),
+                saga.getId(),
+                saga.getPayer(),
+                saga.getPayee(),
+                saga.getAmount(),
+                saga.getDeadlineMillis());
     }
 }

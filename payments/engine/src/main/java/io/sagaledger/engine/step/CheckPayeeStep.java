@@ -9,7 +9,8 @@ import io.sagaledger.model.Step;
 public final class CheckPayeeStep {
     public static final StepDefinition STEP = StepDefinition.ofLocal(
             Step.Name.CHECK,
-            (saga, context) -> StepResult.ofCheck(context.getAccount(saga.payee).checkCredit(saga.currency)),
+            (saga, context) ->
+                    StepResult.ofCheck(context.getAccount(saga.getPayee()).checkCredit(saga.getCurrencyNumber())),
             Compensation.NONE);
 
     private CheckPayeeStep() {}

@@ -20,11 +20,11 @@ public final class CheckPayerStep {
     private CheckPayerStep() {}
 
     static @Nullable Reason findRefusal(Saga saga, StepContext context, boolean ignoreFreeze) {
-        Account payer = context.getAccount(saga.payer);
+        Account payer = context.getAccount(saga.getPayer());
         Reason refusal = payer.checkDebit(saga.getHeldAmount(), ignoreFreeze);
         if (refusal == null
-                && saga.definition.isMetered()
-                && payer.exceedsLimits(saga.amount, context.getStamp().timeMillis())) {
+                && saga.getDefinition().isMetered()
+                && payer.exceedsLimits(saga.getAmount(), context.getStamp().timeMillis())) {
             return Reason.LIMIT_EXCEEDED;
         }
         return refusal;

@@ -1,6 +1,5 @@
 package io.sagaledger.engine.step;
 
-import io.sagaledger.engine.history.SagaDetails;
 import io.sagaledger.engine.saga.Compensation;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.saga.StepAction;
@@ -35,8 +34,7 @@ public record CheckRefundStep(boolean operatorIgnoresFreeze) implements StepActi
 
     @Override
     public void compensateStep(Saga saga, StepContext context) {
-        TransferId original =
-                Objects.requireNonNull(SagaDetails.decode(saga.details).refundOf());
-        context.state().refunds.restoreAmount(original, saga.amount);
+        TransferId original = Objects.requireNonNull(saga.getDetails().refundOf());
+        context.state().refunds.restoreAmount(original, saga.getAmount());
     }
 }

@@ -1,6 +1,7 @@
 package io.sagaledger.engine.step;
 
-import io.sagaledger.engine.message.Message;
+import io.sagaledger.engine.message.StepReply;
+import io.sagaledger.engine.message.StepRequest;
 import io.sagaledger.engine.saga.Compensation;
 import io.sagaledger.engine.saga.RemoteAction;
 import io.sagaledger.engine.saga.Saga;
@@ -8,6 +9,7 @@ import io.sagaledger.engine.saga.StepContext;
 import io.sagaledger.engine.saga.StepDefinition;
 import io.sagaledger.engine.saga.StepKind;
 import io.sagaledger.engine.saga.StepResult;
+import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferState;
@@ -27,18 +29,19 @@ public final class CollectFeesStep implements RemoteAction {
     }
 
     @Override
-    public Message.StepReply executeRequest(Message.StepRequest request, StepContext context) {
-        long amount = context.state().ledger.withdrawAccruedFees(request.currency());
-        context.state().sentFees.addAmount(request.id().shard(), request.currency(), amount);
+    public StepReply executeRequest(int sourceShard, StepRequest request, StepContext context) {
+        String currency = CurrencyCodes.toCode(request.getCurrencyNumber());
+        long amount = context.state().ledger.withdrawAccruedFees(currency);
+        context.state().sentFees.addAmount(sourceShard, currency, amount);
         return request.createReply(amount, null, Response.Transfer.UNKNOWN_PARTICIPANT, context.getStamp());
     }
 
     @Override
-    public StepResult applyReply(Saga saga, int sourceShard, Message.StepReply reply, StepContext context) {
-        context.state().receivedFees.addAmount(sourceShard, saga.currency, reply.amount());
-        saga.amount += reply.amount();
-        saga.capturedAmount = saga.amount;
-        context.state().collectedFees.addAmount(saga.currency, reply.amount());
+    public StepResult applyReply(Saga saga, int sourceShard, StepReply reply, StepContext context) {
+        context.state().receivedFees.addAmount(sourceShard, saga.getCurrency(), reply.getMovedAmount());
+        saga.setAmount(saga.getAmount() + reply.getMovedAmount());
+        saga.setCapturedAmount(saga.getAmount());
+        context.state().collectedFees.addAmount(saga.getCurrency(), reply.getMovedAmount());
         return StepResult.Progress.DONE;
     }
 }

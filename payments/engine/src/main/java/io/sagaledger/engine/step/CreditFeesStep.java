@@ -17,11 +17,11 @@ public final class CreditFeesStep {
     private CreditFeesStep() {}
 
     private static StepResult creditFees(Saga saga, StepContext context) {
-        if (saga.amount > 0) {
-            Account payee = context.getAccount(saga.payee);
-            context.state().collectedFees.addAmount(saga.currency, -saga.amount);
-            payee.creditFunds(saga.amount);
-            context.history().appendEntry(payee, AccountEntry.Type.CREDIT, saga.amount, saga.id);
+        if (saga.getAmount() > 0) {
+            Account payee = context.getAccount(saga.getPayee());
+            context.state().collectedFees.addAmount(saga.getCurrency(), -saga.getAmount());
+            payee.creditFunds(saga.getAmount());
+            context.history().appendEntry(payee, AccountEntry.Type.CREDIT, saga.getAmount(), saga.getId());
         }
         return StepResult.Progress.DONE;
     }

@@ -1,6 +1,7 @@
 package io.sagaledger.engine.step;
 
-import io.sagaledger.engine.message.Message;
+import io.sagaledger.engine.message.StepReply;
+import io.sagaledger.engine.message.StepRequest;
 import io.sagaledger.engine.reconciliation.LostDebits;
 import io.sagaledger.engine.saga.Compensation;
 import io.sagaledger.engine.saga.RemoteAction;
@@ -27,31 +28,32 @@ public final class CreditStep implements RemoteAction {
         if (!context.state().losses.isEmpty() && LostDebits.tryReuseCredit(saga, context.state())) {
             return StepResult.Progress.DONE;
         }
-        if (saga.capturedAmount == 0) {
-            saga.capturedAmount = saga.amount;
+        if (saga.getCapturedAmount() == 0) {
+            saga.setCapturedAmount(saga.getAmount());
         }
         return StepResult.Progress.WAITING;
     }
 
     @Override
-    public Message.StepReply executeRequest(Message.StepRequest request, StepContext context) {
-        Account payee = context.state().ledger.findAccount(request.payee());
-        Message.StepReply reply = ResolvePayeeStep.checkPayee(request, payee, context);
-        if (payee != null && reply.refusal() == null) {
-            payee.creditFunds(request.amount());
-            context.history().appendEntry(payee, AccountEntry.Type.CREDIT, request.amount(), request.id());
+    public StepReply executeRequest(int sourceShard, StepRequest request, StepContext context) {
+        Account payee = context.state().ledger.findAccount(request.getPayee());
+        StepReply reply = ResolvePayeeStep.checkPayee(request, payee, context);
+        if (payee != null && reply.getRefusal() == null) {
+            payee.creditFunds(request.getAmount());
+            context.history()
+                    .appendEntry(payee, AccountEntry.Type.CREDIT, request.getAmount(), request.getId(sourceShard));
         }
         return reply;
     }
 
     @Override
-    public StepResult applyReply(Saga saga, int sourceShard, Message.StepReply reply, StepContext context) {
-        saga.payeeParticipantId = reply.payeeParticipantId();
-        Reason refusal = reply.refusal();
+    public StepResult applyReply(Saga saga, int sourceShard, StepReply reply, StepContext context) {
+        saga.setPayeeParticipantId(reply.getPayeeParticipantId());
+        Reason refusal = reply.getRefusal();
         if (refusal != null) {
             return new StepResult.Refused(refusal, false);
         }
-        saga.setStep(Step.Name.CREDIT, reply.stamp());
+        saga.setStep(Step.Name.CREDIT, reply.getStamp());
         return StepResult.Progress.DONE;
     }
 }

@@ -16,27 +16,27 @@ public final class HoldFundsStep {
     private HoldFundsStep() {}
 
     private static StepResult holdFunds(Saga saga, StepContext context) {
-        Account payer = context.getAccount(saga.payer);
+        Account payer = context.getAccount(saga.getPayer());
         payer.holdFunds(saga.getHeldAmount());
-        if (saga.definition.isMetered()) {
-            payer.addDailyUsage(saga.amount, context.getStamp().timeMillis());
+        if (saga.getDefinition().isMetered()) {
+            payer.addDailyUsage(saga.getAmount(), context.getStamp().timeMillis());
         }
-        context.history().appendEntry(payer, AccountEntry.Type.HOLD, saga.getHeldAmount(), saga.id);
+        context.history().appendEntry(payer, AccountEntry.Type.HOLD, saga.getHeldAmount(), saga.getId());
         return StepResult.Progress.DONE;
     }
 
     private static void releaseAll(Saga saga, StepContext context) {
-        releaseFunds(saga, context, saga.amount, saga.fee);
+        releaseFunds(saga, context, saga.getAmount(), saga.getFee());
         saga.setStep(Step.Name.RELEASE, context.getStamp());
     }
 
     /** Returns {@code amount} and {@code fee}, which are all or a part of the hold, to the payer. */
     static void releaseFunds(Saga saga, StepContext context, long amount, long fee) {
-        Account payer = context.getAccount(saga.payer);
+        Account payer = context.getAccount(saga.getPayer());
         payer.releaseHold(amount + fee);
-        if (saga.definition.isMetered()) {
+        if (saga.getDefinition().isMetered()) {
             payer.restoreDailyUsage(amount, saga.getFirstStep().timeMillis());
         }
-        context.history().appendEntry(payer, AccountEntry.Type.RELEASE, amount + fee, saga.id);
+        context.history().appendEntry(payer, AccountEntry.Type.RELEASE, amount + fee, saga.getId());
     }
 }

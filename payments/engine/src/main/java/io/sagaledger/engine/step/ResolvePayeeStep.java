@@ -1,6 +1,7 @@
 package io.sagaledger.engine.step;
 
-import io.sagaledger.engine.message.Message;
+import io.sagaledger.engine.message.StepReply;
+import io.sagaledger.engine.message.StepRequest;
 import io.sagaledger.engine.saga.Compensation;
 import io.sagaledger.engine.saga.RemoteAction;
 import io.sagaledger.engine.saga.Saga;
@@ -27,32 +28,29 @@ public class ResolvePayeeStep implements RemoteAction {
     protected ResolvePayeeStep() {}
 
     @Override
-    public final Message.StepReply executeRequest(Message.StepRequest request, StepContext context) {
-        return checkPayee(request, context.state().ledger.findAccount(request.payee()), context);
+    public final StepReply executeRequest(int sourceShard, StepRequest request, StepContext context) {
+        return checkPayee(request, context.state().ledger.findAccount(request.getPayee()), context);
     }
 
     /** Returns the reply to a request to credit {@code payee}, which is null if it does not exist. */
-    static Message.StepReply checkPayee(Message.StepRequest request, @Nullable Account payee, StepContext context) {
+    static StepReply checkPayee(StepRequest request, @Nullable Account payee, StepContext context) {
         return payee == null
                 ? request.createReply(
-                        request.amount(),
-                        Reason.PAYEE_NOT_FOUND,
-                        Response.Transfer.UNKNOWN_PARTICIPANT,
-                        context.getStamp())
+                        0, Reason.PAYEE_NOT_FOUND, Response.Transfer.UNKNOWN_PARTICIPANT, context.getStamp())
                 : request.createReply(
-                        request.amount(),
-                        payee.checkCredit(request.currency()),
+                        0,
+                        payee.checkCredit(request.getCurrencyNumber()),
                         payee.getParticipantId(),
                         context.getStamp());
     }
 
     @Override
-    public StepResult applyReply(Saga saga, int sourceShard, Message.StepReply reply, StepContext context) {
-        Reason refusal = reply.refusal();
+    public StepResult applyReply(Saga saga, int sourceShard, StepReply reply, StepContext context) {
+        Reason refusal = reply.getRefusal();
         if (refusal != null) {
             return new StepResult.Refused(refusal, false);
         }
-        saga.payeeParticipantId = reply.payeeParticipantId();
+        saga.setPayeeParticipantId(reply.getPayeeParticipantId());
         return StepResult.Progress.DONE;
     }
 }

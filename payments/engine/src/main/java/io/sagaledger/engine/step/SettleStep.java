@@ -17,13 +17,14 @@ public final class SettleStep {
     private SettleStep() {}
 
     private static StepResult settleHold(Saga saga, StepContext context) {
-        if (saga.capturedAmount < saga.amount) {
-            long chargedFee = Money.calculateFee(saga.feeSchedule, saga.capturedAmount);
-            HoldFundsStep.releaseFunds(saga, context, saga.amount - saga.capturedAmount, saga.fee - chargedFee);
-            saga.fee = chargedFee;
+        if (saga.getCapturedAmount() < saga.getAmount()) {
+            long chargedFee = Money.calculateFee(saga.getFeeSchedule(), saga.getCapturedAmount());
+            HoldFundsStep.releaseFunds(
+                    saga, context, saga.getAmount() - saga.getCapturedAmount(), saga.getFee() - chargedFee);
+            saga.setFee(chargedFee);
         }
-        Account payer = context.getAccount(saga.payer);
-        payer.settleHold(saga.capturedAmount, saga.fee);
+        Account payer = context.getAccount(saga.getPayer());
+        payer.settleHold(saga.getCapturedAmount(), saga.getFee());
         saga.settledPayer = payer;
         return StepResult.Progress.DONE;
     }

@@ -7,7 +7,11 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.engine.message.MessageCodec;
+import io.sagaledger.engine.message.StepReply;
+import io.sagaledger.engine.message.StepRequest;
 import io.sagaledger.engine.runtime.PaymentProtocol;
+import io.sagaledger.engine.state.Stamp;
+import io.sagaledger.model.Step;
 import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.transfer.ListHolds;
@@ -79,7 +83,32 @@ final class ReplayedShard implements ApplyObserver, HistoryWriter {
 
     /** Returns equal values for all encodings of one message. */
     static Object decodeMessage(byte[] payload) {
-        return payload.length == 0 ? "epoch marker" : MessageCodec.readMessage(new ByteReader(payload));
+        Object message = payload.length == 0 ? "epoch marker" : MessageCodec.readMessage(new ByteReader(payload));
+        // Every field but the definition, which the released levels did not send.
+        return switch (message) {
+            case StepRequest request ->
+                List.of(
+                        "request",
+                        request.getStep(),
+                        request.getId(0),
+                        request.getPayee(),
+                        describeReply(request.createReply(0, null, 0, new Stamp(0, 0, 0))));
+            case StepReply reply -> describeReply(reply);
+            default -> message;
+        };
+    }
+
+    private static List<Object> describeReply(StepReply reply) {
+        return Arrays.asList(
+                reply.getStep(),
+                reply.getSlot(),
+                reply.getSequence(),
+                reply.getPayer(),
+                reply.getCurrency(),
+                reply.getStep() == Step.Name.COLLECT_FEES ? reply.getMovedAmount() : reply.getRequestedAmount(),
+                reply.getRefusal(),
+                reply.getPayeeParticipantId(),
+                reply.getStamp());
     }
 
     Transcript.Outputs applyEntry(Transcript.Entry entry) {

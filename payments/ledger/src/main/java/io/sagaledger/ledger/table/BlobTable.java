@@ -3,6 +3,7 @@ package io.sagaledger.ledger.table;
 import com.carrotsearch.hppc.IntArrayList;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.LittleEndian;
+import io.sagaledger.codec.Row;
 import io.sagaledger.codec.SnapshotPart;
 import java.util.Arrays;
 import java.util.Objects;

@@ -3,6 +3,7 @@ package io.sagaledger.ledger.table;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.codec.Row;
 
 /** Encodes a row as a bit mask of the columns that differ from the previous row, then their differences as varints. */
 final class RowCodec {

@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.LongArrayList;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.ChunkReader;
+import io.sagaledger.codec.Row;
 import io.sagaledger.codec.SnapshotPart;
 import java.util.Arrays;
 import java.util.function.Consumer;

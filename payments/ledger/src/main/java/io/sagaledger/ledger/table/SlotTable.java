@@ -2,6 +2,7 @@ package io.sagaledger.ledger.table;
 
 import com.carrotsearch.hppc.IntArrayList;
 import io.sagaledger.codec.ChunkReader;
+import io.sagaledger.codec.Row;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 

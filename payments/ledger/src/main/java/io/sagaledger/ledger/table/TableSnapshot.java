@@ -2,6 +2,7 @@ package io.sagaledger.ledger.table;
 
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.ChunkWriter;
+import io.sagaledger.codec.Row;
 import io.sagaledger.codec.SnapshotPart;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;

@@ -4,6 +4,7 @@ import static io.sagaledger.ledger.table.Snapshots.serializeSnapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.carrotsearch.hppc.LongArrayList;
+import io.sagaledger.codec.Row;
 import io.sagaledger.codec.SnapshotPart;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,7 +1,6 @@
 package io.sagaledger.model.api;
 
 import io.sagaledger.codec.ByteReader;
-import io.sagaledger.codec.CodeTable;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.Deposit;
@@ -93,12 +92,10 @@ public final class Operations {
             ReleaseHolds.SPEC,
             GetRefundTotal.SPEC);
 
-    private static final CodeTable<OperationSpec<?>> CODES = new CodeTable<>("operation", ALL);
-
     private Operations() {}
 
     /** Reads what {@link Request#writeTo} wrote. */
     public static Request readRequest(ByteReader reader) {
-        return reader.readCode(CODES).decoder().apply(reader.readSlice());
+        return RequestFormat.INSTANCE.readBody(reader.readByte(), reader.readSlice());
     }
 }

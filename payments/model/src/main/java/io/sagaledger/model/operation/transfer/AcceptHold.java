@@ -1,7 +1,8 @@
 package io.sagaledger.model.operation.transfer;
 
-import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.Row;
+import io.sagaledger.codec.RowLayout;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.api.ApiRoute;
@@ -11,6 +12,7 @@ import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
+import io.sagaledger.model.api.RowDecoder;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
@@ -19,6 +21,10 @@ import java.util.List;
 
 /** The payee's participant accepts a hold; {@code amount} 0 captures all of it. */
 public record AcceptHold(TransferId id, long amount) implements Request.ForTransfer {
+    private static final RowLayout LAYOUT = new RowLayout();
+    private static final IdColumns ID = IdColumns.addTo(LAYOUT);
+    private static final int AMOUNT = LAYOUT.addColumn();
+
     public static final OperationSpec<AcceptHold> SPEC = new OperationSpec<>(
             7,
             FeatureLevel.LEVEL_1,
@@ -27,7 +33,7 @@ public record AcceptHold(TransferId id, long amount) implements Request.ForTrans
             WorkClass.DECISION,
             ShardKey.TRANSFER,
             Idempotency.NATURAL,
-            AcceptHold::readFields,
+            new RowDecoder<>(LAYOUT, (row, _) -> new AcceptHold(ID.getId(row), row.get(AMOUNT))),
             List.of(new ApiRoute(
                     "accept_transfer",
                     "POST /v1/transfers/{id}/accept",
@@ -48,11 +54,9 @@ public record AcceptHold(TransferId id, long amount) implements Request.ForTrans
 
     @Override
     public void writeFields(ByteWriter writer) {
-        id.writeTo(writer);
-        writer.writeVarLong(amount);
-    }
-
-    private static AcceptHold readFields(ByteReader reader) {
-        return new AcceptHold(TransferId.readFrom(reader), reader.readVarLong());
+        Row row = LAYOUT.createRow();
+        ID.setId(row, id);
+        row.set(AMOUNT, amount);
+        LAYOUT.writeRow(row, writer);
     }
 }

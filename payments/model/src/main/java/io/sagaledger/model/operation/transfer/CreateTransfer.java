@@ -2,7 +2,9 @@ package io.sagaledger.model.operation.transfer;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
-import io.sagaledger.model.KeyCodec;
+import io.sagaledger.codec.Row;
+import io.sagaledger.codec.RowLayout;
+import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferKind;
@@ -13,6 +15,7 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
+import io.sagaledger.model.api.RowDecoder;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
@@ -30,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record CreateTransfer(
         long account,
-        String key,
+        PackedKey packedKey,
         long payee,
         long amount,
         long timeoutMillis,
@@ -38,15 +41,31 @@ public record CreateTransfer(
         boolean hold,
         boolean waitForOutcome)
         implements Request.Payment {
-    public static final OperationSpec<CreateTransfer> SPEC = new OperationSpec<>(
-            1,
-            FeatureLevel.LEVEL_1,
+    private static final RowLayout LAYOUT = new RowLayout();
+    private static final int ACCOUNT = LAYOUT.addColumn();
+    private static final int KEY_HIGH_BITS = LAYOUT.addFixedWidthColumn();
+    private static final int KEY_LOW_BITS = LAYOUT.addFixedWidthColumn();
+    private static final int PAYEE = LAYOUT.addColumn();
+    private static final int AMOUNT = LAYOUT.addColumn();
+    private static final int TIMEOUT_MILLIS = LAYOUT.addColumn();
+    private static final int FLAGS = LAYOUT.addColumn();
+
+    private static final int HOLD_FLAG = 1;
+    private static final int WAIT_FLAG = 2;
+
+    /** These two announce texts after the row. */
+    private static final int KEY_TEXT_FLAG = 4;
+
+    private static final int REFERENCE_FLAG = 8;
+
+    public static final OperationSpec<CreateTransfer> SPEC = new OperationSpec<>(100,
+            FeatureLevel.LEVEL_3,
             CreateTransfer.class,
             Authorization.ACCOUNT_OWNER,
             WorkClass.NEW_WRITE,
             ShardKey.ACCOUNT,
             Idempotency.KEYED,
-            CreateTransfer::readFields,
+            new RowDecoder<>(LAYOUT, CreateTransfer::readFields),
             List.of(
                     new ApiRoute(
                             "create_transfer",
@@ -67,6 +86,23 @@ public record CreateTransfer(
     private static final long MAX_TIMEOUT_MILLIS = 25_000;
     private static final long MAX_HOLD_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(90);
     private static final int MAX_REFERENCE_LENGTH = 255;
+
+    public CreateTransfer(
+            long account,
+            String key,
+            long payee,
+            long amount,
+            long timeoutMillis,
+            @Nullable String reference,
+            boolean hold,
+            boolean waitForOutcome) {
+        this(account, PackedKey.of(key), payee, amount, timeoutMillis, reference, hold, waitForOutcome);
+    }
+
+    @Override
+    public String key() {
+        return packedKey.toString();
+    }
 
     private static CreateTransfer parseFields(RequestFields fields, boolean hold) {
         long payer = fields.getPositiveInteger(Field.PAYER);
@@ -113,25 +149,42 @@ public record CreateTransfer(
 
     @Override
     public void writeFields(ByteWriter writer) {
-        writer.writeVarLong(account);
-        KeyCodec.writeKey(key, writer);
-        writer.writeVarLong(payee);
-        writer.writeVarLong(amount);
-        writer.writeVarLong(timeoutMillis);
-        writer.writeNullableString(reference);
-        writer.writeBoolean(hold);
-        writer.writeBoolean(waitForOutcome);
+        String keyText = packedKey.text();
+        Row row = LAYOUT.createRow();
+        row.set(ACCOUNT, account);
+        row.set(KEY_HIGH_BITS, packedKey.highBits());
+        row.set(KEY_LOW_BITS, packedKey.lowBits());
+        row.set(PAYEE, payee);
+        row.set(AMOUNT, amount);
+        row.set(TIMEOUT_MILLIS, timeoutMillis);
+        row.set(
+                FLAGS,
+                (hold ? HOLD_FLAG : 0)
+                        | (waitForOutcome ? WAIT_FLAG : 0)
+                        | (keyText == null ? 0 : KEY_TEXT_FLAG)
+                        | (reference == null ? 0 : REFERENCE_FLAG));
+        LAYOUT.writeRow(row, writer);
+        if (keyText != null) {
+            writer.writeString(keyText);
+        }
+        if (reference != null) {
+            writer.writeString(reference);
+        }
     }
 
-    private static CreateTransfer readFields(ByteReader reader) {
+    private static CreateTransfer readFields(Row row, ByteReader tail) {
+        int flags = row.getInt(FLAGS);
         return new CreateTransfer(
-                reader.readVarLong(),
-                KeyCodec.readKey(reader),
-                reader.readVarLong(),
-                reader.readVarLong(),
-                reader.readVarLong(),
-                reader.readNullableString(),
-                reader.readBoolean(),
-                reader.readBoolean());
+                row.get(ACCOUNT),
+                new PackedKey(
+                        row.get(KEY_HIGH_BITS),
+                        row.get(KEY_LOW_BITS),
+                        (flags & KEY_TEXT_FLAG) == 0 ? null : tail.readString()),
+                row.get(PAYEE),
+                row.get(AMOUNT),
+                row.get(TIMEOUT_MILLIS),
+                (flags & REFERENCE_FLAG) == 0 ? null : tail.readString(),
+                (flags & HOLD_FLAG) != 0,
+                (flags & WAIT_FLAG) != 0);
     }
 }

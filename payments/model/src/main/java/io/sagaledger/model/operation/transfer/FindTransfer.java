@@ -2,7 +2,7 @@ package io.sagaledger.model.operation.transfer;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
-import io.sagaledger.model.KeyCodec;
+import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
@@ -18,7 +18,7 @@ import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
 
 /** Reads the transfer of a key that has not expired. In a batch, it is {@code get_transfer} without an id. */
-public record FindTransfer(long account, String key, boolean confirmed) implements Request.ForKey {
+public record FindTransfer(long account, PackedKey packedKey, boolean confirmed) implements Request.ForKey {
     public static final OperationSpec<FindTransfer> SPEC = new OperationSpec<>(
             18,
             FeatureLevel.LEVEL_1,
@@ -35,6 +35,15 @@ public record FindTransfer(long account, String key, boolean confirmed) implemen
                     Field.toMask(),
                     ResultShape.STORED_OBJECT,
                     ApiRoute.submitParsed(FindTransfer::parseFields))));
+
+    public FindTransfer(long account, String key, boolean confirmed) {
+        this(account, PackedKey.of(key), confirmed);
+    }
+
+    @Override
+    public String key() {
+        return packedKey.toString();
+    }
 
     private static FindTransfer parseFields(RequestFields fields) {
         return new FindTransfer(
@@ -54,11 +63,11 @@ public record FindTransfer(long account, String key, boolean confirmed) implemen
     @Override
     public void writeFields(ByteWriter writer) {
         writer.writeVarLong(account);
-        KeyCodec.writeKey(key, writer);
+        packedKey.writeTo(writer);
         writer.writeBoolean(confirmed);
     }
 
     private static FindTransfer readFields(ByteReader reader) {
-        return new FindTransfer(reader.readVarLong(), KeyCodec.readKey(reader), reader.readBoolean());
+        return new FindTransfer(reader.readVarLong(), PackedKey.readFrom(reader), reader.readBoolean());
     }
 }

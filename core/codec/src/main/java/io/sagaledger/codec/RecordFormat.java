@@ -1,0 +1,17 @@
+package io.sagaledger.codec;
+
+/** A family of record types. The body of a record is the row of its type's {@link RowLayout}, followed by a tail of other bytes. */
+public interface RecordFormat<T> {
+    /** Returns {@link RowLayout#EMPTY} for a type without a row, and for an unknown one. */
+    RowLayout getLayout(int typeCode);
+
+    /** The result may be a view of {@code row}. */
+    T decodeRecord(int typeCode, Row row, ByteReader tail);
+
+    default T readBody(int typeCode, ByteReader body) {
+        RowLayout layout = getLayout(typeCode);
+        Row row = layout.createRow();
+        layout.readRow(body, row);
+        return decodeRecord(typeCode, row, body);
+    }
+}

@@ -1,0 +1,68 @@
+package io.sagaledger.engine.history;
+
+import io.sagaledger.codec.RowField;
+import io.sagaledger.codec.RowLayout;
+import io.sagaledger.model.CurrencyCodes;
+
+/**
+ * The one layout of a transfer: in its working copy, in the table of sagas in flight and in a checkpoint. The stamps of its steps follow
+ * these fields, as pairs of a packed owner and a time.
+ */
+public final class TransferRow {
+    private static final RowLayout LAYOUT = new RowLayout();
+
+    /** In a free row of the table, the link of the free list. */
+    public static final RowField SEQUENCE = LAYOUT.addField(Long.SIZE);
+
+    public static final RowField KEY_HASH = LAYOUT.addField(Long.SIZE);
+    public static final RowField PAYER = LAYOUT.addField(Long.SIZE);
+    public static final RowField PAYEE = LAYOUT.addField(Long.SIZE);
+    public static final RowField PAYER_PARTICIPANT_ID = LAYOUT.addField(Integer.SIZE);
+    public static final RowField PAYEE_PARTICIPANT_ID = LAYOUT.addField(Integer.SIZE);
+
+    /** The code of the saga's definition. It is 0 in a free row, and for a transfer that is no saga. */
+    public static final RowField DEFINITION = LAYOUT.addField(8);
+
+    public static final RowField STEP_INDEX = LAYOUT.addField(5);
+    public static final RowField KIND = LAYOUT.addField(4);
+    public static final RowField STATE = LAYOUT.addField(3);
+
+    /** The code plus 1, or 0. */
+    public static final RowField REASON = LAYOUT.addField(8);
+
+    public static final RowField STAMP_COUNT = LAYOUT.addField(4);
+    public static final RowField APPROVAL_REQUESTED = LAYOUT.addField(1);
+    public static final RowField FEE_BASIS_POINTS = LAYOUT.addField(14);
+    public static final RowField PENDING_REPLY_COUNT = LAYOUT.addField(17);
+    public static final RowField AMOUNT = LAYOUT.addField(Long.SIZE);
+    public static final RowField FEE = LAYOUT.addField(Long.SIZE);
+    public static final RowField FIXED_FEE = LAYOUT.addField(Long.SIZE);
+    public static final RowField CAPTURED_AMOUNT = LAYOUT.addField(Long.SIZE);
+    public static final RowField DEADLINE_MILLIS = LAYOUT.addField(Long.SIZE);
+
+    /** In the form of {@link CurrencyCodes}. */
+    public static final RowField CURRENCY = LAYOUT.addField(Long.SIZE);
+
+    /** The halves of a key that is a UUID, unless the transfer has {@link SagaDetails} outside its row. */
+    public static final RowField KEY_HIGH_BITS = LAYOUT.addField(Long.SIZE);
+
+    public static final RowField KEY_LOW_BITS = LAYOUT.addField(Long.SIZE);
+
+    /** These two belong to the table, and may differ between replicas. */
+    public static final RowField DETAILS_HANDLE = LAYOUT.addField(Integer.SIZE);
+
+    public static final RowField ACTIVE_POSITION = LAYOUT.addField(Integer.SIZE);
+
+    /** Four bits per step code: 0 if the step is not recorded, and otherwise the number of its stamp, from 1. */
+    public static final RowField STAMP_NUMBERS = LAYOUT.addField(Long.SIZE);
+
+    static final int COLUMNS_PER_STAMP = 2;
+    private static final int FIRST_STAMP_COLUMN = LAYOUT.getColumnCount();
+
+    private TransferRow() {}
+
+    /** Returns the width of a row with {@code stampCount} stamps. */
+    public static int getColumnCount(int stampCount) {
+        return FIRST_STAMP_COLUMN + COLUMNS_PER_STAMP * stampCount;
+    }
+}

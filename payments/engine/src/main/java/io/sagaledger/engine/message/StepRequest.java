@@ -1,0 +1,96 @@
+package io.sagaledger.engine.message;
+
+import io.sagaledger.codec.Row;
+import io.sagaledger.codec.RowLayout;
+import io.sagaledger.engine.state.Stamp;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Step;
+import io.sagaledger.model.TransferId;
+import org.jspecify.annotations.Nullable;
+
+/** Asks a shard to execute one step of one definition, for the saga in a slot of the sending shard. */
+public record StepRequest(Row row) implements Message.ForStep {
+    static final RowLayout LAYOUT = new RowLayout();
+    static final int DEFINITION = LAYOUT.addColumn();
+    static final int STEP = LAYOUT.addColumn();
+    static final int LEG = LAYOUT.addColumn();
+    static final int SLOT = LAYOUT.addColumn();
+    static final int SEQUENCE = LAYOUT.addColumn();
+    static final int KEY_HASH = LAYOUT.addFixedWidthColumn();
+    static final int PAYER = LAYOUT.addColumn();
+    static final int PAYEE = LAYOUT.addColumn();
+    static final int CURRENCY = LAYOUT.addColumn();
+    static final int AMOUNT = LAYOUT.addColumn();
+
+    /** Creates the request for the only leg of a saga. */
+    public static StepRequest create(int definitionCode, Step.Name step, int slot, TransferId id) {
+        Row row = LAYOUT.createRow();
+        row.set(DEFINITION, definitionCode);
+        row.set(STEP, step.getCode());
+        row.set(SLOT, slot);
+        row.set(SEQUENCE, id.sequence());
+        row.set(KEY_HASH, id.keyHash());
+        return new StepRequest(row);
+    }
+
+    public StepRequest setTerms(long payer, long payee, long currencyNumber, long amount) {
+        row.set(PAYER, payer);
+        row.set(PAYEE, payee);
+        row.set(CURRENCY, currencyNumber);
+        row.set(AMOUNT, amount);
+        return this;
+    }
+
+    public int getDefinitionCode() {
+        return row.getInt(DEFINITION);
+    }
+
+    public Step.Name getStep() {
+        return Step.Name.CODES.get(row.getInt(STEP));
+    }
+
+    public TransferId getId(int sourceShard) {
+        return new TransferId(sourceShard, row.get(SEQUENCE), row.get(KEY_HASH));
+    }
+
+    public long getPayer() {
+        return row.get(PAYER);
+    }
+
+    public long getPayee() {
+        return row.get(PAYEE);
+    }
+
+    public long getCurrencyNumber() {
+        return row.get(CURRENCY);
+    }
+
+    public long getAmount() {
+        return row.get(AMOUNT);
+    }
+
+    /**
+     * Creates the answer.
+     *
+     * @param movedAmount the money that the reply itself carries to the saga's shard
+     * @param refusal null if the step was executed
+     */
+    public StepReply createReply(long movedAmount, @Nullable Reason refusal, int payeeParticipantId, Stamp stamp) {
+        Row reply = StepReply.LAYOUT.createRow();
+        reply.set(StepReply.DEFINITION, row.get(DEFINITION));
+        reply.set(StepReply.STEP, row.get(STEP));
+        reply.set(StepReply.LEG, row.get(LEG));
+        reply.set(StepReply.SLOT, row.get(SLOT));
+        reply.set(StepReply.SEQUENCE, row.get(SEQUENCE));
+        reply.set(StepReply.REFUSAL, refusal == null ? 0 : refusal.getCode() + 1);
+        reply.set(StepReply.PAYEE_PARTICIPANT, (long) payeeParticipantId - Response.Transfer.UNKNOWN_PARTICIPANT);
+        reply.set(StepReply.OWNER, stamp.packOwner());
+        reply.set(StepReply.TIME_MILLIS, stamp.timeMillis());
+        reply.set(StepReply.MOVED_AMOUNT, movedAmount);
+        reply.set(StepReply.PAYER, row.get(PAYER));
+        reply.set(StepReply.CURRENCY, row.get(CURRENCY));
+        reply.set(StepReply.REQUESTED_AMOUNT, row.get(AMOUNT));
+        return new StepReply(reply);
+    }
+}

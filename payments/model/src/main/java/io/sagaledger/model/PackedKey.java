@@ -1,0 +1,113 @@
+package io.sagaledger.model;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.LittleEndian;
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The canonical form of the spelling of an idempotency key. A lower-case UUID is its two halves, and takes 17 bytes. Any other key is
+ * {@code text}, and takes its length plus 1 and then UTF-8.
+ */
+public record PackedKey(
+        long highBits, long lowBits, @Nullable String text) {
+    private static final int UUID_TAG = 0;
+    private static final int UUID_LENGTH = 36;
+    private static final byte[] DASHES = "-".repeat(UUID_LENGTH).getBytes(StandardCharsets.UTF_16LE);
+
+    /** Where each four digits of a UUID start. */
+    private static final int[] GROUP_STARTS = {0, 4, 9, 14, 19, 24, 28, 32};
+
+    public static PackedKey of(String key) {
+        PackedKey uuid = parseUuid(key);
+        return uuid != null ? uuid : new PackedKey(0, 0, key);
+    }
+
+    public static PackedKey readFrom(ByteReader reader) {
+        int tag = reader.readVarInt();
+        if (tag == UUID_TAG) {
+            return new PackedKey(reader.readLong(), reader.readLong(), null);
+        }
+        int length = tag - 1;
+        return new PackedKey(
+                0, 0, new String(reader.getArray(), reader.skipBytes(length), length, StandardCharsets.UTF_8));
+    }
+
+    public void writeTo(ByteWriter writer) {
+        if (text == null) {
+            writer.writeByte(UUID_TAG);
+            writer.writeLong(highBits);
+            writer.writeLong(lowBits);
+        } else {
+            byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+            writer.writeVarLong(bytes.length + 1L);
+            writer.writeRaw(bytes, 0, bytes.length);
+        }
+    }
+
+    /** Returns the key that this spelling names; see {@link IdempotencyKeys#parseSpelling}. */
+    public PackedKey normalize() {
+        if (text == null) {
+            return this;
+        }
+        String key = IdempotencyKeys.parseSpelling(text);
+        return key.equals(text) ? this : of(key);
+    }
+
+    /** See {@link IdempotencyKeys#isPortable}. */
+    public boolean isPortable() {
+        return text == null || IdempotencyKeys.isPortable(text);
+    }
+
+    /** Returns what {@code hasher} gives for the characters of {@link #toString}, without creating that string. */
+    public long hashCharacters(Hasher64 hasher) {
+        if (text != null) {
+            return hasher.hashCharsToLong(text);
+        }
+        byte[] characters = DASHES.clone();
+        for (int group = 0; group < GROUP_STARTS.length; group++) {
+            long half = group < GROUP_STARTS.length / 2 ? highBits : lowBits;
+            LittleEndian.putLong(
+                    characters,
+                    Character.BYTES * GROUP_STARTS[group],
+                    LowerCaseHex.formatFourDigits(Long.rotateLeft(half, Short.SIZE * (group + 1))));
+        }
+        return hasher.hashBytesToLong(characters);
+    }
+
+    @Override
+    public String toString() {
+        return text != null ? text : new UUID(highBits, lowBits).toString();
+    }
+
+    private static @Nullable PackedKey parseUuid(String key) {
+        if (key.length() != UUID_LENGTH
+                || key.charAt(8) != '-'
+                || key.charAt(13) != '-'
+                || key.charAt(18) != '-'
+                || key.charAt(23) != '-') {
+            return null;
+        }
+        byte[] digits = key.getBytes(StandardCharsets.ISO_8859_1);
+        // A surrogate pair becomes a single replacement byte.
+        if (digits.length != UUID_LENGTH) {
+            return null;
+        }
+        long first = parseGroups(digits, 0, 4);
+        long second = parseGroups(digits, 9, 14);
+        long third = parseGroups(digits, 19, 24);
+        long fourth = parseGroups(digits, 28, 32);
+        return (first | second | third | fourth) < 0
+                ? null
+                : new PackedKey((first << Integer.SIZE) | second, (third << Integer.SIZE) | fourth, null);
+    }
+
+    /** Returns the value of two groups of four digits, or -1 if a digit is invalid. */
+    private static long parseGroups(byte[] digits, int firstStart, int secondStart) {
+        return LowerCaseHex.parseEightDigits(Integer.toUnsignedLong(LittleEndian.getInt(digits, firstStart))
+                | ((long) LittleEndian.getInt(digits, secondStart) << Integer.SIZE));
+    }
+}

@@ -1,0 +1,49 @@
+package io.sagaledger.model.api;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.codec.RecordFormat;
+import io.sagaledger.codec.Row;
+import io.sagaledger.codec.RowLayout;
+import io.sagaledger.model.Request;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Decodes requests by their type codes. */
+public final class RequestFormat implements RecordFormat<Request> {
+    public static final RequestFormat INSTANCE = new RequestFormat();
+
+    private static final int CODE_COUNT = 256;
+
+    private final RowDecoder<?>[] decodersByCode = new RowDecoder<?>[CODE_COUNT];
+
+    private RequestFormat() {
+
+        Level2Requests.DECODERS_BY_CODE.forEach(this::addDecoder);
+        Operations.ALL.forEach(spec -> addDecoder(spec.code(), spec.decoder()));
+        IntStream.range(0, CODE_COUNT)
+                .filter(code -> decodersByCode[code] == null)
+                .forEach(code -> addDecoder(code, _ -> {
+                    throw new MalformedDataException("code=%d is not a known operation".formatted(code));
+                }));
+    }
+
+    private void addDecoder(int code, Function<ByteReader, ? extends Request> decoder) {
+        if (decodersByCode[code] != null) {
+            throw new IllegalArgumentException("two operations have code=" + code);
+        }
+        decodersByCode[code] = decoder instanceof RowDecoder<?> rowDecoder
+                ? rowDecoder
+                : new RowDecoder<>(RowLayout.EMPTY, (_, tail) -> decoder.apply(tail));
+    }
+
+    @Override
+    public RowLayout getLayout(int typeCode) {
+        return decodersByCode[typeCode].layout();
+    }
+
+    @Override
+    public Request decodeRecord(int typeCode, Row row, ByteReader tail) {
+        return (Request) decodersByCode[typeCode].decoder().apply(row, tail);
+    }
+}

@@ -1,0 +1,18 @@
+package io.sagaledger.model.api;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.Row;
+import io.sagaledger.codec.RowLayout;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/** Decodes a request whose fields start with a row. The log stores such rows in columns, which suits frequent writes. */
+public record RowDecoder<R>(RowLayout layout, BiFunction<Row, ByteReader, R> decoder)
+        implements Function<ByteReader, R> {
+    @Override
+    public R apply(ByteReader reader) {
+        Row row = layout.createRow();
+        layout.readRow(reader, row);
+        return decoder.apply(row, reader);
+    }
+}
