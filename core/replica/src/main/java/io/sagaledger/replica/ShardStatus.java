@@ -36,7 +36,7 @@ public record ShardStatus(
         writer.writeVarLong(lag);
         writer.writeBoolean(recovering);
         writer.writeBoolean(serving);
-        writer.writeByte(servingSiteMask);
+        writer.writeVarLong(servingSiteMask);
         writer.writeVarLong(featureLevel);
         writer.writeVarLong(maxSupportedFeatureLevel);
         statistics.writeTo(writer);
@@ -52,7 +52,7 @@ public record ShardStatus(
                 reader.readVarLong(),
                 reader.readBoolean(),
                 reader.readBoolean(),
-                reader.readByte(),
+                reader.readVarInt(),
                 reader.readVarInt(),
                 reader.readVarInt(),
                 statisticsDecoder.apply(reader));

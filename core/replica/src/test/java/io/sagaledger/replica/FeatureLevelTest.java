@@ -28,6 +28,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class FeatureLevelTest {
+    /** The command and its length, one record, the column mask, the type code 0x7e in ZigZag form, the request id, and no row. */
+    private static final String BLOCK_OF_ONE_WRITE = "17..0109fc01(..){1,10}00";
+
     private final List<String> proposals = new ArrayList<>();
     private final List<byte[]> frames = new ArrayList<>();
     private long nowNanos;
@@ -137,7 +140,7 @@ class FeatureLevelTest {
         host.flushOutput();
 
         assertThat(responses).hasSize(1);
-        assertThat(proposals.getLast()).endsWith("7e00");
+        assertThat(proposals.getLast()).matches(BLOCK_OF_ONE_WRITE);
     }
 
     @Test
@@ -147,7 +150,7 @@ class FeatureLevelTest {
         host.submitRequest(Principal.OPERATOR, new WriteOfLevel(3), _ -> {});
         applyEntry(host, "");
 
-        assertThat(String.join("", proposals)).startsWith("100103").endsWith("7e00");
+        assertThat(String.join("", proposals)).matches("100103" + BLOCK_OF_ONE_WRITE);
     }
 
     @Test

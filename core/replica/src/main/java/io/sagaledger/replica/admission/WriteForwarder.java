@@ -62,6 +62,11 @@ public final class WriteForwarder {
     private int interruptionCount;
     private long lastRequestId;
 
+    /** When the most recently applied write was forwarded, and when it was applied. */
+    private long lastForwardedNanos = Long.MAX_VALUE;
+
+    private long lastAppliedNanos;
+
     public WriteForwarder(
             HostContext context,
             ReplicaView replica,
@@ -200,6 +205,8 @@ public final class WriteForwarder {
     private @Nullable PendingWrite removeAppliedWrite(long requestId) {
         PendingWrite pending = forwardedWrites.remove(requestId);
         if (pending != null) {
+            lastForwardedNanos = pending.forwardedNanos;
+            lastAppliedNanos = context.getNowNanos();
             window.recordLatency(
                     context.getNowNanos() - pending.forwardedNanos, getOutstandingCount() + waitingWrites.size());
         }
@@ -228,9 +235,16 @@ public final class WriteForwarder {
 
     /** Fails the writes whose deadline is not after {@code timeNanos}. */
     public void expireWrites(long timeNanos) {
-        interruptWrites(pending -> pending.timerStartNanos + COMMIT_TIMEOUT_NANOS <= timeNanos);
+        interruptWrites(pending -> getLastProgressNanos(pending) + COMMIT_TIMEOUT_NANOS <= timeNanos);
         forwardUnsentWrites();
         admitWaitingWrites();
+    }
+
+    /** While earlier writes are still being applied, {@code pending} is queued behind them. Sending it again would only lengthen that queue. */
+    private long getLastProgressNanos(PendingWrite pending) {
+        return lastForwardedNanos <= pending.forwardedNanos
+                ? Math.max(pending.timerStartNanos, lastAppliedNanos)
+                : pending.timerStartNanos;
     }
 
     private void interruptWrites(Predicate<PendingWrite> predicate) {

@@ -208,11 +208,14 @@ public class TransferRecord {
                 (TransferRow.STAMP_NUMBERS.get(values) & ~(STAMP_NUMBER_MASK << shift)) | ((long) count << shift));
     }
 
+    /** Returns the stamp of the recorded step with the lowest code. A reused credit can be older and recorded before it. */
     public final Stamp getFirstStep() {
-        if (TransferRow.STAMP_COUNT.get(values) == 0) {
+        long numbers = TransferRow.STAMP_NUMBERS.get(values);
+        if (numbers == 0) {
             throw new IllegalStateException("transfer id=%s has no step".formatted(getId().toApiString()));
         }
-        return getStamp(0);
+        int code = Long.numberOfTrailingZeros(numbers) / STAMP_NUMBER_BITS;
+        return getStamp(getStampNumber(Step.Name.CODES.get(code)) - 1);
     }
 
     /** Returns the time of the latest step. */

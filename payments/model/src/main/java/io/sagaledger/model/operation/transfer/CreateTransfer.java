@@ -58,7 +58,8 @@ public record CreateTransfer(
 
     private static final int REFERENCE_FLAG = 8;
 
-    public static final OperationSpec<CreateTransfer> SPEC = new OperationSpec<>(100,
+    public static final OperationSpec<CreateTransfer> SPEC = new OperationSpec<>(
+            100,
             FeatureLevel.LEVEL_3,
             CreateTransfer.class,
             Authorization.ACCOUNT_OWNER,

@@ -30,7 +30,8 @@ public record SubmitVerdict(TransferId id, Step.Name step, int leg, boolean appr
     private static final int APPROVED = LAYOUT.addColumn();
     private static final int EPOCH = LAYOUT.addColumn();
 
-    public static final OperationSpec<SubmitVerdict> SPEC = new OperationSpec<>(101,
+    public static final OperationSpec<SubmitVerdict> SPEC = new OperationSpec<>(
+            101,
             FeatureLevel.LEVEL_3,
             SubmitVerdict.class,
             Authorization.ANY_CALLER,
