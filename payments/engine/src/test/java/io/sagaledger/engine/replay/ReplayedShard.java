@@ -84,7 +84,7 @@ final class ReplayedShard implements ApplyObserver, HistoryWriter {
     /** Returns equal values for all encodings of one message. */
     static Object decodeMessage(byte[] payload) {
         Object message = payload.length == 0 ? "epoch marker" : MessageCodec.readMessage(new ByteReader(payload));
-        // Every field but the definition, which the released levels did not send.
+        // Every field but the definition and the leg, which the released levels did not send.
         return switch (message) {
             case StepRequest request ->
                 List.of(
@@ -106,6 +106,7 @@ final class ReplayedShard implements ApplyObserver, HistoryWriter {
                 reply.getPayer(),
                 reply.getCurrency(),
                 reply.getStep() == Step.Name.COLLECT_FEES ? reply.getMovedAmount() : reply.getRequestedAmount(),
+                reply.getMovedAmount(),
                 reply.getRefusal(),
                 reply.getPayeeParticipantId(),
                 reply.getStamp());

@@ -84,6 +84,8 @@ public final class HistoryChecker {
                 .toList();
         Response.Audit audit = readAudit(node);
         LossChecker.checkLosses(new FinalLedgerReader(cluster, client, survivingAccounts).readAllSites(), audit);
+        LossChecker.listRepeatedCredits(new FinalLedgerReader(cluster, client, survivingAccounts).readAllSites())
+                .forEach(id -> cluster.getTrace().recordEvent(TraceEvent.CREDIT_LOST, id));
         audit.losses()
                 .transfers()
                 .forEach(loss -> cluster.getTrace()

@@ -3,11 +3,13 @@ package io.sagaledger.simulator.history;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.simulator.runtime.Invariant;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -77,5 +79,20 @@ final class LossChecker {
                         losses,
                         currency,
                         totals));
+    }
+
+    /** Returns the transfers whose credit was lost and repeated: the payee's entry has another time than the credit step. */
+    static List<TransferId> listRepeatedCredits(FinalLedgerReader.SiteLedger ledger) {
+        Map<TransferId, Long> entryMillisById = new HashMap<>();
+        ledger.entriesByAccount().values().stream()
+                .flatMap(List::stream)
+                .filter(entry -> entry.type() == AccountEntry.Type.CREDIT)
+                .forEach(entry -> entryMillisById.put(Objects.requireNonNull(entry.transferId()), entry.timeMillis()));
+        return ledger.transfers().stream()
+                .filter(transfer -> transfer.steps().stream()
+                        .anyMatch(step -> step.name() == Step.Name.CREDIT
+                                && step.timeMillis() != entryMillisById.getOrDefault(transfer.id(), step.timeMillis())))
+                .map(Response.Transfer::id)
+                .toList();
     }
 }
