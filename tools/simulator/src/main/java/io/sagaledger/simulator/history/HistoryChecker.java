@@ -83,8 +83,9 @@ public final class HistoryChecker {
                         response instanceof Response.Account account ? Stream.of(account.id()) : Stream.empty())
                 .toList();
         Response.Audit audit = readAudit(node);
-        LossChecker.checkLosses(new FinalLedgerReader(cluster, client, survivingAccounts).readAllSites(), audit);
-        LossChecker.listRepeatedCredits(new FinalLedgerReader(cluster, client, survivingAccounts).readAllSites())
+        FinalLedgerReader.SiteLedger ledger = new FinalLedgerReader(cluster, client, survivingAccounts).readAllSites();
+        LossChecker.checkLosses(ledger, audit);
+        LossChecker.listRepeatedCredits(ledger)
                 .forEach(id -> cluster.getTrace().recordEvent(TraceEvent.CREDIT_LOST, id));
         audit.losses()
                 .transfers()
