@@ -31,3 +31,4 @@ changes in batches. The active list is a ring, so a removal touches no other row
   Only the test's own seed was run with that rule.
 - The simulator counted a lost credit only when the audit listed it, which no longer happened in 200 seeds once credits were repeated.
   It now counts repeated credits too.
+  An independent check found that weaker, so `ForcedRecoveryScenarioTest` now scripts a credit that cannot be repeated.

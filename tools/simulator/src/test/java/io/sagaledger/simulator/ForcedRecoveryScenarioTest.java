@@ -62,6 +62,21 @@ class ForcedRecoveryScenarioTest {
     }
 
     @Test
+    void listsLostCreditWhosePayeeWasLostToo() {
+        Runnable reconnect = isolateSurvivors();
+        long lostPayee = scenario.createAccount(0);
+        Response.Transfer lost = scenario.executeTransfer("s1n2", scenario.createTransfer(intact, lostPayee, 30));
+        forceRecovery(reconnect);
+        new HistoryChecker(scenario.cluster, scenario.client).awaitAllOutcomes(scenario.getNode("s3n2"));
+
+        Losses losses = readLosses();
+        assertThat(losses.transfers())
+                .extracting(Losses.Transfer::id, Losses.Transfer::debitMissing, Losses.Transfer::payer)
+                .containsExactly(tuple(lost.id(), false, intact));
+        assertThat(losses.missingAmounts()).isEqualTo(Map.of("EUR", 30L));
+    }
+
+    @Test
     void repeatsLostCredit() {
         Runnable reconnect = isolateSurvivors();
         scenario.executeTransfer("s1n2", scenario.createTransfer(intact, rolledBack, 30));
