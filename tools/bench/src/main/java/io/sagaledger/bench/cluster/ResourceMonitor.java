@@ -23,18 +23,18 @@ public final class ResourceMonitor {
     /** The category of the files that grow with the retained transfers. */
     public static final String RETAINED = "retained";
 
-    private static final long BYTES_PER_KIBIBYTE = 1024;
-
-    /** CPU times are cumulative since the first sample. */
+    /** CPU times and written bytes are cumulative since the first sample. */
     public record Sample(
             long nodeCpuNanos,
             long proxyCpuNanos,
             long generatorCpuNanos,
+            long nodeWrittenBytes,
             HostWaitTimes hostWaits,
             Map<String, Long> residentBytesBySite) {}
 
     private final TargetCluster cluster;
     private final Map<Long, Long> cpuNanosByPid = new HashMap<>();
+    private final Map<Long, Long> writtenBytesByPid = new HashMap<>();
     private final List<Sample> samples = new ArrayList<>();
 
     public ResourceMonitor(TargetCluster cluster) {
@@ -44,18 +44,21 @@ public final class ResourceMonitor {
     /** Called at the start of each second of the run. */
     public void recordSample() throws IOException {
         HostWaitTimes hostWaits = HostWaitTimes.readCurrent();
-        Sample previous = samples.isEmpty() ? new Sample(0, 0, 0, hostWaits, Map.of()) : samples.getLast();
+        Sample previous = samples.isEmpty() ? new Sample(0, 0, 0, 0, hostWaits, Map.of()) : samples.getLast();
         long nodeCpuNanos = previous.nodeCpuNanos();
+        long nodeWrittenBytes = previous.nodeWrittenBytes();
         var residentBytesBySite = new TreeMap<String, Long>();
         for (ClusterFile.Node node : cluster.getLocalNodes()) {
             nodeCpuNanos += measureCpuDelta(node.pid());
-            residentBytesBySite.merge(node.site(), readResidentBytes(node.pid()), Long::sum);
+            nodeWrittenBytes += measureWrittenDelta(node.pid());
+            residentBytesBySite.merge(node.site(), ProcessCounters.readResidentBytes(node.pid()), Long::sum);
         }
         long proxyCpuNanos = previous.proxyCpuNanos()
                 + cluster.getLinkProxyPid().stream().map(this::measureCpuDelta).sum();
         long generatorCpuNanos = previous.generatorCpuNanos()
                 + measureCpuDelta(ProcessHandle.current().pid());
-        samples.add(new Sample(nodeCpuNanos, proxyCpuNanos, generatorCpuNanos, hostWaits, residentBytesBySite));
+        samples.add(new Sample(
+                nodeCpuNanos, proxyCpuNanos, generatorCpuNanos, nodeWrittenBytes, hostWaits, residentBytesBySite));
     }
 
     /** Returns the sample at the start of that second, or the last one. */
@@ -93,6 +96,11 @@ public final class ResourceMonitor {
         return Stream.of("wal", "checkpoint").filter(path::contains).findFirst().orElse(RETAINED);
     }
 
+    private long measureWrittenDelta(long pid) {
+        long previousBytes = writtenBytesByPid.getOrDefault(pid, 0L);
+        return writtenBytesByPid.merge(pid, ProcessCounters.readWrittenBytes(pid), Math::max) - previousBytes;
+    }
+
     private long measureCpuDelta(long pid) {
         Optional<Duration> cpuTime =
                 ProcessHandle.of(pid).flatMap(process -> process.info().totalCpuDuration());
@@ -101,17 +109,5 @@ public final class ResourceMonitor {
         }
         long cpuNanos = cpuTime.get().toNanos();
         return cpuNanos - Objects.requireNonNullElse(cpuNanosByPid.put(pid, cpuNanos), 0L);
-    }
-
-    /** Returns 0 if the process has ended or the operating system has no {@code /proc}. */
-    private static long readResidentBytes(long pid) {
-        try {
-            return Files.readAllLines(Path.of("/proc", Long.toString(pid), "status")).stream()
-                    .filter(line -> line.startsWith("VmRSS:"))
-                    .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) * BYTES_PER_KIBIBYTE)
-                    .sum();
-        } catch (IOException _) {
-            return 0;
-        }
     }
 }

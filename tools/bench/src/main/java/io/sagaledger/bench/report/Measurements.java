@@ -72,6 +72,7 @@ public record Measurements(RunClock clock, List<Metrics> seconds, StatusMonitor 
                         .mapToDouble(second -> measureWaitCores(second, second + 1, HostWaitTimes::ioWaitNanos))
                         .max()
                         .orElse(0),
+                measureWrittenBytes(phase.measureSecond(), countEndSecond, counted.getTerminalCount()),
                 findPeakMemory(phase),
                 findSlowSeconds(phase),
                 scheduled.countAnswersByMillis(LatencyKind.TRANSFER));
@@ -118,6 +119,14 @@ public record Measurements(RunClock clock, List<Metrics> seconds, StatusMonitor 
         // A process on another host is not measured, which is different from using no CPU.
         cpuNanos.values().removeIf(nanos -> nanos == 0);
         return cpuNanos;
+    }
+
+    /** Returns the bytes per transfer and replica. Each site on this host has one replica of every shard. */
+    private double measureWrittenBytes(int startSecond, int endSecond, long transferCount) {
+        ResourceMonitor.Sample end = resources.getSample(endSecond);
+        return computeRatio(
+                end.nodeWrittenBytes() - resources.getSample(startSecond).nodeWrittenBytes(),
+                (double) transferCount * end.residentBytesBySite().size());
     }
 
     private double measureWaitCores(int startSecond, int endSecond, ToLongFunction<HostWaitTimes> field) {

@@ -22,6 +22,7 @@ public record RateReport(
         double cpuCores,
         double stealCores,
         double maxIoWaitCores,
+        double writtenBytesPerTransfer,
         Map<String, Long> memoryBytesBySite,
         List<Integer> slowSeconds,
         Map<Long, Long> latencyCountsByMs) {

@@ -78,6 +78,9 @@ public final class SummaryPrinter {
                 rate.cpuCores(),
                 rate.stealCores(),
                 rate.maxIoWaitCores());
+        if (rate.writtenBytesPerTransfer() > 0) {
+            printLine("  Disk: %,.0f B written per transfer per replica", rate.writtenBytesPerTransfer());
+        }
         rate.memoryBytesBySite().values().stream()
                 .max(Long::compare)
                 .ifPresent(bytes ->
