@@ -115,19 +115,39 @@ public final class ConsensusNode implements ConsensusCommands {
 
     /** Runs due timers and emits all output. Returns the monotonic time by which it must be called again. */
     public long flushOutput() {
+        flushLog();
+        return sendFrames();
+    }
+
+    /** The first half of {@link #flushOutput}: runs due timers, delivers committed entries and starts a WAL sync. */
+    public void flushLog() {
         node.time.readClock();
         if (node.time.hasElapsed(tickNanos, TICK_INTERVAL_NANOS)) {
             runTimers();
         }
+        flushReplicas();
+        if (walReleaseNeeded) {
+            releaseWalPrefix();
+        }
+        node.wal.requestSync();
+    }
+
+    /** The second half of {@link #flushOutput}. Entries that were proposed since {@link #flushLog} are sent, and synced by its next call. */
+    public long flushFrames() {
+        node.time.readClock();
+        flushReplicas();
+        return sendFrames();
+    }
+
+    private void flushReplicas() {
         if (node.time.hasElapsed(readRoundNanos, READ_ROUND_INTERVAL_NANOS)) {
             startReadRound();
         }
         stopFencedReplicas();
         replicas.values().forEach(RaftReplica::flushOutput);
-        if (walReleaseNeeded) {
-            releaseWalPrefix();
-        }
-        node.wal.requestSync();
+    }
+
+    private long sendFrames() {
         long frameDueNanos = node.links.sendFrames(replicas.values());
         long deadlineNanos = Math.min(tickNanos + TICK_INTERVAL_NANOS, frameDueNanos);
         if (readRequested) {

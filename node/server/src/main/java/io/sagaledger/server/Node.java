@@ -138,7 +138,7 @@ public final class Node implements AutoCloseable {
         capacity = new NodeCapacity(heapPlan.getReplicaBytes(), diskSpace::getFreeBytes, memoryBudget);
         capacity.setDiskReserveBytes(diskSpace.getReserveBytes());
         threads = new NodeThreads(topology.workerCount(), config.tuning().batchIntervalNanos(), onFatalError);
-        transport = new PeerTransport(createTransportConfig(), threads::getPeerPollIntervalNanos);
+        transport = new PeerTransport(createTransportConfig(), threads.getPeerEventLoop());
         membership = new Membership(config, transport);
         descriptions = new NodeDescriptions(node, featureLevel, membership, transport);
         approvals = new ApprovalPoster(
@@ -187,6 +187,7 @@ public final class Node implements AutoCloseable {
             throws IOException {
         Node node = new Node(config, release, watchdog, onFatalError);
         try {
+            node.threads.startThreads();
             NodeStorage storage = node.openStorage();
             node.startReplicas(storage);
             node.startMonitoring(storage);
@@ -309,17 +310,18 @@ public final class Node implements AutoCloseable {
                 new InetSocketAddress(config.self().listenHost(), config.self().peerPort()), frames);
 
         Runnable recordCycle = watchdog.addThread("consensus");
-        threads.consensus.startThread(consensus, (state, _) -> {
+        threads.consensus.start(consensus, (state, _) -> {
             recordCycle.run();
             admission.recordLinkDelay(state.getLinkBacklogNanos());
             metrics.recordLinkHealth(state.isDegraded(), state.getLinkBacklogNanos());
-            return state.flushOutput();
+            return state.flushFrames();
         });
 
         placement.startThread(agent);
         threads.scheduleTask(STORAGE_TICK_INTERVAL, storage::onTick);
         diskSpace.pollVolume();
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, diskSpace::pollVolume);
+        metrics.registerCycleInterval(threads::getBatchIntervalNanos);
         metrics.registerCapacity(capacity);
         metrics.registerStorage(storage::getMetrics);
         metrics.registerVolume(config.dataDirectory().toFile());
@@ -349,7 +351,7 @@ public final class Node implements AutoCloseable {
                     tuning.maxInFlightSagas(),
                     HostConfig.DEFAULT_MIN_WRITE_WINDOW,
                     featureLevel.createReplicaConfig());
-            worker.startThread(
+            worker.start(
                     new ShardHost(
                             hostConfig,
                             membership.getMap().topology(),

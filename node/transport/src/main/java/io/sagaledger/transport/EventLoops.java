@@ -53,11 +53,15 @@ public final class EventLoops {
 
     /** Creates event loops that poll their sockets at most once per {@code pollIntervalNanos}. */
     public static EventLoopGroup createGroup(String threadName, int threadCount, LongSupplier pollIntervalNanos) {
-        IoHandlerFactory handlers = Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        IoHandlerFactory handlers = createHandlerFactory();
         return new MultiThreadIoEventLoopGroup(
                 threadCount,
                 new DefaultThreadFactory(threadName, true),
                 executor -> new PacedIoHandler(handlers.newHandler(executor), pollIntervalNanos));
+    }
+
+    public static IoHandlerFactory createHandlerFactory() {
+        return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
     public static Class<? extends SocketChannel> getSocketChannelType() {

@@ -15,10 +15,9 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.LongSupplier;
 
 /**
- * Exchanges frames with the other nodes of a cluster, on one event loop thread. A frame arrives intact and, except on
+ * Exchanges frames with the other nodes of a cluster, on one event loop. A frame arrives intact and, except on
  * {@link Lane#HEARTBEAT}, at most once and in the order of its lane. It is lost if its session fails or its send queue is full,
  * and can be reordered across sessions. Thread-safe.
  */
@@ -62,9 +61,10 @@ public final class PeerTransport implements AutoCloseable {
             long streamBlockedPeerCount,
             long streamTimeoutCount) {}
 
-    public PeerTransport(TransportConfig config, LongSupplier pollIntervalNanos) {
+    /** Takes ownership of {@code group}, and uses one of its event loops. */
+    public PeerTransport(TransportConfig config, EventLoopGroup group) {
         this.config = config;
-        group = EventLoops.createGroup("peer-io", 1, pollIntervalNanos);
+        this.group = group;
         eventLoop = group.next();
         dialer = new Dialer(config, eventLoop, endpoint, node -> Objects.requireNonNull(addresses.get(node)));
         shardPacer = new WritePacer(eventLoop, config.shardWriteIntervalNanos());

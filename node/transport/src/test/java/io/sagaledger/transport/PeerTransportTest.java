@@ -310,7 +310,7 @@ class PeerTransportTest {
     }
 
     private PeerTransport createTransport(TransportConfig config) {
-        transports.add(new PeerTransport(config, () -> 100_000));
+        transports.add(new PeerTransport(config, EventLoops.createGroup("peer-io", 1)));
         return transports.getLast();
     }
 

@@ -43,6 +43,10 @@ public final class LinkProxy implements AutoCloseable {
     static final String CUT_LINKS_PATH = "/cut-links";
     static final String CONDITION_PATH = "/condition";
 
+    /** A delay starts when the proxy reads the bytes, so polling at intervals can only lengthen it. */
+    private static final long STREAM_POLL_INTERVAL_NANOS = 400_000;
+
+    private static final long DATAGRAM_POLL_INTERVAL_NANOS = 1_000_000;
     private static final int MAX_CONTROL_BYTES = 1 << 20;
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(2 << 20, 4 << 20);
 
@@ -58,8 +62,8 @@ public final class LinkProxy implements AutoCloseable {
     LinkProxy(int port, NetworkProfile network, Supplier<Map<Integer, String>> nodesByPeerPort) {
         links = new ProxiedLinks(network);
         this.nodesByPeerPort = nodesByPeerPort;
-        int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 5, 1, 6);
-        eventLoops = EventLoops.createGroup("link-proxy", threadCount);
+        int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 6, 1, 4);
+        eventLoops = EventLoops.createGroup("link-proxy", threadCount, () -> STREAM_POLL_INTERVAL_NANOS);
         listener = new ServerBootstrap()
                 .group(eventLoops)
                 .channelFactory(EventLoops.createListenerFactory())
@@ -77,8 +81,8 @@ public final class LinkProxy implements AutoCloseable {
                 .syncUninterruptibly()
                 .channel();
         // The kernel assigns each sender to one of the sockets, so a link's datagrams keep their order.
-        int relayCount = Epoll.isAvailable() ? threadCount : 1;
-        relayLoops = EventLoops.createGroup("datagram-relay", relayCount);
+        int relayCount = Epoll.isAvailable() ? Math.ceilDiv(threadCount, 2) : 1;
+        relayLoops = EventLoops.createGroup("datagram-relay", relayCount, () -> DATAGRAM_POLL_INTERVAL_NANOS);
         for (int index = 0; index < relayCount; index++) {
             EventLoops.createDatagramBootstrap(relayLoops)
                     .option(UnixChannelOption.SO_REUSEPORT, relayCount > 1 ? true : null)

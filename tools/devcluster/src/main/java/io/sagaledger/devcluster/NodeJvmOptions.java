@@ -42,7 +42,7 @@ final class NodeJvmOptions {
         if (system.getArch().equals("amd64")) {
             options.addAll(readOptions("node-x86_64"));
         }
-        if (system.getAvailableProcessors() < nodeCount) {
+        if (2 * system.getAvailableProcessors() < nodeCount) {
             // The optimizing compilers of all nodes would take the few cores for minutes.
             options.add("-XX:TieredStopAtLevel=1");
         }

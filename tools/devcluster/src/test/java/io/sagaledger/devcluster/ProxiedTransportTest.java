@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.transport.CertificateAuthority;
+import io.sagaledger.transport.EventLoops;
 import io.sagaledger.transport.Lane;
 import io.sagaledger.transport.PeerTls;
 import io.sagaledger.transport.PeerTransport;
@@ -157,7 +158,7 @@ class ProxiedTransportTest {
                 tls,
                 TransportConfig.DEFAULT_SILENCE_TIMEOUT_MILLIS,
                 0);
-        return new PeerTransport(config, () -> 0);
+        return new PeerTransport(config, EventLoops.createGroup("peer-io", 1));
     }
 
     private Path writeFile(String content) throws IOException {

@@ -25,6 +25,7 @@ import java.io.File;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -187,6 +188,13 @@ public final class NodeMetrics {
     public void registerVolume(File dataDirectory) {
         addGauge("volume_bytes", "Size of the data directory's file system", dataDirectory::getTotalSpace);
         addGauge("volume_free_bytes", "Space that the node can still use there", dataDirectory::getUsableSpace);
+    }
+
+    public void registerCycleInterval(LongSupplier intervalNanos) {
+        addGauge(
+                "cycle_interval_seconds",
+                "Least time between two cycles, which grows when cores are scarce or workers are busy",
+                () -> intervalNanos.getAsLong() / 1e9);
     }
 
     public void registerPeerTraffic(PeerTransport transport, FrameDispatcher frames) {

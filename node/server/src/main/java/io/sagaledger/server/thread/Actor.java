@@ -1,20 +1,18 @@
 package io.sagaledger.server.thread;
 
 import java.util.Queue;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A thread that owns one single-threaded component. Each cycle runs the queued tasks and then flushes the component's output.
- *
- * <p>Cycles start at least one {@link Pacer} interval apart, and producers do not wake the thread during that interval. An idle
- * actor therefore reacts at once, while a busy one pays for one wakeup and one frame per peer per interval at any load.
+ * A single-threaded component and its queue. Each cycle runs the queued tasks and then flushes the component's output. Any thread may
+ * run a cycle, but only one at a time.
  */
 public final class Actor<T> implements Mailbox<T> {
     /** Emits a component's output. */
@@ -28,16 +26,12 @@ public final class Actor<T> implements Mailbox<T> {
         long flushOutput(T state, long queueDelayNanos);
     }
 
-    /** Chooses the least time between the start of the cycle that just ended and the start of the next. */
-    @FunctionalInterface
-    public interface Pacer {
-        long computeIntervalNanos(long startNanos, long endNanos);
-    }
+    private record Component<T>(T state, Flusher<T> flusher) {}
 
     private record Task<T>(Consumer<T> action, int sizeBytes, long postedNanos) {}
 
     /** Limits how long a backlog postpones timers and output. */
-    private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     /** Reading the clock waits for all earlier instructions, so small tasks share one read. */
     private static final int BYTES_PER_CLOCK_READ = 32 << 10;
@@ -47,31 +41,37 @@ public final class Actor<T> implements Mailbox<T> {
     private final Queue<Task<T>> queue = new MpscUnboundedArrayQueue<>(QUEUE_CHUNK_SIZE);
     private final AtomicLong queuedBytes = new AtomicLong();
     private final AtomicBoolean awaitingInput = new AtomicBoolean();
-    private final ThreadFactory threadFactory;
-    private final Pacer pacer;
-    private volatile @Nullable Thread thread;
-    private volatile boolean stopped;
+    private final ReentrantLock cycleLock = new ReentrantLock();
+    private volatile Runnable wakeAction = () -> {};
+    private volatile @Nullable Component<T> component;
+    private volatile long deadlineNanos = Long.MAX_VALUE;
+    private volatile boolean backlogged;
 
-    public Actor(ThreadFactory threadFactory, Pacer pacer) {
-        this.threadFactory = threadFactory;
-        this.pacer = pacer;
-    }
-
-    /** Hands {@code state} to a new thread, which begins with the tasks posted so far. */
-    public void startThread(T state, Flusher<T> flusher) {
-        Thread created = threadFactory.newThread(() -> runCycles(state, flusher));
-        thread = created;
-        created.start();
+    /** Hands over {@code state}. The first cycle begins with the tasks posted so far. */
+    public void start(T state, Flusher<T> flusher) {
+        deadlineNanos = System.nanoTime();
+        component = new Component<>(state, flusher);
+        wakeAction.run();
     }
 
     /** Waits for the current cycle to end, and runs no further task. */
-    void stopThread() throws InterruptedException {
-        stopped = true;
-        Thread started = thread;
-        if (started != null) {
-            LockSupport.unpark(started);
-            started.join();
+    void stop() {
+        component = null;
+        cycleLock.lock();
+        try {
+            deadlineNanos = Long.MAX_VALUE;
+        } finally {
+            cycleLock.unlock();
         }
+    }
+
+    boolean isStarted() {
+        return component != null;
+    }
+
+    /** Sets what ends the wait in {@link #awaitInput}. */
+    void setWakeAction(Runnable action) {
+        wakeAction = action;
     }
 
     /** Queues a task that must not be lost. Its producer is a component of this node with its own flow control. */
@@ -92,21 +92,52 @@ public final class Actor<T> implements Mailbox<T> {
 
     public void wakeThread() {
         if (awaitingInput.get() && !queue.isEmpty() && awaitingInput.getAndSet(false)) {
-            LockSupport.unpark(thread);
+            wakeAction.run();
         }
     }
 
-    private void runCycles(T state, Flusher<T> flusher) {
-        while (!stopped) {
-            long startNanos = System.nanoTime();
-            long queueDelayNanos = runTasks(state, startNanos + MAX_BURST_NANOS);
-            long deadlineNanos = flusher.flushOutput(state, queueDelayNanos);
-            long intervalNanos = pacer.computeIntervalNanos(startNanos, System.nanoTime());
-            if (queueDelayNanos == 0) {
-                parkUntil(startNanos + intervalNanos);
-                awaitInput(deadlineNanos);
-            }
+    /** Returns false if the actor is not started, or another thread is running it. */
+    boolean tryRunCycle() {
+        return tryRunCycle(_ -> {});
+    }
+
+    boolean tryRunCycle(Consumer<T> beforeFlush) {
+        return tryRunTasks(beforeFlush, true);
+    }
+
+    /** Runs the queued tasks and {@code action} without a flush, unless another thread is running the actor. */
+    void runTasksThen(Consumer<T> action) {
+        tryRunTasks(action, false);
+    }
+
+    private boolean tryRunTasks(Consumer<T> afterTasks, boolean flushes) {
+        if (!cycleLock.tryLock()) {
+            return false;
         }
+        try {
+            Component<T> current = component;
+            if (current == null) {
+                return false;
+            }
+            long queueDelayNanos = runTasks(current.state(), System.nanoTime() + MAX_BURST_NANOS);
+            backlogged = queueDelayNanos > 0;
+            afterTasks.accept(current.state());
+            if (flushes) {
+                deadlineNanos = current.flusher().flushOutput(current.state(), queueDelayNanos);
+            }
+            return true;
+        } catch (RuntimeException | Error error) {
+            // The state may be inconsistent, so no other thread may continue with it.
+            component = null;
+            throw error;
+        } finally {
+            cycleLock.unlock();
+        }
+    }
+
+    /** Returns whether the last cycle left tasks in the queue. */
+    boolean hasBacklog() {
+        return backlogged;
     }
 
     /** Returns how long the oldest remaining task has waited, or 0 if the queue was drained. */
@@ -130,19 +161,15 @@ public final class Actor<T> implements Mailbox<T> {
         return queueDelayNanos;
     }
 
-    private void awaitInput(long deadlineNanos) {
+    /** Passes the time of the next cycle to {@code wait}, which the wake action must end. Returns false instead if a task can run. */
+    boolean awaitInput(LongConsumer wait) {
         // A producer adds its task before it reads the flag, so either it sees the flag or this thread sees the task.
         awaitingInput.set(true);
-        if (queue.isEmpty() && !stopped) {
-            parkUntil(deadlineNanos);
+        boolean idle = queue.isEmpty() || !isStarted();
+        if (idle) {
+            wait.accept(deadlineNanos);
         }
         awaitingInput.set(false);
-    }
-
-    private static void parkUntil(long deadlineNanos) {
-        long nowNanos = System.nanoTime();
-        if (deadlineNanos > nowNanos) {
-            LockSupport.parkNanos(deadlineNanos - nowNanos);
-        }
+        return idle;
     }
 }

@@ -1,5 +1,7 @@
 package io.sagaledger.server.thread;
 
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.placement.PlacementAgent;
 import io.sagaledger.replica.host.ShardHost;
@@ -20,7 +22,7 @@ public final class NodeThreads {
     private static final int STORAGE_WRITE_THREADS = 4;
     private static final int STORAGE_READ_THREADS = 4;
     private static final long STOP_TIMEOUT_SECONDS = 5;
-    private static final int PEER_POLLS_PER_BATCH = 5;
+    private static final Duration USAGE_SAMPLE_INTERVAL = Duration.ofMillis(100);
 
     public final Actor<ConsensusNode> consensus;
     public final List<Actor<ShardHost>> workers;
@@ -29,23 +31,23 @@ public final class NodeThreads {
     public final ExecutorService storageWrites;
     public final BatchingExecutor storageReads;
 
-    private final List<BatchInterval> intervals;
+    private final long minIntervalNanos;
+    private final CyclePolicy policy;
+    private final CycleScheduler<ConsensusNode> cycles;
+    private final ActorThread placementThread;
     private final ExecutorService storageReadPool;
     private final ScheduledExecutorService timer;
     private final Consumer<Throwable> onFatalError;
 
     public NodeThreads(int workerCount, long batchIntervalNanos, Consumer<Throwable> onFatalError) {
         this.onFatalError = onFatalError;
-        intervals = Stream.generate(() -> new BatchInterval(batchIntervalNanos, System.nanoTime()))
-                .limit(workerCount)
-                .toList();
-        // A commit passes through consensus threads three times and through workers twice, so consensus waits less.
-        consensus = new Actor<>(createThreadFactory("consensus"), (_, _) -> getBatchIntervalNanos() / 2);
-        ThreadFactory workerFactory = createThreadFactory("worker");
-        workers = intervals.stream()
-                .map(interval -> new Actor<ShardHost>(workerFactory, interval::recordCycle))
-                .toList();
-        placement = new Actor<>(createThreadFactory("placement"), (_, _) -> 0);
+        minIntervalNanos = batchIntervalNanos;
+        policy = new CyclePolicy(batchIntervalNanos);
+        consensus = new Actor<>();
+        workers = Stream.generate(Actor<ShardHost>::new).limit(workerCount).toList();
+        cycles = new CycleScheduler<>(policy, consensus, ConsensusNode::flushLog, workers, this::createThreadFactory);
+        placement = new Actor<>();
+        placementThread = new ActorThread(placement, createThreadFactory("placement"), () -> 0, () -> false);
         wal = createPool("wal", 1);
         storageWrites = createPool("storage-write", STORAGE_WRITE_THREADS);
         storageReadPool = createPool("storage-read", STORAGE_READ_THREADS);
@@ -53,24 +55,25 @@ public final class NodeThreads {
         timer = Executors.newSingleThreadScheduledExecutor(createThreadFactory("timer"));
     }
 
-    /** Returns the interval of the first worker. The others have a similar load. */
+    /** Starts the threads, which run each actor from its {@link Actor#start}. */
+    public void startThreads() {
+        cycles.startThreads();
+        placementThread.startThread();
+        scheduleTask(USAGE_SAMPLE_INTERVAL, () -> cycles.applySample(cycles.takeSample()));
+    }
+
+    /** Returns the event loop for the peer sockets. The caller shuts it down after {@link #stopThreads}. */
+    public EventLoop getPeerEventLoop() {
+        return cycles.getEventLoop();
+    }
+
     public long getBatchIntervalNanos() {
-        return intervals.getFirst().getNanos();
+        return policy.getIntervalNanos();
     }
 
-    /** Call it on the thread of {@code worker}. */
-    public double getUtilization(int worker) {
-        return intervals.get(worker).getUtilization();
-    }
-
-    /** A lightly loaded node reacts to its sockets at once. A busy one polls them a few times per batch. */
-    public long getPeerPollIntervalNanos() {
-        return intervals.getFirst().getGrowthNanos() / PEER_POLLS_PER_BATCH;
-    }
-
-    /** A transfer passes through the API twice and through peer sockets about 20 times, so the API can wait longer. */
+    /** A lightly loaded node reacts to its API sockets at once. A busy one polls them about once per cycle. */
     public long getApiPollIntervalNanos() {
-        return 3 * getPeerPollIntervalNanos();
+        return (getBatchIntervalNanos() - minIntervalNanos) * 3 / 4;
     }
 
     /** Repeats {@code task}, which must not block, on the timer thread. */
@@ -89,11 +92,8 @@ public final class NodeThreads {
     /** Stops producers before consumers, and interrupts no thread: an interrupt would close the file that it is using. */
     public void stopThreads() throws InterruptedException {
         stopPool(timer);
-        placement.stopThread();
-        consensus.stopThread();
-        for (Actor<ShardHost> worker : workers) {
-            worker.stopThread();
-        }
+        placementThread.stopThread();
+        cycles.stopThreads();
         for (ExecutorService pool : List.of(wal, storageWrites, storageReadPool)) {
             stopPool(pool);
         }
@@ -117,10 +117,12 @@ public final class NodeThreads {
     }
 
     private ThreadFactory createThreadFactory(String name) {
-        return Thread.ofPlatform()
-                .name(name + "-", 0)
-                .daemon()
-                .uncaughtExceptionHandler((_, error) -> onFatalError.accept(error))
-                .factory();
+        // Netty's buffer pools are fastest on the threads of its own factory.
+        ThreadFactory factory = new DefaultThreadFactory(name, true);
+        return task -> {
+            Thread thread = factory.newThread(task);
+            thread.setUncaughtExceptionHandler((_, error) -> onFatalError.accept(error));
+            return thread;
+        };
     }
 }

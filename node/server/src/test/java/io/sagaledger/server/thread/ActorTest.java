@@ -15,28 +15,32 @@ class ActorTest {
     @ParameterizedTest
     @ValueSource(longs = {0, 50_000})
     void losesNoWakeupWithoutDeadline(long batchIntervalNanos) throws InterruptedException {
-        Actor<int[]> actor = new Actor<>(Thread::new, (_, _) -> batchIntervalNanos);
-        actor.startThread(new int[1], (_, _) -> Long.MAX_VALUE);
+        Actor<int[]> actor = new Actor<>();
+        var thread = new ActorThread(actor, Thread::new, () -> batchIntervalNanos, () -> false);
+        thread.startThread();
+        actor.start(new int[1], (_, _) -> Long.MAX_VALUE);
 
         IntStream.range(0, 5_000)
                 .parallel()
                 .forEach(_ -> actor.postQuery(counter -> counter[0]++).join());
 
         assertThat(actor.postQuery(counter -> counter[0]).join()).isEqualTo(5_000);
-        actor.stopThread();
+        thread.stopThread();
     }
 
     @Test
     void refusesExternalInputAtLimitButKeepsInternalTasksInOrder() throws InterruptedException {
-        Actor<List<String>> actor = new Actor<>(Thread::new, (_, _) -> 0);
+        Actor<List<String>> actor = new Actor<>();
+        var thread = new ActorThread(actor, Thread::new, () -> 0, () -> false);
+        thread.startThread();
 
         assertThat(actor.offerTask(log -> log.add("first"), 10, 10)).isTrue();
         assertThat(actor.offerTask(log -> log.add("refused"), 10, 10)).isFalse();
         actor.postTask(log -> log.add("internal"));
-        actor.startThread(new ArrayList<>(), (_, _) -> Long.MAX_VALUE);
+        actor.start(new ArrayList<>(), (_, _) -> Long.MAX_VALUE);
 
         assertThat(actor.postQuery(List::copyOf).join()).containsExactly("first", "internal");
-        actor.stopThread();
+        thread.stopThread();
         assertThat(actor.offerTask(log -> log.add("after drain"), 10, 10)).isTrue();
     }
 }

@@ -1,0 +1,107 @@
+package io.sagaledger.server.thread;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.transport.EventLoops;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class CycleSchedulerTest {
+    private static final long MILLISECOND = 1_000_000;
+    private static final CyclePolicy.Sample IDLE = new CyclePolicy.Sample(0.01, 0.1, 0.3);
+    private static final CyclePolicy.Sample SCARCE = new CyclePolicy.Sample(0.6, 0.1, 0.3);
+    private static final CyclePolicy.Sample SCARCE_AND_BUSY = new CyclePolicy.Sample(0.4, 0.5, 1.2);
+
+    private final CyclePolicy policy = new CyclePolicy(MILLISECOND);
+    private final Actor<int[]> consensus = new Actor<>();
+    private final List<Actor<int[]>> workers = List.of(new Actor<>(), new Actor<>());
+    private final List<Actor<int[]>> actors = List.of(consensus, workers.getFirst(), workers.getLast());
+    private final CycleScheduler<int[]> scheduler = new CycleScheduler<>(
+            policy,
+            consensus,
+            _ -> {},
+            workers,
+            name -> Thread.ofPlatform().name(name).daemon().factory());
+
+    @BeforeEach
+    void startThreads() {
+        scheduler.startThreads();
+        actors.forEach(actor -> actor.start(new int[1], (_, _) -> Long.MAX_VALUE));
+    }
+
+    @AfterEach
+    void stopThreads() throws InterruptedException {
+        scheduler.stopThreads();
+        EventLoops.shutDownGroup(scheduler.getEventLoop());
+        assertThat(scheduler.getEventLoop().terminationFuture().await().isSuccess())
+                .isTrue();
+    }
+
+    @Test
+    void sharesOneThreadOnlyWhileCoresAreScarceAndWorkersAreNotBusy() {
+        applySamples(SCARCE);
+        assertThat(policy.getIntervalNanos()).isEqualTo(8 * MILLISECOND);
+        actors.forEach(actor -> waitForThread(actor, "cycle"));
+
+        applySamples(SCARCE_AND_BUSY);
+        waitForThread(consensus, "consensus");
+        workers.forEach(worker -> waitForThread(worker, "worker"));
+
+        applySamples(IDLE);
+        assertThat(policy.getIntervalNanos()).isEqualTo(MILLISECOND);
+        assertThat(policy.isShared()).isFalse();
+    }
+
+    @Test
+    void keepsConsensusSocketsAndOtherWorkerRunningWhileWorkerHangsInSharedCycle() {
+        applySamples(SCARCE);
+        var release = new CompletableFuture<Boolean>();
+        boolean hung = false;
+        while (!hung) {
+            var onSharedThread = new CompletableFuture<Boolean>();
+            workers.getFirst().postTask(_ -> {
+                onSharedThread.complete(Thread.currentThread().getName().equals("cycle"));
+                if (onSharedThread.join()) {
+                    release.join();
+                }
+            });
+            hung = onSharedThread.join();
+        }
+
+        waitForThread(consensus, "consensus");
+        waitForThread(workers.getLast(), "worker");
+        scheduler.getEventLoop().submit(() -> {}).syncUninterruptibly();
+        CompletableFuture<Integer> queued = workers.getFirst().postQuery(counter -> counter[0]);
+        waitForThread(consensus, "consensus");
+        assertThat(queued).isNotDone();
+
+        release.complete(true);
+        actors.forEach(actor -> waitForThread(actor, "cycle"));
+    }
+
+    @Test
+    void losesNoTaskOrWakeupWhileModeChanges() {
+        for (int round = 0; round < 100; round++) {
+            applySamples(round % 2 == 0 ? SCARCE : IDLE);
+            for (Actor<int[]> actor : actors) {
+                assertThat(actor.postQuery(counter -> counter[0]++).join()).isEqualTo(round);
+            }
+        }
+    }
+
+    private void applySamples(CyclePolicy.Sample sample) {
+        IntStream.range(0, 60).forEach(_ -> scheduler.applySample(sample));
+    }
+
+    private static void waitForThread(Actor<?> actor, String expectedName) {
+        while (!actor.postQuery(_ -> Thread.currentThread().getName()).join().equals(expectedName)) {
+            Thread.onSpinWait();
+        }
+    }
+}
