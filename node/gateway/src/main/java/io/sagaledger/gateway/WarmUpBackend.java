@@ -14,20 +14,23 @@ import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.api.Operations;
 import io.sagaledger.model.operation.account.GetAccount;
-import io.sagaledger.replica.machine.Principal;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.concurrent.Executor;
 
 /** Answers the requests of {@link WarmUp} with samples, after the encodings that a call to another node uses. */
 final class WarmUpBackend implements Backend {
     @Override
-    public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
+    public RequestChannel openChannel(Executor eventLoop) {
+        return (_, request, callback) -> eventLoop.execute(() -> callback.accept(executeRequest(request)));
+    }
+
+    private static Response executeRequest(Request request) {
         ByteWriter writer = new ByteWriter();
         request.writeTo(writer);
         ResponseCodec.writeResponse(createSample(request), writer);
         ByteReader reader = new ByteReader(writer.toByteArray());
         Operations.readRequest(reader);
-        callback.accept(ResponseCodec.readResponse(reader));
+        return ResponseCodec.readResponse(reader);
     }
 
     private static Response createSample(Request request) {
@@ -53,14 +56,6 @@ final class WarmUpBackend implements Backend {
                 null,
                 null,
                 List.of(new Step(Step.Name.HOLD, 0, 1, nowMillis)));
-    }
-
-    @Override
-    public void flushRequests() {}
-
-    @Override
-    public long getBatchIntervalNanos() {
-        return 0;
     }
 
     @Override

@@ -44,8 +44,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -135,10 +135,16 @@ class FakeBackend implements Backend {
     }
 
     @Override
-    public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
+    public RequestChannel openChannel(Executor eventLoop) {
+        return (_, request, callback) ->
+                submitRequest(request, response -> eventLoop.execute(() -> callback.accept(response)));
+    }
+
+    /** Calls {@code callback} on any thread. */
+    void submitRequest(Request request, Consumer<Response> callback) {
         if (request instanceof FencedWrite fenced) {
             fencedWrites.add(fenced);
-            submitRequest(principal, fenced.write(), callback);
+            submitRequest(fenced.write(), callback);
             return;
         }
         requests.add(request);
@@ -235,14 +241,6 @@ class FakeBackend implements Backend {
                 2,
                 new SagaStatistics(1, 2, 3, 4, 5, 6, 7, 8, 0, 0));
     }
-
-    @Override
-    public long getBatchIntervalNanos() {
-        return TimeUnit.MILLISECONDS.toNanos(1);
-    }
-
-    @Override
-    public void flushRequests() {}
 
     @Override
     public Settings getSettings() {

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -124,22 +125,30 @@ final class GatewayBenchmark {
         static final LongAdder TRANSFER_COUNT = new LongAdder();
 
         private final ScheduledExecutorService worker;
-        private List<Runnable> burst = new ArrayList<>();
 
         DelayingBackend(ScheduledExecutorService worker) {
             this.worker = worker;
         }
 
         @Override
-        public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
-            burst.add(() -> callback.accept(createResponse(request)));
-        }
+        public RequestChannel openChannel(Executor eventLoop) {
+            return new RequestChannel() {
+                private List<Runnable> burst = new ArrayList<>();
 
-        @Override
-        public void flushRequests() {
-            List<Runnable> responses = burst;
-            burst = new ArrayList<>();
-            var _ = worker.schedule(() -> responses.forEach(Runnable::run), 1, TimeUnit.MILLISECONDS);
+                @Override
+                public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
+                    Response response = createResponse(request);
+                    burst.add(() -> callback.accept(response));
+                }
+
+                @Override
+                public void flushRequests() {
+                    List<Runnable> responses = burst;
+                    burst = new ArrayList<>();
+                    var _ = worker.schedule(
+                            () -> eventLoop.execute(() -> responses.forEach(Runnable::run)), 1, TimeUnit.MILLISECONDS);
+                }
+            };
         }
 
         @Override

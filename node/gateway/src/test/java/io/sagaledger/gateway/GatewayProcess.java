@@ -12,7 +12,6 @@ import io.sagaledger.model.Tokens;
 import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.cluster.GetStatus;
 import io.sagaledger.model.operation.settings.GetSettings;
-import io.sagaledger.replica.machine.Principal;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -90,7 +89,7 @@ final class GatewayProcess implements AutoCloseable {
 
     private static final class LargePageBackend extends FakeBackend {
         @Override
-        public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
+        void submitRequest(Request request, Consumer<Response> callback) {
             switch (request) {
                 case GetSettings _, GetStatus _ -> deferredResponses.add(() -> callback.accept(OVERLOADED));
                 case ListEntries list -> callback.accept(createPage(list.limit()));

@@ -32,7 +32,6 @@ import io.sagaledger.server.adapter.SystemClock;
 import io.sagaledger.server.adapter.WorkerEnvironment;
 import io.sagaledger.server.admission.AdmissionController;
 import io.sagaledger.server.admission.LoadReporter;
-import io.sagaledger.server.admission.RequestDispatcher;
 import io.sagaledger.server.approval.ApprovalPoster;
 import io.sagaledger.server.backup.BackupRoutes;
 import io.sagaledger.server.config.FixedSettingsFile;
@@ -41,6 +40,7 @@ import io.sagaledger.server.config.NodeConfig;
 import io.sagaledger.server.config.Tuning;
 import io.sagaledger.server.console.ConsoleRoutes;
 import io.sagaledger.server.console.LatencyCollector;
+import io.sagaledger.server.dispatch.RequestDispatcher;
 import io.sagaledger.server.health.BackgroundAudit;
 import io.sagaledger.server.health.ChangeLogger;
 import io.sagaledger.server.health.DiskProbe;
@@ -149,9 +149,9 @@ public final class Node implements AutoCloseable {
                 config.approvalHosts()::includesHost,
                 BackgroundResolver.INSTANCE,
                 memoryBudget);
-        apiLoops = EventLoops.createGroup("api", config.tuning().apiThreadCount(), threads::getApiPollIntervalNanos);
         admission = new AdmissionController(node, topology.workerCount(), System.nanoTime());
         requests = new RequestDispatcher(topology, threads.workers);
+        apiLoops = EventLoops.createGroup("api", config.tuning().apiThreadCount(), requests::getApiPollIntervalNanos);
         health = new HealthMonitor(config, threads, descriptions, requests, membership, watchdog);
         latencies = new LatencyCollector(node, createSender(Lane.CONSOLE), health::getClusterView);
         UpgradeFinalizer finalizer = new UpgradeFinalizer(
@@ -161,7 +161,6 @@ public final class Node implements AutoCloseable {
                 topology.sharding().getGroupCount());
         backend = new NodeBackend(
                 requests,
-                threads::getBatchIntervalNanos,
                 logClock,
                 health,
                 metrics,
@@ -207,10 +206,10 @@ public final class Node implements AutoCloseable {
     /** Hands over leadership and finishes open requests, as far as a majority of sites is reachable, and then closes. */
     public void stopGracefully() throws InterruptedException {
         LOG.info("Stopping: handing over leadership and finishing open requests");
-        backend.refuseNewRequests();
+        requests.refuseNewRequests();
         threads.consensus.postTask(ConsensusNode::prepareShutdown);
         waitWhile(this::ownsAnyShard, HANDOVER_TIMEOUT);
-        waitWhile(backend::hasOpenRequests, OPEN_REQUEST_TIMEOUT);
+        waitWhile(requests::hasOpenRequests, OPEN_REQUEST_TIMEOUT);
         Thread.sleep(LINGER_DURATION);
         close();
         LOG.info("Stopped");
@@ -363,7 +362,9 @@ public final class Node implements AutoCloseable {
                         admission.recordQueueDelay(
                                 hostConfig.worker(), Math.max(queueDelayNanos, host.takeApplyLagNanos()));
                         threads.storageReads.flushTasks();
-                        return host.flushOutput();
+                        long deadlineNanos = host.flushOutput();
+                        requests.flushResponses(hostConfig.worker());
+                        return deadlineNanos;
                     });
         }
     }

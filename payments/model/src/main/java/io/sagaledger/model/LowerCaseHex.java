@@ -1,5 +1,7 @@
 package io.sagaledger.model;
 
+import io.sagaledger.codec.LittleEndian;
+
 /** Parses and formats lower-case hexadecimal digits. The JDK's parsers also accept upper case, which would not be canonical. */
 final class LowerCaseHex {
     private static final long ONE_PER_BYTE = 0x0101010101010101L;
@@ -24,6 +26,20 @@ final class LowerCaseHex {
     static long formatFourDigits(long value) {
         long nibbles = Long.reverseBytes(Long.expand(value, LOW_NIBBLES & ~LOW_BYTES));
         return formatNibbles(nibbles) & LOW_BYTES;
+    }
+
+    /** Writes at least {@code minDigitCount} ASCII digits from {@code start}, and returns their end. May overwrite 16 bytes. */
+    static int formatNumber(long value, int minDigitCount, byte[] target, int start) {
+        int digitCount = Math.max(minDigitCount, (Long.SIZE + 3 - Long.numberOfLeadingZeros(value)) / 4);
+        long leftAligned = value << (Long.SIZE - 4 * digitCount);
+        LittleEndian.putLong(target, start, formatEightDigits(leftAligned >>> Integer.SIZE));
+        LittleEndian.putLong(target, start + Long.BYTES, formatEightDigits(leftAligned));
+        return start + digitCount;
+    }
+
+    /** Returns the ASCII digits of the low 32 bits of {@code value}, the first of them in the lowest byte. */
+    private static long formatEightDigits(long value) {
+        return formatNibbles(Long.reverseBytes(Long.expand(value, LOW_NIBBLES)));
     }
 
     private static long formatNibbles(long nibbles) {

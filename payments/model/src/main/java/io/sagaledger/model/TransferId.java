@@ -2,6 +2,7 @@ package io.sagaledger.model;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
 
@@ -11,11 +12,12 @@ import org.jspecify.annotations.Nullable;
  * @param sequence unique within {@code shard}, from 1
  */
 public record TransferId(int shard, long sequence, long keyHash) {
-    private static final HexFormat HEX = HexFormat.of();
+
     private static final char SEPARATOR = '-';
     private static final int MAX_SHARD_DIGITS = 7;
     private static final int MAX_SEQUENCE_DIGITS = 15;
     private static final int HASH_DIGITS = 16;
+    private static final int MAX_API_BYTES = 3 * HASH_DIGITS + 2;
 
     public void writeTo(ByteWriter writer) {
         writer.writeVarLong(shard);
@@ -29,11 +31,17 @@ public record TransferId(int shard, long sequence, long keyHash) {
 
     /** Returns the public form: the three components in lower-case hexadecimal, such as {@code 2a-1f4-09c3e1d27b6a5f80}. */
     public String toApiString() {
-        return Integer.toHexString(shard)
-                + SEPARATOR
-                + Long.toHexString(sequence)
-                + SEPARATOR
-                + HEX.toHexDigits(keyHash);
+        byte[] text = new byte[MAX_API_BYTES];
+        return new String(text, 0, formatApiBytes(text, 0), StandardCharsets.ISO_8859_1);
+    }
+
+    /** Writes the public form to {@code target}, which must have 50 bytes from {@code start}, and returns its end. */
+    public int formatApiBytes(byte[] target, int start) {
+        int shardEnd = LowerCaseHex.formatNumber(shard, 1, target, start);
+        target[shardEnd] = SEPARATOR;
+        int sequenceEnd = LowerCaseHex.formatNumber(sequence, 1, target, shardEnd + 1);
+        target[sequenceEnd] = SEPARATOR;
+        return LowerCaseHex.formatNumber(keyHash, HASH_DIGITS, target, sequenceEnd + 1);
     }
 
     /** Returns the id for which {@link #toApiString()} gives exactly {@code text}, or null if there is none. */

@@ -1,8 +1,5 @@
 package io.sagaledger.gateway.api;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.SerializableString;
-import com.fasterxml.jackson.core.io.SerializedString;
 import io.netty.buffer.ByteBuf;
 import io.sagaledger.gateway.http.Exchange;
 import io.sagaledger.gateway.json.JsonOutput;
@@ -21,9 +18,9 @@ final class BatchResultWriter {
     /** A chunk with less free space is sent, so that a typical result never makes it grow. */
     private static final int CHUNK_RESERVE_BYTES = 1 << 10;
 
-    private static final SerializableString INDEX = new SerializedString("index");
-    private static final SerializableString STATUS = new SerializedString("status");
-    private static final SerializableString BODY = new SerializedString("body");
+    private static final byte[] START_WITH_INDEX = JsonOutput.encodeTemplate("{'index':");
+    private static final byte[] STATUS = JsonOutput.encodeTemplate(",'status':");
+    private static final byte[] BODY = JsonOutput.encodeTemplate(",'body':");
 
     private final Exchange exchange;
     private final JsonOutput output;
@@ -71,12 +68,10 @@ final class BatchResultWriter {
     }
 
     private void writeResult(long index, Result result) throws IOException {
-        JsonGenerator json = output.getGenerator();
-        json.writeStartObject();
-        output.writeNumber(INDEX, index);
+        output.writeNumber(START_WITH_INDEX, index);
         output.writeNumber(STATUS, result.getStatus());
-        json.writeFieldName(BODY);
+        output.writeTemplate(BODY);
         result.writeBody(output, includeSteps);
-        json.writeEndObject();
+        output.writeTemplate(JsonOutput.END_OBJECT);
     }
 }

@@ -24,6 +24,9 @@ import java.util.stream.IntStream;
 final class EventStream implements ExchangeListener {
     static final long NO_END_OFFSET = Long.MAX_VALUE;
 
+    private static final byte[] START_WITH_TRANSFER = JsonOutput.encodeTemplate("{'transfer':");
+    private static final byte[] START_WITH_CURSOR = JsonOutput.encodeTemplate("{'cursor':");
+    private static final byte[] START_WITH_ERROR = JsonOutput.encodeTemplate("{'error':");
     private static final int PAGE_TRANSFER_COUNT = 256;
     private static final int ESTIMATED_LINE_BYTES = 700;
     /** A page as objects and as JSON. */
@@ -146,7 +149,7 @@ final class EventStream implements ExchangeListener {
         for (Response.Transfer transfer : transfers) {
             appendLine(
                     lines,
-                    "transfer",
+                    START_WITH_TRANSFER,
                     output -> LedgerJson.writeTransfer(output, transfer, credential.principal(), true));
         }
         exchange.sendContent(lines);
@@ -164,7 +167,7 @@ final class EventStream implements ExchangeListener {
         lastCursorTick = tick;
         String cursor = EventCursor.create(offsets, checksums)
                 .encodeCursor(context.gateway().config().historyOrigin());
-        sendLine("cursor", output -> output.getGenerator().writeString(cursor));
+        sendLine(START_WITH_CURSOR, output -> output.writeWithGenerator(json -> json.writeString(cursor)));
     }
 
     private void endIfRevoked() {
@@ -175,22 +178,21 @@ final class EventStream implements ExchangeListener {
 
     private void endWithError(ApiException problem) {
         sendCursor();
-        sendLine("error", output -> problem.writeBody(output, false));
+        sendLine(START_WITH_ERROR, output -> problem.writeBody(output, false));
         exchange.endStream();
     }
 
-    private void sendLine(String name, JsonOutput.ValueWriter valueWriter) {
+    private void sendLine(byte[] prefix, JsonOutput.ValueWriter valueWriter) {
         ByteBuf line = exchange.allocateBuffer(ESTIMATED_LINE_BYTES);
-        appendLine(line, name, valueWriter);
+        appendLine(line, prefix, valueWriter);
         exchange.sendContent(line);
     }
 
-    private void appendLine(ByteBuf buffer, String name, JsonOutput.ValueWriter valueWriter) {
+    private void appendLine(ByteBuf buffer, byte[] prefix, JsonOutput.ValueWriter valueWriter) {
         context.output().appendLine(buffer, output -> {
-            output.getGenerator().writeStartObject();
-            output.getGenerator().writeFieldName(name);
+            output.writeTemplate(prefix);
             valueWriter.writeValue(output);
-            output.getGenerator().writeEndObject();
+            output.writeTemplate(JsonOutput.END_OBJECT);
         });
     }
 

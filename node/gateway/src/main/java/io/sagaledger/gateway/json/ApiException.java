@@ -53,7 +53,10 @@ public final class ApiException extends RuntimeException implements Result {
 
     @Override
     public void writeBody(JsonOutput output, boolean includeSteps) throws IOException {
-        JsonGenerator json = output.getGenerator();
+        output.writeWithGenerator(this::writeProblem);
+    }
+
+    private void writeProblem(JsonGenerator json) throws IOException {
         json.writeStartObject();
         json.writeNumberField("status", status);
         json.writeStringField("code", code);

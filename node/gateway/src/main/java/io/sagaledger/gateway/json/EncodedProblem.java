@@ -1,20 +1,26 @@
 package io.sagaledger.gateway.json;
 
-import com.fasterxml.jackson.core.io.SerializedString;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.sagaledger.model.Response;
-import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 
-/** A problem with its JSON {@code body}, which each write only copies. */
-public record EncodedProblem(int status, SerializedString body) implements Result {
+/** A problem with its JSON body, which each write only copies. */
+public final class EncodedProblem implements Result {
+    private final int status;
+    private final byte[] body;
+
+    private EncodedProblem(int status, byte[] body) {
+        this.status = status;
+        this.body = body;
+    }
+
     public static EncodedProblem encodeProblem(Response.Problem problem) {
         ByteBuf line = Unpooled.buffer();
         new JsonOutput().appendLine(line, output -> ApiException.of(problem).writeBody(output, false));
-        String body = line.toString(StandardCharsets.UTF_8).stripTrailing();
+        byte[] body = ByteBufUtil.getBytes(line, 0, line.readableBytes() - 1);
         line.release();
-        return new EncodedProblem(problem.code().getHttpStatus(), new SerializedString(body));
+        return new EncodedProblem(problem.code().getHttpStatus(), body);
     }
 
     @Override
@@ -23,7 +29,7 @@ public record EncodedProblem(int status, SerializedString body) implements Resul
     }
 
     @Override
-    public void writeBody(JsonOutput output, boolean includeSteps) throws IOException {
-        output.getGenerator().writeRawValue(body);
+    public void writeBody(JsonOutput output, boolean includeSteps) {
+        output.writeTemplate(body);
     }
 }

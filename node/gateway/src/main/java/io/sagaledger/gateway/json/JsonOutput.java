@@ -2,22 +2,39 @@ package io.sagaledger.gateway.json;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.SerializableString;
-import com.fasterxml.jackson.core.io.SerializedString;
+import com.fasterxml.jackson.core.io.NumberOutput;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.sagaledger.model.TransferId;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
-import java.util.Locale;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
-/** Appends lines of JSON to buffers. An event loop reuses one instance, and with it one Jackson generator. */
+/**
+ * Appends lines of JSON to buffers. Frequent values are written as templates, which are their constant bytes, with numbers and
+ * strings in between. Jackson writes all other values, and each string that needs an escape. An event loop reuses one instance.
+ */
 public final class JsonOutput {
+    public static final byte[] END_OBJECT = encodeTemplate("}");
+
     private static final JsonFactory FACTORY = new JsonFactory().setRootValueSeparator(null);
+    private static final byte[] NULL_LITERAL = encodeTemplate("null");
+    private static final byte[] LINE_FEED = encodeTemplate("\n");
+    private static final int PENDING_CAPACITY_BYTES = 4 << 10;
+
+    /** Bounds a number, a time and a transfer id, with their quotes. */
+    private static final int MAX_SCALAR_BYTES = 64;
+
+    private static final int MAX_PLAIN_STRING_LENGTH = 256;
 
     private final TimestampFormatter timestampFormatter = new TimestampFormatter();
+
+    /** The end of the current line, which {@code target} has not received yet. */
+    private final byte[] pending = new byte[PENDING_CAPACITY_BYTES];
+
+    private int pendingLength;
     private ByteBuf target = Unpooled.EMPTY_BUFFER;
     private JsonGenerator generator = createGenerator();
 
@@ -27,16 +44,28 @@ public final class JsonOutput {
         void writeValue(JsonOutput output) throws IOException;
     }
 
+    /** Writes one JSON value with Jackson. */
+    @FunctionalInterface
+    public interface GeneratorWriter {
+        void writeValue(JsonGenerator json) throws IOException;
+    }
+
+    /** Returns the bytes of {@code text}, in which {@code '} stands for {@code "}. */
+    public static byte[] encodeTemplate(String text) {
+        return text.replace('\'', '"').getBytes(StandardCharsets.US_ASCII);
+    }
+
     /** Appends a value and a line feed to {@code buffer}, or nothing if {@code writer} throws. */
     public void appendLine(ByteBuf buffer, ValueWriter writer) {
         int startIndex = buffer.writerIndex();
         target = buffer;
         try {
             writer.writeValue(this);
-            generator.writeRaw('\n');
-            generator.flush();
+            writeTemplate(LINE_FEED);
+            flushPending();
         } catch (IOException | RuntimeException exception) {
             buffer.writerIndex(startIndex);
+            pendingLength = 0;
             generator = createGenerator();
             throw new IllegalStateException("cannot write a JSON response", exception);
         } finally {
@@ -44,42 +73,79 @@ public final class JsonOutput {
         }
     }
 
-    public JsonGenerator getGenerator() {
-        return generator;
+    public void writeWithGenerator(GeneratorWriter writer) throws IOException {
+        flushPending();
+        writer.writeValue(generator);
+        generator.flush();
     }
 
-    public void writeNumber(SerializableString name, long value) throws IOException {
-        generator.writeFieldName(name);
-        generator.writeNumber(value);
+    public void writeTemplate(byte[] template) {
+        startValue(template, 0);
     }
 
-    void writeString(SerializableString name, @Nullable String value) throws IOException {
-        generator.writeFieldName(name);
-        generator.writeString(value);
+    public void writeNumber(byte[] prefix, long value) {
+        pendingLength = NumberOutput.outputLong(value, pending, startValue(prefix, MAX_SCALAR_BYTES));
     }
 
-    /** Writes {@code value} with its name from {@link #encodeNames}. */
-    void writeEnum(SerializableString name, SerializableString[] valueNames, @Nullable Enum<?> value)
-            throws IOException {
-        generator.writeFieldName(name);
+    public void writeString(byte[] prefix, @Nullable String value) throws IOException {
+        int start = startValue(prefix, MAX_PLAIN_STRING_LENGTH + 2);
         if (value == null) {
-            generator.writeNull();
+            writeTemplate(NULL_LITERAL);
+        } else if (tryCopyPlainText(value, start + 1)) {
+            addQuotes(start + 1 + value.length());
         } else {
-            generator.writeString(valueNames[value.ordinal()]);
+            writeWithGenerator(json -> json.writeString(value));
         }
     }
 
-    void writeTime(SerializableString name, long epochMillis) throws IOException {
-        byte[] text = timestampFormatter.formatTimestamp(epochMillis);
-        generator.writeFieldName(name);
-        generator.writeRawUTF8String(text, 0, text.length);
+    void writeTransferId(byte[] prefix, @Nullable TransferId id) {
+        int start = startValue(prefix, MAX_SCALAR_BYTES);
+        if (id == null) {
+            writeTemplate(NULL_LITERAL);
+        } else {
+            addQuotes(id.formatApiBytes(pending, start + 1));
+        }
     }
 
-    /** Returns the lowercase names of {@code constants} by ordinal. */
-    static SerializableString[] encodeNames(Enum<?>[] constants) {
-        return Arrays.stream(constants)
-                .map(constant -> new SerializedString(constant.name().toLowerCase(Locale.ROOT)))
-                .toArray(SerializableString[]::new);
+    void writeTime(byte[] prefix, long epochMillis) {
+        addQuotes(timestampFormatter.formatTimestamp(epochMillis, pending, startValue(prefix, MAX_SCALAR_BYTES) + 1));
+    }
+
+    /** Writes {@code prefix}, and returns the index in {@code pending} after it, at which {@code maxValueBytes} are free. */
+    private int startValue(byte[] prefix, int maxValueBytes) {
+        if (pendingLength + prefix.length + maxValueBytes > PENDING_CAPACITY_BYTES) {
+            flushPending();
+        }
+        System.arraycopy(prefix, 0, pending, pendingLength, prefix.length);
+        pendingLength += prefix.length;
+        return pendingLength;
+    }
+
+    /** Completes the string whose content is in {@code pending[pendingLength + 1, contentEnd)}. */
+    private void addQuotes(int contentEnd) {
+        pending[pendingLength] = '"';
+        pending[contentEnd] = '"';
+        pendingLength = contentEnd + 1;
+    }
+
+    /** Returns false unless {@code text} is short, and consists of printable ASCII characters that need no escape. */
+    private boolean tryCopyPlainText(String text, int start) {
+        if (text.length() > MAX_PLAIN_STRING_LENGTH) {
+            return false;
+        }
+        for (int index = 0; index < text.length(); index++) {
+            char character = text.charAt(index);
+            if (character < ' ' || character > '~' || character == '"' || character == '\\') {
+                return false;
+            }
+            pending[start + index] = (byte) character;
+        }
+        return true;
+    }
+
+    private void flushPending() {
+        target.writeBytes(pending, 0, pendingLength);
+        pendingLength = 0;
     }
 
     private JsonGenerator createGenerator() {

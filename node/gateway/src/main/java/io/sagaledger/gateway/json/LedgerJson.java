@@ -1,8 +1,8 @@
 package io.sagaledger.gateway.json;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.SerializableString;
-import com.fasterxml.jackson.core.io.SerializedString;
+import static io.sagaledger.gateway.json.JsonOutput.END_OBJECT;
+import static io.sagaledger.gateway.json.JsonOutput.encodeTemplate;
+
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.AccountControls;
 import io.sagaledger.model.AccountEntry;
@@ -15,193 +15,206 @@ import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.replica.machine.Principal;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
 
-/** Writes transfers, accounts and entries. These are on the hot path, so their field names are pre-encoded. */
+/** Writes transfers, accounts and entries. These are on the hot path, so they use templates. */
 public final class LedgerJson {
-    private static final SerializableString ID = new SerializedString("id");
-    private static final SerializableString KIND = new SerializedString("kind");
-    private static final SerializableString KEY = new SerializedString("key");
-    private static final SerializableString PAYER = new SerializedString("payer");
-    private static final SerializableString PAYEE = new SerializedString("payee");
-    private static final SerializableString AMOUNT = new SerializedString("amount");
-    private static final SerializableString FEE = new SerializedString("fee");
-    private static final SerializableString CURRENCY = new SerializedString("currency");
-    private static final SerializableString STATE = new SerializedString("state");
-    private static final SerializableString CAPTURED_AMOUNT = new SerializedString("captured_amount");
-    private static final SerializableString REASON = new SerializedString("reason");
-    private static final SerializableString DEADLINE = new SerializedString("deadline");
-    private static final SerializableString REFERENCE = new SerializedString("reference");
-    private static final SerializableString REFUND_OF = new SerializedString("refund_of");
-    private static final SerializableString STEPS = new SerializedString("steps");
-    private static final SerializableString NAME = new SerializedString("name");
-    private static final SerializableString SITE = new SerializedString("site");
-    private static final SerializableString EPOCH = new SerializedString("epoch");
-    private static final SerializableString TIME = new SerializedString("time");
-    private static final SerializableString STATUS = new SerializedString("status");
-    private static final SerializableString BALANCE = new SerializedString("balance");
-    private static final SerializableString HELD = new SerializedString("held");
-    private static final SerializableString SEQUENCE = new SerializedString("sequence");
-    private static final SerializableString LIMITS = new SerializedString("limits");
-    private static final SerializableString PER_TRANSFER = new SerializedString("per_transfer");
-    private static final SerializableString DAILY = new SerializedString("daily");
-    private static final SerializableString TRANSFER_ID = new SerializedString("transfer_id");
-    private static final SerializableString TYPE = new SerializedString("type");
+    private static final byte[] START_WITH_ID = encodeTemplate("{'id':");
+    private static final byte[] KEY = encodeTemplate(",'key':");
+    private static final byte[] PAYER = encodeTemplate(",'payer':");
+    private static final byte[] PAYEE = encodeTemplate(",'payee':");
+    private static final byte[] AMOUNT = encodeTemplate(",'amount':");
+    private static final byte[] FEE = encodeTemplate(",'fee':");
+    private static final byte[] CURRENCY = encodeTemplate(",'currency':");
+    private static final byte[] CAPTURED_AMOUNT = encodeTemplate(",'captured_amount':");
+    private static final byte[] NO_REASON = encodeTemplate(",'reason':null");
+    private static final byte[] DEADLINE = encodeTemplate(",'deadline':");
+    private static final byte[] REFERENCE = encodeTemplate(",'reference':");
+    private static final byte[] REFUND_OF = encodeTemplate(",'refund_of':");
+    private static final byte[] STEPS = encodeTemplate(",'steps':[");
+    private static final byte[] TIME = encodeTemplate(",'time':");
+    private static final byte[] BALANCE = encodeTemplate(",'balance':");
+    private static final byte[] HELD = encodeTemplate(",'held':");
+    private static final byte[] SEQUENCE = encodeTemplate(",'sequence':");
+    private static final byte[] LIMITS = encodeTemplate(",'limits':");
+    private static final byte[] START_WITH_SEQUENCE = encodeTemplate("{'sequence':");
+    private static final byte[] TRANSFER_ID = encodeTemplate(",'transfer_id':");
+    private static final byte[] START_WITH_ACCOUNTS = encodeTemplate("{'accounts':[");
+    private static final byte[] START_WITH_ENTRIES = encodeTemplate("{'entries':[");
+    private static final byte[] START_WITH_HOLDS = encodeTemplate("{'holds':[");
+    private static final byte[] NEXT_CURSOR = encodeTemplate(",'next_cursor':");
+    private static final byte[] COMMA = encodeTemplate(",");
+    private static final byte[] END_ARRAY = encodeTemplate("]");
 
-    private static final SerializableString[] KINDS = JsonOutput.encodeNames(TransferKind.values());
-    private static final SerializableString[] STATES = JsonOutput.encodeNames(TransferState.values());
-    private static final SerializableString[] REASONS = JsonOutput.encodeNames(Reason.values());
-    private static final SerializableString[] STEP_NAMES = JsonOutput.encodeNames(Step.Name.values());
-    private static final SerializableString[] STATUSES = JsonOutput.encodeNames(AccountStatus.values());
-    private static final SerializableString[] ENTRY_TYPES = JsonOutput.encodeNames(AccountEntry.Type.values());
+    private static final byte[][] KINDS = encodeTemplates(",'kind':'%s'", TransferKind.values());
+    private static final byte[][] STATES = encodeTemplates(",'state':'%s'", TransferState.values());
+    private static final byte[][] REASONS = encodeTemplates(",'reason':'%s'", Reason.values());
+    private static final byte[][] STATUSES = encodeTemplates(",'status':'%s'", AccountStatus.values());
+    private static final byte[][] ENTRY_TYPES = encodeTemplates(",'type':'%s'", AccountEntry.Type.values());
+    private static final byte[][] OPERATOR_CONTROLS =
+            encodeTemplates(",'operator_controls':{'status':'%s'", AccountStatus.values());
+    private static final byte[][] PARTICIPANT_CONTROLS =
+            encodeTemplates(",'participant_controls':{'status':'%s'", AccountStatus.values());
+
+    /** By site and step name. */
+    private static final byte[][][] STEP_STARTS = IntStream.range(0, NodeIds.SITE_COUNT)
+            .mapToObj(site -> encodeTemplates(
+                    "{'name':'%s','site':'" + NodeIds.formatSite(site) + "','epoch':", Step.Name.values()))
+            .toArray(byte[][][]::new);
+
+    @FunctionalInterface
+    private interface ElementWriter<T> {
+        void writeElement(JsonOutput output, T element) throws IOException;
+    }
 
     private LedgerJson() {}
 
+    /** Returns, by ordinal, {@code format} with the lowercase name of each constant. */
+    private static byte[][] encodeTemplates(String format, Enum<?>[] constants) {
+        return Arrays.stream(constants)
+                .map(constant ->
+                        encodeTemplate(format.replace("%s", constant.name().toLowerCase(Locale.ROOT))))
+                .toArray(byte[][]::new);
+    }
+
     public static void writeTransfer(
             JsonOutput output, Response.Transfer transfer, Principal viewer, boolean includeSteps) throws IOException {
-        JsonGenerator json = output.getGenerator();
-        json.writeStartObject();
-        output.writeString(ID, transfer.id().toApiString());
-        output.writeEnum(KIND, KINDS, transfer.kind());
+        output.writeTransferId(START_WITH_ID, transfer.id());
+        output.writeTemplate(KINDS[transfer.kind().ordinal()]);
         output.writeString(KEY, transfer.isKeyVisibleTo(viewer) ? transfer.key() : null);
         writeAccountId(output, PAYER, transfer.payer());
         writeAccountId(output, PAYEE, transfer.payee());
         output.writeNumber(AMOUNT, transfer.amount());
         output.writeNumber(FEE, transfer.fee());
         output.writeString(CURRENCY, transfer.currency());
-        output.writeEnum(STATE, STATES, transfer.state());
+        output.writeTemplate(STATES[transfer.state().ordinal()]);
         output.writeNumber(CAPTURED_AMOUNT, transfer.capturedAmount());
-        output.writeEnum(REASON, REASONS, transfer.reason());
+        output.writeTemplate(
+                transfer.reason() == null
+                        ? NO_REASON
+                        : REASONS[transfer.reason().ordinal()]);
         output.writeTime(DEADLINE, transfer.deadlineMillis());
         if (transfer.reference() != null) {
             output.writeString(REFERENCE, transfer.reference());
         }
         if (transfer.refundOf() != null) {
-            output.writeString(REFUND_OF, transfer.refundOf().toApiString());
+            output.writeTransferId(REFUND_OF, transfer.refundOf());
         }
         if (includeSteps) {
-            writeSteps(output, transfer.steps());
+            writeArray(output, STEPS, transfer.steps(), LedgerJson::writeStep);
         }
-        json.writeEndObject();
+        output.writeTemplate(END_OBJECT);
     }
 
     /** Writes null for the missing side of a deposit or withdrawal. */
-    private static void writeAccountId(JsonOutput output, SerializableString name, long accountId) throws IOException {
+    private static void writeAccountId(JsonOutput output, byte[] prefix, long accountId) throws IOException {
         if (accountId == 0) {
-            output.writeString(name, null);
+            output.writeString(prefix, null);
         } else {
-            output.writeNumber(name, accountId);
+            output.writeNumber(prefix, accountId);
         }
     }
 
-    private static void writeSteps(JsonOutput output, List<Step> steps) throws IOException {
-        JsonGenerator json = output.getGenerator();
-        json.writeFieldName(STEPS);
-        json.writeStartArray();
-        for (Step step : steps) {
-            json.writeStartObject();
-            output.writeEnum(NAME, STEP_NAMES, step.name());
-            output.writeString(SITE, NodeIds.formatSite(step.site()));
-            output.writeNumber(EPOCH, step.epoch());
-            output.writeTime(TIME, step.timeMillis());
-            json.writeEndObject();
-        }
-        json.writeEndArray();
+    private static void writeStep(JsonOutput output, Step step) {
+        output.writeNumber(STEP_STARTS[step.site()][step.name().ordinal()], step.epoch());
+        output.writeTime(TIME, step.timeMillis());
+        output.writeTemplate(END_OBJECT);
     }
 
     public static void writeAccount(JsonOutput output, Response.Account account) throws IOException {
-        JsonGenerator json = output.getGenerator();
-        json.writeStartObject();
-        writeBalanceFields(output, account);
+        startAccount(output, account);
         output.writeNumber(SEQUENCE, account.sequence());
         writeLimits(output, account.limits());
-        writeControls(output, "operator_controls", account.operatorControls());
-        writeControls(output, "participant_controls", account.participantControls());
-        json.writeEndObject();
+        writeControls(output, OPERATOR_CONTROLS, account.operatorControls());
+        writeControls(output, PARTICIPANT_CONTROLS, account.participantControls());
+        output.writeTemplate(END_OBJECT);
     }
 
-    private static void writeControls(JsonOutput output, String name, AccountControls controls) throws IOException {
+    private static void writeControls(JsonOutput output, byte[][] startsByStatus, AccountControls controls)
+            throws IOException {
         if (!controls.equals(AccountControls.NONE)) {
-            output.getGenerator().writeObjectFieldStart(name);
-            output.writeEnum(STATUS, STATUSES, controls.status());
+            output.writeTemplate(startsByStatus[controls.status().ordinal()]);
             writeLimits(output, controls.limits());
-            output.getGenerator().writeEndObject();
+            output.writeTemplate(END_OBJECT);
         }
     }
 
     private static void writeLimits(JsonOutput output, Limits limits) throws IOException {
-        if (!limits.equals(Limits.NONE)) {
-            JsonGenerator json = output.getGenerator();
-            json.writeFieldName(LIMITS);
+        if (limits.equals(Limits.NONE)) {
+            return;
+        }
+        output.writeTemplate(LIMITS);
+        output.writeWithGenerator(json -> {
             json.writeStartObject();
-            writeLimit(output, PER_TRANSFER, limits.perTransfer());
-            writeLimit(output, DAILY, limits.daily());
+            if (limits.perTransfer() != Limits.UNLIMITED) {
+                json.writeNumberField("per_transfer", limits.perTransfer());
+            }
+            if (limits.daily() != Limits.UNLIMITED) {
+                json.writeNumberField("daily", limits.daily());
+            }
             json.writeEndObject();
-        }
-    }
-
-    private static void writeLimit(JsonOutput output, SerializableString name, long limit) throws IOException {
-        if (limit != Limits.UNLIMITED) {
-            output.writeNumber(name, limit);
-        }
+        });
     }
 
     public static void writeAccounts(JsonOutput output, Response.Accounts accounts) throws IOException {
-        JsonGenerator json = output.getGenerator();
-        json.writeStartObject();
-        json.writeArrayFieldStart("accounts");
-        for (Response.Account account : accounts.accounts()) {
-            json.writeStartObject();
-            writeBalanceFields(output, account);
-            json.writeEndObject();
-        }
-        json.writeEndArray();
-        json.writeEndObject();
+        writeArray(output, START_WITH_ACCOUNTS, accounts.accounts(), LedgerJson::writeAccountSummary);
+        output.writeTemplate(END_OBJECT);
     }
 
-    private static void writeBalanceFields(JsonOutput output, Response.Account account) throws IOException {
-        output.writeNumber(ID, account.id());
+    private static void writeAccountSummary(JsonOutput output, Response.Account account) throws IOException {
+        startAccount(output, account);
+        output.writeTemplate(END_OBJECT);
+    }
+
+    private static void startAccount(JsonOutput output, Response.Account account) throws IOException {
+        output.writeNumber(START_WITH_ID, account.id());
         output.writeString(CURRENCY, account.currency());
-        output.writeEnum(STATUS, STATUSES, account.status());
+        output.writeTemplate(STATUSES[account.status().ordinal()]);
         output.writeNumber(BALANCE, account.balance());
         output.writeNumber(HELD, account.held());
     }
 
     public static void writeEntries(JsonOutput output, Response.EntryPage page) throws IOException {
-        JsonGenerator json = output.getGenerator();
-        json.writeStartObject();
-        json.writeArrayFieldStart("entries");
-        for (AccountEntry entry : page.entries()) {
-            json.writeStartObject();
-            output.writeNumber(SEQUENCE, entry.sequence());
-            output.writeString(
-                    TRANSFER_ID,
-                    entry.transferId() == null ? null : entry.transferId().toApiString());
-            output.writeEnum(TYPE, ENTRY_TYPES, entry.type());
-            output.writeNumber(AMOUNT, entry.amount());
-            output.writeNumber(BALANCE, entry.balance());
-            output.writeNumber(HELD, entry.held());
-            output.writeTime(TIME, entry.timeMillis());
-            json.writeEndObject();
-        }
-        json.writeEndArray();
-        finishPage(json, page.nextCursor());
+        writeArray(output, START_WITH_ENTRIES, page.entries(), LedgerJson::writeEntry);
+        finishPage(output, page.nextCursor());
+    }
+
+    private static void writeEntry(JsonOutput output, AccountEntry entry) {
+        output.writeNumber(START_WITH_SEQUENCE, entry.sequence());
+        output.writeTransferId(TRANSFER_ID, entry.transferId());
+        output.writeTemplate(ENTRY_TYPES[entry.type().ordinal()]);
+        output.writeNumber(AMOUNT, entry.amount());
+        output.writeNumber(BALANCE, entry.balance());
+        output.writeNumber(HELD, entry.held());
+        output.writeTime(TIME, entry.timeMillis());
+        output.writeTemplate(END_OBJECT);
     }
 
     public static void writeHolds(JsonOutput output, Response.HoldPage page, Principal viewer, boolean includeSteps)
             throws IOException {
-        JsonGenerator json = output.getGenerator();
-        json.writeStartObject();
-        json.writeArrayFieldStart("holds");
-        for (Response.Transfer hold : page.holds()) {
-            writeTransfer(output, hold, viewer, includeSteps);
-        }
-        json.writeEndArray();
-        finishPage(json, page.nextCursor());
+        writeArray(
+                output, START_WITH_HOLDS, page.holds(), (_, hold) -> writeTransfer(output, hold, viewer, includeSteps));
+        finishPage(output, page.nextCursor());
     }
 
-    private static void finishPage(JsonGenerator json, long nextCursor) throws IOException {
-        json.writeStringField("next_cursor", nextCursor == 0 ? null : Long.toString(nextCursor));
-        json.writeEndObject();
+    private static void finishPage(JsonOutput output, long nextCursor) throws IOException {
+        output.writeString(NEXT_CURSOR, nextCursor == 0 ? null : Long.toString(nextCursor));
+        output.writeTemplate(END_OBJECT);
+    }
+
+    /** {@code prefix} ends with the opening bracket. */
+    private static <T> void writeArray(JsonOutput output, byte[] prefix, List<T> elements, ElementWriter<T> writer)
+            throws IOException {
+        output.writeTemplate(prefix);
+        for (int index = 0; index < elements.size(); index++) {
+            if (index > 0) {
+                output.writeTemplate(COMMA);
+            }
+            writer.writeElement(output, elements.get(index));
+        }
+        output.writeTemplate(END_ARRAY);
     }
 }

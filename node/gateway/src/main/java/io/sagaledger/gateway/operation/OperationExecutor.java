@@ -77,12 +77,9 @@ public final class OperationExecutor {
                 (output, includeSteps) -> LedgerJson.writeHolds(output, page, viewer, includeSteps);
             case Response.Accounts accounts -> (output, _) -> LedgerJson.writeAccounts(output, accounts);
             case Response.SiteStatus status ->
-                (output, _) -> StatusJson.writeStatus(
-                        output.getGenerator(),
-                        gateway.config().node(),
-                        gateway.backend().getClusterView(),
-                        status);
-            default -> (output, _) -> OperatorJson.writeView(output.getGenerator(), view);
+                (output, _) -> output.writeWithGenerator(json -> StatusJson.writeStatus(
+                        json, gateway.config().node(), gateway.backend().getClusterView(), status));
+            default -> (output, _) -> output.writeWithGenerator(json -> OperatorJson.writeView(json, view));
         };
     }
 

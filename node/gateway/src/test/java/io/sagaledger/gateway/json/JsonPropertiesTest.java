@@ -47,7 +47,9 @@ class JsonPropertiesTest {
 
     @Property
     void timestampMatchesTheJdk(@ForAll @LongRange(max = 250_000_000_000_000L) long epochMillis) {
-        assertThat(Instant.parse(new String(formatter.formatTimestamp(epochMillis), StandardCharsets.US_ASCII)))
+        byte[] text = new byte[32];
+        int length = formatter.formatTimestamp(epochMillis, text, 0);
+        assertThat(Instant.parse(new String(text, 0, length, StandardCharsets.US_ASCII)))
                 .isEqualTo(Instant.ofEpochMilli(epochMillis));
     }
 

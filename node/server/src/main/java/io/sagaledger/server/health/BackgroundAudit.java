@@ -4,8 +4,7 @@ import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.replica.ShardStatus;
-import io.sagaledger.replica.machine.Principal;
-import io.sagaledger.server.admission.RequestDispatcher;
+import io.sagaledger.server.dispatch.RequestDispatcher;
 import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,8 +27,7 @@ public final class BackgroundAudit {
 
     public void startAudit() {
         if (health.getReplicaStatuses().stream().anyMatch(this::ownsControlShard)) {
-            requests.submitRequest(Principal.OPERATOR, new GetAudit(false), this::checkResponse);
-            requests.wakeWorkers();
+            var _ = requests.executeRequest(new GetAudit(false)).thenAccept(this::checkResponse);
         }
     }
 

@@ -8,7 +8,7 @@ import io.sagaledger.model.operation.cluster.GetStatus;
 import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.replica.ShardStatus;
-import io.sagaledger.server.admission.RequestDispatcher;
+import io.sagaledger.server.dispatch.RequestDispatcher;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;

@@ -31,7 +31,6 @@ public final class NodeThreads {
     public final ExecutorService storageWrites;
     public final BatchingExecutor storageReads;
 
-    private final long minIntervalNanos;
     private final CyclePolicy policy;
     private final CycleScheduler<ConsensusNode> cycles;
     private final ActorThread placementThread;
@@ -41,7 +40,6 @@ public final class NodeThreads {
 
     public NodeThreads(int workerCount, long batchIntervalNanos, Consumer<Throwable> onFatalError) {
         this.onFatalError = onFatalError;
-        minIntervalNanos = batchIntervalNanos;
         policy = new CyclePolicy(batchIntervalNanos);
         consensus = new Actor<>();
         workers = Stream.generate(Actor<ShardHost>::new).limit(workerCount).toList();
@@ -69,11 +67,6 @@ public final class NodeThreads {
 
     public long getBatchIntervalNanos() {
         return policy.getIntervalNanos();
-    }
-
-    /** A lightly loaded node reacts to its API sockets at once. A busy one polls them about once per cycle. */
-    public long getApiPollIntervalNanos() {
-        return (getBatchIntervalNanos() - minIntervalNanos) * 3 / 4;
     }
 
     /** Repeats {@code task}, which must not block, on the timer thread. */
