@@ -39,8 +39,27 @@ nobody. Each window of findings now also removes the losses whose credit has van
 ## Resolution
 
 The named account can be on any shard. A new channel message for the booking could itself be lost and would need its own reconciliation. The
-gateway therefore binds the loss to the account, makes an ordinary keyed deposit or withdrawal, and records the outcome. The bank sees the booking in
+gateway therefore binds the loss to the account, makes a deposit or withdrawal, and records the outcome. The bank sees the booking in
 its entries and events, and history needs no new record.
+
+The first version relied on the deposit's idempotency key, so an interrupted resolution paid again after the key had expired. The account's shard
+now keeps a receipt of each booking for ever. Deleting it after the outcome is recorded would let a concurrent second call pay again.
+
+Duplicated fees, and what level 2 counted without storing it, were only totals. They are now losses with payee 0, so they need no second way to
+resolve them.
+
+## Where losses are stored
+
+They took an estimated 240 B of heap each. An hour that is lost at peak would be tens of gigabytes.
+
+| Option | Why not, or why |
+|---|---|
+| Indexed history records | Retention deletes history, and differs between replicas. Apply cannot read it, so the owner would have to log a lookup with each payment. |
+| Compact rows on the heap | Still a limit. |
+| An embedded B-tree store | Needs closing whenever a machine is replaced, and has its own cache on the heap. |
+| Unlinked, memory-mapped files (chosen) | Checkpoints remain the only durable copy, so there is no new format or recovery. A change appends, so a capture is one offset. |
+
+An audit used to list the first 2,000 losses in insertion order, which a checkpoint of level 2 changes. It now lists the lowest sequences.
 
 ## Tests
 
@@ -49,7 +68,7 @@ accident, because the retry got the lost transfer's sequence and so its id.
 
 ## Limits
 
-- Losses are in checkpoints and on the heap, at an estimated 240 B each. Keeping them only in history would need a lookup before a transfer is applied.
-- Duplicated fees, and losses that level 2 counted without storing them, cannot be resolved.
+- Each page of `audit losses` scans its shard's losses, and each checkpoint rewrites them.
+- The requests that repeat lost credits wait on the heap until they are acknowledged.
 - A refund that starts between a forced recovery and its findings is not refused.
-- A resolution that is interrupted after its deposit or withdrawal, and repeated only after that key has expired, moves the money again.
+

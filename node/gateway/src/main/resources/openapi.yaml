@@ -1298,7 +1298,7 @@ components:
       properties:
         id: {type: string}
         missing: {type: string, enum: [debit, credit]}
-        payee: {$ref: '#/components/schemas/AccountId'}
+        payee: {type: integer, format: int64, description: 0 for an amount without a transfer.}
         currency: {$ref: '#/components/schemas/Currency'}
         amount: {$ref: '#/components/schemas/Amount'}
         time: {type: string, format: date-time, description: The time of the credit.}

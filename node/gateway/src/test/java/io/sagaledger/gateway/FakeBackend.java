@@ -25,6 +25,7 @@ import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.cluster.GetStatus;
 import io.sagaledger.model.operation.fee.GetAccruedFees;
+import io.sagaledger.model.operation.loss.BookLoss;
 import io.sagaledger.model.operation.settings.CreateToken;
 import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.model.operation.transfer.FindRefundPayer;
@@ -170,7 +171,7 @@ class FakeBackend implements Backend {
     Response createResponse(Request request) {
         return switch (request) {
             case Request.KeyedWrite write -> createCompletedTransfer(write.key());
-            case Request.ForTransfer _, FindTransfer _ -> createCompletedTransfer("key");
+            case Request.ForTransfer _, FindTransfer _, BookLoss _ -> createCompletedTransfer("key");
             case GetRefundTotal _ -> Response.RefundTotal.UNREAD;
             case ListEntries _ ->
                 new Response.EntryPage(

@@ -26,6 +26,7 @@ import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.account.Withdraw;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.loss.BeginLossBooking;
+import io.sagaledger.model.operation.loss.BookLoss;
 import io.sagaledger.model.operation.loss.EndLossBooking;
 import io.sagaledger.model.operation.loss.ListLosses;
 import io.sagaledger.model.operation.settings.CreateToken;
@@ -189,7 +190,7 @@ class RoutesTest extends GatewayTestBase {
         var loss = new Losses.Transfer(TRANSFER_ID, false, 2, "EUR", 30, 0, 1, 1, 2);
         backend.override = request -> switch (request) {
             case ListLosses _ -> new Response.LossPage(List.of(new Losses.Listing(loss, "bank", null)), 9);
-            case BeginLossBooking _, EndLossBooking _ -> new Response.LossBooking(1, "booking", 30, false);
+            case BeginLossBooking _, EndLossBooking _ -> new Response.LossBooking(1, "booking", 30);
             default -> null;
         };
 
@@ -199,7 +200,7 @@ class RoutesTest extends GatewayTestBase {
                         .status())
                 .isEqualTo(200);
         assertThat(backend.requests)
-                .endsWith(new Deposit(1, "booking", 30), new EndLossBooking(TRANSFER_ID, "booking", true));
+                .endsWith(new BookLoss(1, "booking", 30), new EndLossBooking(TRANSFER_ID, "booking", true));
     }
 
     @Test

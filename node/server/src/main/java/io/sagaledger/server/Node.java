@@ -47,6 +47,7 @@ import io.sagaledger.server.health.DiskProbe;
 import io.sagaledger.server.health.DiskSpace;
 import io.sagaledger.server.health.DivergenceMarkers;
 import io.sagaledger.server.health.HealthMonitor;
+import io.sagaledger.server.health.MappedScratchSpace;
 import io.sagaledger.server.health.RecoveryMonitor;
 import io.sagaledger.server.health.Watchdog;
 import io.sagaledger.server.metrics.NodeMetrics;
@@ -354,7 +355,9 @@ public final class Node implements AutoCloseable {
                     new ShardHost(
                             hostConfig,
                             membership.getMap().topology(),
-                            new PaymentProtocol(Retention.createDefault(config.retentionHours())),
+                            new PaymentProtocol(
+                                    Retention.createDefault(config.retentionHours()),
+                                    new MappedScratchSpace(config.dataDirectory())),
                             new WorkerEnvironment(worker, outputs)),
                     (host, queueDelayNanos) -> {
                         recordCycle.run();

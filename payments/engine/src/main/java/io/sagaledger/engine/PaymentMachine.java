@@ -115,6 +115,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     public void activateFeatureLevel(int level) {
         boolean leavesLevel1 = context.isLevel1();
         boolean enforcedLevel1Freezes = context.getRules().enforcesLevel1Freezes();
+        boolean repairedLosses = context.getRules().repairsLosses();
         boolean hasUnskippedGeneration = !context.getRules().skipsLostIdentifiers()
                 && Generations.startsGeneration(0, context.getStamp().epoch());
         context.setFeatureLevel(level);
@@ -124,6 +125,9 @@ public final class PaymentMachine implements ReplicatedStateMachine {
         }
         if (hasUnskippedGeneration) {
             state.skipLostIdentifiers(0, context.getStamp().epoch());
+        }
+        if (!repairedLosses && context.getRules().repairsLosses()) {
+            state.losses.removeUnlistedAmounts().forEach(state::listMissingAmount);
         }
         if (!enforcedLevel1Freezes && context.getRules().enforcesLevel1Freezes()) {
             Level1Migration.endBlockedApprovals(state, engine);

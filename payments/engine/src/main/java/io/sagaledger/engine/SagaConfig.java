@@ -1,5 +1,6 @@
 package io.sagaledger.engine;
 
+import io.sagaledger.ledger.table.ScratchSpace;
 import io.sagaledger.model.Retention;
 import io.sagaledger.replica.machine.Sharding;
 
@@ -8,9 +9,11 @@ import io.sagaledger.replica.machine.Sharding;
  *
  * @param keyHashSeed a cluster secret, so that clients cannot choose colliding keys
  * @param defaultRetention applies until the replicated one is set; no replicated state depends on it
+ * @param scratchSpace holds the tables that only a loss of data fills, and that have no size limit
  */
-public record SagaConfig(int shard, Sharding sharding, long keyHashSeed, Retention defaultRetention) {
+public record SagaConfig(
+        int shard, Sharding sharding, long keyHashSeed, Retention defaultRetention, ScratchSpace scratchSpace) {
     public SagaConfig(int shard, Sharding sharding, long keyHashSeed) {
-        this(shard, sharding, keyHashSeed, Retention.DEFAULT);
+        this(shard, sharding, keyHashSeed, Retention.DEFAULT, ScratchSpace.HEAP);
     }
 }

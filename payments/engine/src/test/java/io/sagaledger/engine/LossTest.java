@@ -11,27 +11,33 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.message.MessageCodec;
 import io.sagaledger.engine.message.StepRequest;
+import io.sagaledger.engine.state.Loss;
 import io.sagaledger.engine.step.SagaDefinitions;
 import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.operation.cluster.GetAudit;
+import io.sagaledger.model.operation.fee.SweepFees;
 import io.sagaledger.model.operation.loss.BeginLossBooking;
 import io.sagaledger.model.operation.loss.ListLosses;
+import io.sagaledger.model.operation.settings.PutFee;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.replica.machine.ChannelReconciler;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Principal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -218,6 +224,72 @@ class LossTest {
         assertTransferredOnce();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void booksOnceWhenAResolutionIsRepeatedAfterItsKeyAndHistoryExpired(int executedRequestCount) {
+        TransferId id = loseTransfer(PAYER_SHARD).id();
+        TestRouteCall interrupted = startResolution(id, PAYER);
+        for (int index = 0; index < executedRequestCount; index++) {
+            interrupted.executeNextRequest();
+        }
+        cluster.advanceTime(Duration.ofDays(365).toMillis());
+        cluster.changeOwners();
+        cluster.getOwner(PAYER_SHARD).history.dropAllRecords();
+
+        assertThat(startResolution(id, PAYER).awaitResult())
+                .isInstanceOf(Response.Transfer.class)
+                .isEqualTo(interrupted.awaitResult());
+
+        assertTransferredOnce();
+    }
+
+    @Test
+    void listsTheLossesWithTheLowestSequencesInAnAudit() {
+        cluster = TestCluster.createAtLevel(FeatureLevel.LEVEL_2);
+        applyLevel2Findings(LongStream.range(0, 2_100).map(index -> 2_100 - index));
+        activateLatestLevel();
+
+        assertThat(readLosses().transfers().stream()
+                        .mapToLong(loss -> loss.id().sequence())
+                        .toArray())
+                .isEqualTo(LongStream.rangeClosed(1, 2_000).toArray());
+    }
+
+    @Test
+    void resolvesTheLossesThatLevel2OnlyCounted() {
+        cluster = TestCluster.createAtLevel(FeatureLevel.LEVEL_2);
+        createAccounts();
+        applyLevel2Findings(LongStream.range(1_000, 101_007));
+        activateLatestLevel();
+
+        Losses.Transfer remainder =
+                readLossPage(Principal.OPERATOR, 0).losses().getFirst().transfer();
+        assertThat(List.of(remainder.payee(), remainder.getMissingAmount())).containsExactly(0L, 7L);
+        startResolution(remainder.id(), PAYER).awaitResult();
+
+        cluster.assertBalances(PAYER, 1_007, 0);
+        assertThat(readLosses().count()).isEqualTo(100_000);
+        assertThat(readLosses().missingAmounts()).isEqualTo(Map.of("EUR", 100_000L));
+    }
+
+    @Test
+    void resolvesFeesThatWereSweptTwice() {
+        cluster.changeSettings(new PutFee("EUR", new Settings.FeeSchedule(2, 0)));
+        cluster.runSaga(REQUEST);
+        Runnable rollback = cluster.prepareRollback(PAYER_SHARD);
+        cluster.runSaga(new SweepFees(PAYEE, "first", "EUR"));
+        recoverCluster(rollback);
+        recoverCluster(() -> {});
+        cluster.runSaga(new SweepFees(PAYEE, "second", "EUR"));
+
+        assertThat(readLosses().transfers()).hasSize(1);
+        startResolution(readLosses().transfers().getFirst().id(), PAYEE).awaitResult();
+
+        cluster.assertBalances(PAYEE, 1_032, 0);
+        assertThat(readLosses().missingAmounts()).isEmpty();
+        assertThat(cluster.auditTotals()).isEqualTo(2_000);
+    }
+
     @Test
     void listsLostCreditsToTheirParticipantAndReturnsThemToThePayer() {
         Principal bank = cluster.createParticipant("bank", null);
@@ -249,6 +321,35 @@ class LossTest {
         cluster.assertBalances(PAYER, 1_000, 0);
         assertThat(cluster.auditTotals()).isEqualTo(2_000);
         assertProblem(refundTransfer(ids.getFirst(), "refund", 30), ErrorCode.INVALID_STATE);
+    }
+
+    /** Reports a missing credit of 1 for each of {@code sequences}. */
+    private void applyLevel2Findings(LongStream sequences) {
+        var findings = new ByteWriter();
+        findings.writeVarLong(ChannelReconciler.END_OF_TIME);
+        findings.writeList(
+                sequences
+                        .mapToObj(sequence -> new Loss(
+                                new Losses.Transfer(
+                                        new TransferId(PAYER_SHARD, sequence, sequence),
+                                        false,
+                                        PAYEE,
+                                        "EUR",
+                                        1,
+                                        0,
+                                        0,
+                                        0,
+                                        0),
+                                Loss.State.OPEN))
+                        .toList(),
+                Loss::writeLevel2);
+        findings.writeMap(Map.of(), (_, _) -> {});
+        findings.writeBoolean(false);
+        cluster.applyEntry(
+                PAYER_SHARD,
+                replica -> replica.machine
+                        .getChannelReconciler()
+                        .applyFindings(PAYEE_SHARD, new ByteReader(findings.toByteArray())));
     }
 
     private Response.LossPage readLossPage(Principal caller, long cursor) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What recoveries without all sites have lost, as far as the shards can tell.
  *
- * @param count the transfers of which only one side survived
+ * @param count the transfers of which only one side survived, and the amounts without a transfer
  * @param missingAmounts by currency, the money that those transfers and fee sweeps removed from the ledger; negative if they added money
  * @param transfers some or all of those transfers
  */
@@ -22,6 +22,7 @@ public record Losses(long count, Map<String, Long> missingAmounts, List<Transfer
     /**
      * A transfer between two shards of which one side was lost.
      *
+     * @param payee 0 for an amount without a transfer: duplicated fees, or the sum of the losses that level 2 did not store
      * @param debitMissing true if the payee was credited and the payer not debited, false for the reverse
      * @param timeMillis the time of the credit
      * @param payer 0 if only the lost side knew it; {@code payerParticipantId} is then unknown too
@@ -64,6 +65,23 @@ public record Losses(long count, Map<String, Long> missingAmounts, List<Transfer
             writer.writeVarLong(payer);
             writer.writeSignedVarLong(payerParticipantId);
             writer.writeSignedVarLong(payeeParticipantId);
+        }
+
+        public static Transfer ofAmount(TransferId id, String currency, long missingAmount, long timeMillis) {
+            return new Transfer(
+                    id,
+                    missingAmount < 0,
+                    0,
+                    currency,
+                    Math.abs(missingAmount),
+                    timeMillis,
+                    0,
+                    Response.Transfer.UNKNOWN_PARTICIPANT,
+                    Response.Transfer.UNKNOWN_PARTICIPANT);
+        }
+
+        public boolean hasPayee() {
+            return payee != 0;
         }
 
         public Transfer toMissingCredit() {
@@ -118,6 +136,10 @@ public record Losses(long count, Map<String, Long> missingAmounts, List<Transfer
         writer.writeMap(missingAmounts, (amount, target) -> target.writeSignedVarLong(amount));
         writer.writeList(transfers, Transfer::writeTo);
         writer.writeList(gaps, Gap::writeTo);
+    }
+
+    public Losses withTransfers(List<Transfer> newTransfers) {
+        return new Losses(count, missingAmounts, newTransfers, gaps);
     }
 
     public Losses plus(Losses other) {

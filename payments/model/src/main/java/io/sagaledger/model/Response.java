@@ -141,7 +141,7 @@ public sealed interface Response extends MachineResponse, View {
     record LossPage(List<Losses.Listing> losses, long nextCursor) implements Response {}
 
     /** The deposit, or withdrawal if {@code missingAmount} is negative, that books a loss to {@code account}. */
-    record LossBooking(long account, String key, long missingAmount, boolean finished) implements Response {}
+    record LossBooking(long account, String key, long missingAmount) implements Response {}
 
     /**
      * The refunds of one transfer when its payee's shard had made {@code version} changes to all of its counters.

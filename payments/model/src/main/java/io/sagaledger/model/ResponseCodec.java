@@ -92,7 +92,6 @@ public final class ResponseCodec {
                 writer.writeVarLong(value.account());
                 writer.writeString(value.key());
                 writer.writeSignedVarLong(value.missingAmount());
-                writer.writeBoolean(value.finished());
             }
             case Response.ReleasedHolds value -> {
                 writer.writeVarLong(value.count());
@@ -133,8 +132,7 @@ public final class ResponseCodec {
             case SETTINGS_EXCERPT -> new Response.SettingsExcerpt(Settings.readFrom(reader));
             case LOSS_PAGE -> new Response.LossPage(reader.readList(Losses.Listing::readFrom), reader.readVarLong());
             case LOSS_BOOKING ->
-                new Response.LossBooking(
-                        reader.readVarLong(), reader.readString(), reader.readSignedVarLong(), reader.readBoolean());
+                new Response.LossBooking(reader.readVarLong(), reader.readString(), reader.readSignedVarLong());
             case RELEASED_HOLDS -> new Response.ReleasedHolds(reader.readVarLong(), reader.readVarInt());
             case REFUND_TOTAL -> Response.RefundTotal.readFields(reader);
             case ACCRUED_FEES -> new Response.AccruedFees(reader.readString(), reader.readVarLong());

@@ -166,7 +166,6 @@ public final class CapacityGuard {
                 + (long) ledger.getProfileCount() * PROFILE_BYTES
                 + (long) ledger.getCreationTermsCount() * CREATION_TERMS_BYTES
                 + (long) ledger.getCurrencyCount() * CURRENCY_BYTES
-                + (state.context.getRules().repairsLosses() ? state.losses.estimateHeapBytes() : 0)
                 + state.refunds.getCounts().getTotal() * REFUND_COUNTER_BYTES;
     }
 

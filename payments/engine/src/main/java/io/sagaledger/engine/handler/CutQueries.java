@@ -12,9 +12,12 @@ import io.sagaledger.replica.machine.ApplyResult;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Captures this shard's part of each query at a consistent cut. Its open holds include amounts that are credited but not settled. */
 final class CutQueries {
+    private static final int MAX_LISTED_LOSS_COUNT = 2_000;
+
     private final MachineState state;
     private final Authorizer authorizer;
 
@@ -40,15 +43,20 @@ final class CutQueries {
     ApplyResult captureAudit(Caller caller, GetAudit query) {
         long inFlightCount = state.sagas.getInFlightCount() + state.losses.getSentRepeatCount();
         Map<String, Long> collectedFees = state.collectedFees.copyAmounts();
-        Losses losses = state.losses.getLosses(query.deep());
+        Losses losses = state.losses.getTotals();
         if (!query.deep()) {
             return createAudit(state.ledger.getAuditTotals(), collectedFees, inFlightCount, losses);
         }
         DeepAudit audit = state.ledger.captureDeepAudit();
+        Stream<Losses.Transfer> listedLosses = state.losses.captureListedLosses();
         Runnable addHolds = state.sagas.captureHolds(audit);
         return new ApplyResult.Deferred(_ -> {
             addHolds.run();
-            return createAudit(audit.computeTotals(), collectedFees, inFlightCount, losses);
+            return createAudit(
+                    audit.computeTotals(),
+                    collectedFees,
+                    inFlightCount,
+                    losses.withTransfers(LossOperations.selectFirstLosses(listedLosses, MAX_LISTED_LOSS_COUNT)));
         });
     }
 

@@ -5,18 +5,21 @@ import io.sagaledger.engine.history.SagaDetails;
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.issuance.IssuanceAllowance;
 import io.sagaledger.engine.issuance.IssuanceClaim;
+import io.sagaledger.engine.state.BookingReceipts;
 import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.engine.state.Stamp;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.model.AccountEntry;
-import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
+import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.Withdraw;
+import io.sagaledger.model.operation.loss.BookLoss;
 import io.sagaledger.replica.machine.ApplyResult;
 import org.jspecify.annotations.Nullable;
 
@@ -48,14 +51,12 @@ final class IssuanceOperations {
             }
             refusal = outcome == IssuanceAllowance.Outcome.DENIED ? Reason.ISSUANCE_LIMIT_EXCEEDED : null;
         }
-        TransferRecord deposit = createRecord(request, TransferKind.DEPOSIT, account, request.amount());
-        deposit.setPayee(account.getId());
-        deposit.setPayeeParticipantId(account.getParticipantId());
+        TransferRecord deposit = createRecord(request, account, refusal);
         if (refusal == null) {
             account.depositFunds(request.amount());
             history.appendEntry(account, AccountEntry.Type.DEPOSIT, request.amount(), deposit.getId());
         }
-        return finishRecord(deposit, Step.Name.CREDIT, refusal);
+        return finishRecord(deposit);
     }
 
     ApplyResult applyWithdrawal(Caller caller, Withdraw request) {
@@ -65,31 +66,74 @@ final class IssuanceOperations {
             return new ApplyResult.Ready(problem);
         }
         Reason refusal = account.checkDebit(request.amount(), false);
-        TransferRecord withdrawal = createRecord(request, TransferKind.WITHDRAWAL, account, request.amount());
-        withdrawal.setPayer(account.getId());
-        withdrawal.setPayerParticipantId(account.getParticipantId());
+        TransferRecord withdrawal = createRecord(request, account, refusal);
         if (refusal == null) {
             account.withdrawFunds(request.amount());
             state.allowance.addAllowance(account.getCurrency(), request.amount());
             history.appendEntry(account, AccountEntry.Type.WITHDRAWAL, request.amount(), withdrawal.getId());
         }
-        return finishRecord(withdrawal, Step.Name.SETTLE, refusal);
+        return finishRecord(withdrawal);
     }
 
-    private TransferRecord createRecord(Request.KeyedWrite request, TransferKind kind, Account account, long amount) {
-        PackedKey key = keys.getStoredKey(request);
-        var record =
-                new TransferRecord(state.sagas.allocateId(request.account(), key), kind, account.getCurrency(), amount);
-        record.setDetails(new SagaDetails(key, null, null));
-        return record;
+    ApplyResult bookLoss(Caller caller, BookLoss request) {
+        Request.KeyedWrite movement = request.missingAmount() > 0
+                ? new Deposit(request.account(), request.key(), request.missingAmount())
+                : new Withdraw(request.account(), request.key(), -request.missingAmount());
+        BookingReceipts.Receipt receipt = state.bookingReceipts.findReceipt(request.account(), request.key());
+        if (receipt != null) {
+            return new ApplyResult.Ready(createRecord(
+                            movement,
+                            state.ledger.getAccount(request.account()),
+                            receipt.refusal(),
+                            receipt.id(),
+                            receipt.stamp())
+                    .toResponse());
+        }
+        // The receipt needs the outcome on every replica.
+        var awaitingCaller = new Caller(caller.principal(), true);
+        ApplyResult result = movement instanceof Deposit deposit
+                ? applyDeposit(awaitingCaller, deposit)
+                : applyWithdrawal(awaitingCaller, (Withdraw) movement);
+        if (result instanceof ApplyResult.Ready(Response.Transfer transfer)) {
+            state.bookingReceipts.addReceipt(new BookingReceipts.Receipt(
+                    transfer.id(), request.account(), request.key(), state.context.getStamp(), transfer.reason()));
+        }
+        return result;
     }
 
-    private ApplyResult finishRecord(TransferRecord record, Step.Name successStep, @Nullable Reason refusal) {
+    private TransferRecord createRecord(Request.KeyedWrite request, Account account, @Nullable Reason refusal) {
+        return createRecord(
+                request,
+                account,
+                refusal,
+                state.sagas.allocateId(request.account(), keys.getStoredKey(request)),
+                state.context.getStamp());
+    }
+
+    private TransferRecord createRecord(
+            Request.KeyedWrite request, Account account, @Nullable Reason refusal, TransferId id, Stamp stamp) {
+        TransferRecord record;
+        if (request instanceof Deposit deposit) {
+            record = new TransferRecord(id, TransferKind.DEPOSIT, account.getCurrency(), deposit.amount());
+            record.setPayee(account.getId());
+            record.setPayeeParticipantId(account.getParticipantId());
+        } else {
+            record = new TransferRecord(
+                    id, TransferKind.WITHDRAWAL, account.getCurrency(), ((Withdraw) request).amount());
+            record.setPayer(account.getId());
+            record.setPayerParticipantId(account.getParticipantId());
+        }
+        Step.Name successStep = request instanceof Deposit ? Step.Name.CREDIT : Step.Name.SETTLE;
+        record.setDetails(new SagaDetails(keys.getStoredKey(request), null, null));
         record.setState(refusal == null ? TransferState.COMPLETED : TransferState.COMPENSATED);
         record.setReason(refusal);
         record.setCapturedAmount(refusal == null ? record.getAmount() : 0);
-        record.setDeadlineMillis(state.context.getTimeMillis());
-        record.setStep(refusal == null ? successStep : Step.Name.CHECK, state.context.getStamp());
+        record.setDeadlineMillis(stamp.timeMillis());
+        record.setStep(refusal == null ? successStep : Step.Name.CHECK, stamp);
+        return record;
+    }
+
+    private ApplyResult finishRecord(TransferRecord record) {
         state.sagas.countTransfer(record);
         history.appendTransfer(record);
         return new ApplyResult.Ready(record.toResponse());

@@ -16,28 +16,44 @@ import io.sagaledger.replica.machine.Principal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Lists the losses of this shard, and records how the operator books them to accounts. */
 record LossOperations(MachineState state) {
     ApplyResult listLosses(Caller caller, ListLosses request) {
-        List<Loss> losses = state.losses.captureLosses();
+        Stream<Losses.Transfer> losses = state.losses.captureListedLosses();
         Settings settings = state.settings.getSettings();
         int shardCount = state.context.getSharding().shardCount();
         Principal principal = caller.principal();
         return caller.readInBulk(_ -> createPage(
-                losses.stream()
-                        .filter(Loss::isListed)
-                        .map(Loss::transfer)
-                        .filter(transfer -> transfer.id().sequence() >= request.firstSequence())
-                        .filter(transfer -> principal.canAccess(transfer.payerParticipantId())
-                                || principal.canAccess(transfer.payeeParticipantId()))
-                        .sorted(Losses.Transfer.ORDER)
-                        .toList(),
+                selectFirstLosses(
+                        losses.filter(transfer -> transfer.id().sequence() >= request.firstSequence())
+                                .filter(transfer -> principal.canAccess(transfer.payerParticipantId())
+                                        || principal.canAccess(transfer.payeeParticipantId())),
+                        request.limit() + 1),
                 request,
                 settings,
                 shardCount));
+    }
+
+    /** Returns, sorted, the losses with the lowest {@code sequenceCount} sequences. The heap holds no others. */
+    static List<Losses.Transfer> selectFirstLosses(Stream<Losses.Transfer> losses, int sequenceCount) {
+        TreeMap<Long, List<Losses.Transfer>> lossesBySequence = new TreeMap<>();
+        losses.forEach(loss -> {
+            lossesBySequence
+                    .computeIfAbsent(loss.id().sequence(), _ -> new ArrayList<>())
+                    .add(loss);
+            if (lossesBySequence.size() > sequenceCount) {
+                lossesBySequence.pollLastEntry();
+            }
+        });
+        return lossesBySequence.values().stream()
+                .flatMap(List::stream)
+                .sorted(Losses.Transfer.ORDER)
+                .toList();
     }
 
     private static Response createPage(
@@ -115,10 +131,7 @@ record LossOperations(MachineState state) {
 
     private static ApplyResult describeBooking(Loss loss) {
         return new ApplyResult.Ready(new Response.LossBooking(
-                loss.stateValue(),
-                createBookingKey(loss),
-                loss.transfer().getMissingAmount(),
-                loss.state() == Loss.State.BOOKED));
+                loss.stateValue(), createBookingKey(loss), loss.transfer().getMissingAmount()));
     }
 
     /** A declined attempt keeps its key, so each attempt needs another. */

@@ -23,6 +23,7 @@ import io.sagaledger.model.operation.cluster.SetCapacity;
 import io.sagaledger.model.operation.fee.GetAccruedFees;
 import io.sagaledger.model.operation.fee.SweepFees;
 import io.sagaledger.model.operation.loss.BeginLossBooking;
+import io.sagaledger.model.operation.loss.BookLoss;
 import io.sagaledger.model.operation.loss.EndLossBooking;
 import io.sagaledger.model.operation.loss.ListLosses;
 import io.sagaledger.model.operation.settings.GetRetention;
@@ -101,6 +102,7 @@ public final class OperationHandlers {
         addHandler(ListHolds.SPEC, transfers::listHolds);
         addHandler(ListLosses.SPEC, losses::listLosses);
         addHandler(BeginLossBooking.SPEC, losses::beginBooking);
+        addHandler(BookLoss.SPEC, issuance::bookLoss);
         addHandler(EndLossBooking.SPEC, losses::endBooking);
 
         addHandler(GetAccounts.SPEC, cuts::captureAccounts);

@@ -179,6 +179,8 @@ public final class PaymentReconciler implements ChannelReconciler {
             state.receivedFees.addAmount(peerShard, currency, difference);
             if (difference > 0) {
                 state.ledger.restoreAccruedFees(currency, difference);
+            } else if (difference < 0 && context.getRules().repairsLosses()) {
+                state.listMissingAmount(currency, difference);
             } else {
                 state.losses.addMissingAmount(currency, difference);
             }

@@ -7,6 +7,7 @@ import io.sagaledger.engine.SagaConfig;
 import io.sagaledger.engine.level1.EntryTranslator;
 import io.sagaledger.engine.message.MessageCodec;
 import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.ledger.table.ScratchSpace;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -31,12 +32,14 @@ import java.util.function.Supplier;
 
 /** Connects the payment state machine, and its requests and responses, to the replica runtime. */
 public final class PaymentProtocol implements MachineProtocol {
-    public static final PaymentProtocol INSTANCE = new PaymentProtocol(Retention.DEFAULT);
+    public static final PaymentProtocol INSTANCE = new PaymentProtocol(Retention.DEFAULT, ScratchSpace.HEAP);
 
     private final Retention defaultRetention;
+    private final ScratchSpace scratchSpace;
 
     /** Creates a protocol whose machines apply {@code defaultRetention} until the replicated one is set. */
-    public PaymentProtocol(Retention defaultRetention) {
+    public PaymentProtocol(Retention defaultRetention, ScratchSpace scratchSpace) {
+        this.scratchSpace = scratchSpace;
         this.defaultRetention = defaultRetention;
     }
 
@@ -55,7 +58,8 @@ public final class PaymentProtocol implements MachineProtocol {
 
     private MachineState createState(MachineConfig config, Consumer<Effect> effects) {
         return new MachineState(
-                new SagaConfig(config.shard(), config.sharding(), config.keyHashSeed(), defaultRetention), effects);
+                new SagaConfig(config.shard(), config.sharding(), config.keyHashSeed(), defaultRetention, scratchSpace),
+                effects);
     }
 
     @Override

@@ -4,14 +4,16 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.SnapshotPart;
+import io.sagaledger.ledger.table.ScratchSpace;
+import io.sagaledger.ledger.table.ScratchTable;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.TransferId;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -22,14 +24,13 @@ public final class LossTable {
     /** Level 2 added further transfers only to the totals. */
     private static final int LEVEL_2_MAX_STORED_COUNT = 100_000;
 
-    private static final int MAX_LISTED_COUNT = 2_000;
     private static final int MAX_GAP_COUNT = 16;
-    private static final int HEAP_BYTES_PER_LOSS = 240;
+    private static final int NO_PEER = -1;
     private static final long REPAIR_RETENTION_MILLIS = (RefundCounters.REFUND_WINDOW_DAYS + 1) * 86_400_000L;
 
     private final MachineContext context;
-    /** By the hash of the transfer's key, under which a retry finds them. The lists are immutable. */
-    private final Map<Long, List<Loss>> lossesByKeyHash = new LinkedHashMap<>();
+    /** By the hash of the transfer's key, under which a retry finds them. */
+    private final ScratchTable<Loss> losses;
 
     private final Map<String, Long> missingAmounts = new TreeMap<>();
     private final List<Losses.Gap> gaps = new ArrayList<>();
@@ -39,14 +40,13 @@ public final class LossTable {
     private final NewAccounts newAccounts = new NewAccounts();
 
     private long listedCount;
-    private int storedCount;
+
     private int sentRepeatCount;
     /** When no refund can refer to a repeated or retried transfer any more. */
     private long repairExpiryMillis = Long.MAX_VALUE;
-    /** Null after a change. */
-    private @Nullable List<Loss> cachedLosses;
 
-    LossTable(MachineContext context) {
+    LossTable(MachineContext context, ScratchSpace space) {
+        losses = new ScratchTable<>(space, Loss::writeTo, Loss::readFrom);
         this.context = context;
     }
 
@@ -74,11 +74,11 @@ public final class LossTable {
 
     /** This is the only check that a payment makes on a shard that has lost nothing. */
     public boolean isEmpty() {
-        return storedCount == 0;
+        return losses.size() == 0;
     }
 
     public List<Loss> listByKeyHash(long keyHash) {
-        return lossesByKeyHash.getOrDefault(keyHash, List.of());
+        return losses.listValues(keyHash);
     }
 
     public @Nullable Loss findLoss(TransferId id, boolean debitMissing) {
@@ -90,25 +90,18 @@ public final class LossTable {
         return null;
     }
 
-    /** Returns all losses, for reading on any thread. Their order can differ between replicas. */
-    public List<Loss> captureLosses() {
-        if (cachedLosses == null) {
-            cachedLosses = streamLosses().toList();
-        }
-        return cachedLosses;
+    /** Returns the listed losses, for reading on any thread. Their order can differ between replicas. */
+    public Stream<Losses.Transfer> captureListedLosses() {
+        return losses.captureValues().filter(Loss::isListed).map(Loss::transfer);
     }
 
     /** Returns the losses of payees on {@code peerShard} that satisfy {@code filter}, in the same order on every replica. */
     public List<Loss> listByPeer(int peerShard, Predicate<Loss> filter) {
-        Stream<Loss> losses = streamLosses().filter(filter).filter(loss -> getPeerShard(loss) == peerShard);
+        Stream<Loss> matches = losses.captureValues().filter(filter).filter(loss -> getPeerShard(loss) == peerShard);
         return (context.getRules().repairsLosses()
-                        ? losses.sorted(Comparator.comparing(Loss::transfer, Losses.Transfer.ORDER))
-                        : losses)
+                        ? matches.sorted(Comparator.comparing(Loss::transfer, Losses.Transfer.ORDER))
+                        : matches)
                 .toList();
-    }
-
-    private Stream<Loss> streamLosses() {
-        return lossesByKeyHash.values().stream().mapMulti(List::forEach);
     }
 
     /** Stores {@code loss}, in place of the one with the same id and missing side. */
@@ -139,35 +132,40 @@ public final class LossTable {
                 : findLoss(id, false);
         if (previous == null || !previous.transfer().equals(loss.transfer())) {
             changeTotals(loss, 1);
-            if (inFlight || storedCount < LEVEL_2_MAX_STORED_COUNT) {
+            if (inFlight || losses.size() < LEVEL_2_MAX_STORED_COUNT) {
                 replaceLoss(id.keyHash(), previous, loss);
             }
         }
     }
 
-    private void replaceLoss(long keyHash, @Nullable Loss previous, @Nullable Loss next) {
-        List<Loss> losses = new ArrayList<>(listByKeyHash(keyHash));
-        if (previous != null) {
-            losses.remove(previous);
-            countStored(previous, -1);
-        }
-        if (next != null) {
-            losses.add(next);
-            countStored(next, 1);
-        }
-        lossesByKeyHash.compute(keyHash, (_, _) -> losses.isEmpty() ? null : List.copyOf(losses));
-        cachedLosses = null;
+    /** Removes from the totals, and returns by currency, the amounts that level 2 added without storing a loss. */
+    public Map<String, Long> removeUnlistedAmounts() {
+        Map<String, Long> unlistedAmounts = new TreeMap<>(missingAmounts);
+        captureListedLosses()
+                .forEach(loss -> unlistedAmounts.merge(loss.currency(), -loss.getMissingAmount(), Long::sum));
+        unlistedAmounts.values().removeIf(amount -> amount == 0);
+        unlistedAmounts.forEach((currency, amount) -> addMissingAmount(currency, -amount));
+        listedCount = losses.size();
+        return unlistedAmounts;
     }
 
-    private void countStored(Loss loss, int sign) {
-        storedCount += sign;
-        sentRepeatCount += loss.state() == Loss.State.REPEAT_SENT ? sign : 0;
+    private void replaceLoss(long keyHash, @Nullable Loss previous, @Nullable Loss next) {
+        if (previous == null) {
+            losses.addValue(keyHash, Objects.requireNonNull(next));
+        } else {
+            losses.replaceValue(keyHash, previous, next);
+        }
+        sentRepeatCount += countSentRepeats(next) - countSentRepeats(previous);
+    }
+
+    private static int countSentRepeats(@Nullable Loss loss) {
+        return loss != null && loss.state() == Loss.State.REPEAT_SENT ? 1 : 0;
     }
 
     public void removeExpiredRepairs() {
         if (context.getTimeMillis() >= repairExpiryMillis) {
             repairExpiryMillis = Long.MAX_VALUE;
-            captureLosses().stream()
+            losses.captureValues()
                     .filter(loss -> loss.state() == Loss.State.REPEATED || loss.state() == Loss.State.RETRIED)
                     .forEach(this::removeLoss);
         }
@@ -179,20 +177,18 @@ public final class LossTable {
 
     /** Returns whether findings may be about to change {@code loss}. */
     public boolean isReconciling(Loss loss) {
-        return reconcilingShards.get(getPeerShard(loss));
+        return loss.transfer().hasPayee() && reconcilingShards.get(getPeerShard(loss));
     }
 
     private int getPeerShard(Loss loss) {
-        return context.getSharding().getShard(loss.transfer().payee());
+        return loss.transfer().hasPayee()
+                ? context.getSharding().getShard(loss.transfer().payee())
+                : NO_PEER;
     }
 
     /** Returns the number of repeated credits that await their result. */
     public int getSentRepeatCount() {
         return sentRepeatCount;
-    }
-
-    public long estimateHeapBytes() {
-        return (long) storedCount * HEAP_BYTES_PER_LOSS;
     }
 
     private void changeTotals(Loss loss, int sign) {
@@ -208,27 +204,19 @@ public final class LossTable {
         context.getStateHash().add(currency.hashCode(), amount);
     }
 
-    public Losses getLosses(boolean listsTransfers) {
-        return new Losses(
-                listedCount,
-                new TreeMap<>(missingAmounts),
-                streamLosses()
-                        .filter(Loss::isListed)
-                        .limit(listsTransfers ? Math.min(listedCount, MAX_LISTED_COUNT) : 0)
-                        .map(Loss::transfer)
-                        .sorted(Losses.Transfer.ORDER)
-                        .toList(),
-                List.copyOf(gaps));
+    /** Returns the totals and gaps, without transfers. */
+    public Losses getTotals() {
+        return new Losses(listedCount, new TreeMap<>(missingAmounts), List.of(), List.copyOf(gaps));
     }
 
     /** Writes the totals. Level 2 stores the losses with them, missing credits first. */
     void writeTo(ByteWriter writer) {
-        getLosses(false).writeTo(writer);
+        getTotals().writeTo(writer);
         writer.writeBytes(reconcilingShards.toByteArray());
         writer.writeList(
                 context.getRules().repairsLosses()
                         ? List.<Loss>of()
-                        : streamLosses()
+                        : losses.captureValues()
                                 .sorted(Comparator.comparing(
                                         loss -> loss.transfer().debitMissing()))
                                 .toList(),
@@ -249,13 +237,9 @@ public final class LossTable {
         if (!context.getRules().repairsLosses()) {
             return _ -> {};
         }
-        List<Loss> losses = captureLosses();
         return SnapshotPart.concatenateParts(
-                SnapshotPart.encodeItem(writer -> {
-                    writer.writeVarLong(repairExpiryMillis);
-                    writer.writeVarLong(losses.size());
-                }),
-                chunks -> losses.forEach(loss -> loss.writeTo(chunks.beginItem())),
+                SnapshotPart.encodeItem(writer -> writer.writeVarLong(repairExpiryMillis)),
+                losses.takeSnapshot(),
                 newAccounts.takeSnapshot());
     }
 
@@ -263,11 +247,8 @@ public final class LossTable {
         if (!context.getRules().repairsLosses()) {
             return;
         }
-        ByteReader header = chunks.beginItem();
-        repairExpiryMillis = header.readVarLong();
-        for (int remainingCount = header.readVarInt(); remainingCount > 0; remainingCount--) {
-            restoreLoss(Loss.readFrom(chunks.beginItem()));
-        }
+        repairExpiryMillis = chunks.beginItem().readVarLong();
+        losses.restore(chunks, this::restoreLoss);
         newAccounts.restore(chunks);
     }
 

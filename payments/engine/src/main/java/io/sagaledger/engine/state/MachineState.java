@@ -18,6 +18,8 @@ import io.sagaledger.engine.level1.Level1SnapshotFormat;
 import io.sagaledger.engine.saga.Level2SagaFormat;
 import io.sagaledger.engine.saga.SagaTable;
 import io.sagaledger.ledger.Ledger;
+import io.sagaledger.model.Losses;
+import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Retention;
 import io.sagaledger.model.Settings;
@@ -48,6 +50,7 @@ public final class MachineState {
     public final FeeFlows sentFees = new FeeFlows();
     public final FeeFlows receivedFees = new FeeFlows();
     public final LossTable losses;
+    public final BookingReceipts bookingReceipts;
     public final PartialReplies partialReplies = new PartialReplies();
     public final Level1Keys level1Keys = new Level1Keys();
     public final CapacityGuard capacity;
@@ -72,7 +75,8 @@ public final class MachineState {
         capacity = new CapacityGuard(this);
         quotaAllowances = new QuotaAllowances(this);
         quotaPools = new QuotaPools(this);
-        losses = new LossTable(context);
+        losses = new LossTable(context, config.scratchSpace());
+        bookingReceipts = new BookingReceipts(context, config.scratchSpace());
     }
 
     /** Returns the pools in the order of their currencies. */
@@ -111,6 +115,14 @@ public final class MachineState {
         }
     }
 
+    /** Lists money that is missing, or duplicated if {@code missingAmount} is negative, and that belongs to no known transfer. */
+    public void listMissingAmount(String currency, long missingAmount) {
+        losses.putLoss(new Loss(
+                Losses.Transfer.ofAmount(
+                        sagas.allocateId(0, PackedKey.of(currency)), currency, missingAmount, context.getTimeMillis()),
+                Loss.State.OPEN));
+    }
+
     /**
      * Starts the hash again, from the settings and a summary of everything else. Releases hash the same entry differently, and each replica
      * may have applied another part of the log before its upgrade.
@@ -134,6 +146,7 @@ public final class MachineState {
                 sagas.takeSnapshot(),
                 refunds.takeSnapshot(),
                 losses.takeSnapshot(),
+                bookingReceipts.takeSnapshot(),
                 cancelNotices.takeSnapshot());
         return chunkSink -> {
             ChunkWriter chunks = new ChunkWriter(chunkSink);
@@ -184,6 +197,7 @@ public final class MachineState {
         format.restoreSagas(chunks, sagas);
         refunds.restore(chunks);
         losses.restoreLosses(chunks);
+        bookingReceipts.restore(chunks);
         cancelNotices.restore(chunks);
     }
 

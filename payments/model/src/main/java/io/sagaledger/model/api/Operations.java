@@ -17,6 +17,7 @@ import io.sagaledger.model.operation.cluster.SetCapacity;
 import io.sagaledger.model.operation.fee.GetAccruedFees;
 import io.sagaledger.model.operation.fee.SweepFees;
 import io.sagaledger.model.operation.loss.BeginLossBooking;
+import io.sagaledger.model.operation.loss.BookLoss;
 import io.sagaledger.model.operation.loss.EndLossBooking;
 import io.sagaledger.model.operation.loss.ListLosses;
 import io.sagaledger.model.operation.settings.AdoptRetention;
@@ -70,6 +71,7 @@ public final class Operations {
             GetRefundOriginal.SPEC,
             ListLosses.SPEC,
             BeginLossBooking.SPEC,
+            BookLoss.SPEC,
             EndLossBooking.SPEC,
             FindTransfer.SPEC,
             ListEvents.SPEC,

@@ -51,7 +51,10 @@ final class LossChecker {
         credited.forEach(credit -> expected.put(credit, true));
 
         Losses losses = audit.losses();
-        for (Losses.Transfer loss : losses.transfers()) {
+        // The others are duplicated fees, which the totals check.
+        List<Losses.Transfer> transfers =
+                losses.transfers().stream().filter(Losses.Transfer::hasPayee).toList();
+        for (Losses.Transfer loss : transfers) {
             Invariant.P5_CONSERVATION.checkCondition(
                     loss.debitMissing()
                             || ledger.transfers().stream()
@@ -61,10 +64,9 @@ final class LossChecker {
                     loss);
         }
         Map<Credit, Boolean> listed = new HashMap<>();
-        losses.transfers()
-                .forEach(loss -> listed.put(new Credit(loss.id(), loss.payee(), loss.amount()), loss.debitMissing()));
+        transfers.forEach(loss -> listed.put(new Credit(loss.id(), loss.payee(), loss.amount()), loss.debitMissing()));
         Invariant.P5_CONSERVATION.checkCondition(
-                losses.count() == expected.size()
+                losses.count() == expected.size() + losses.transfers().size() - transfers.size()
                         && expected.entrySet().containsAll(listed.entrySet())
                         && listed.size() >= Math.min(expected.size(), LISTED_PER_SHARD),
                 "the audit lists %s, expected %s",

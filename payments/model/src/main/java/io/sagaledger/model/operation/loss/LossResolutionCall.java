@@ -1,7 +1,6 @@
 package io.sagaledger.model.operation.loss;
 
 import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
@@ -9,13 +8,10 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.RouteCall;
-import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.GetAccount;
-import io.sagaledger.model.operation.account.Withdraw;
-import io.sagaledger.model.operation.transfer.FindTransfer;
 
 /**
- * Books a loss to an account, which can be on another shard: binds the loss to the account, makes a keyed deposit or withdrawal, and
+ * Books a loss to an account, which can be on another shard: binds the loss to the account, makes a deposit or withdrawal, and
  * records its outcome. A repeated call continues an interrupted one.
  */
 record LossResolutionCall(RouteCall call, TransferId id) {
@@ -37,15 +33,13 @@ record LossResolutionCall(RouteCall call, TransferId id) {
 
     private void beginBooking(long account, String currency) {
         call.submitRequest(call.getPrincipal(), new BeginLossBooking(id, account, currency), response -> {
-            if (!(response instanceof Response.LossBooking booking)) {
-                call.sendView(response);
-            } else if (booking.finished()) {
-                call.submitRequest(new FindTransfer(booking.account(), booking.key(), true));
+            if (response instanceof Response.LossBooking booking) {
+                call.submitRequest(
+                        call.getPrincipal(),
+                        new BookLoss(booking.account(), booking.key(), booking.missingAmount()),
+                        outcome -> endBooking(booking.key(), outcome));
             } else {
-                Request movement = booking.missingAmount() > 0
-                        ? new Deposit(booking.account(), booking.key(), booking.missingAmount())
-                        : new Withdraw(booking.account(), booking.key(), -booking.missingAmount());
-                call.submitRequest(call.getPrincipal(), movement, outcome -> endBooking(booking.key(), outcome));
+                call.sendView(response);
             }
         });
     }

@@ -1,0 +1,68 @@
+package io.sagaledger.engine.state;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.ChunkReader;
+import io.sagaledger.codec.SnapshotPart;
+import io.sagaledger.ledger.table.ScratchSpace;
+import io.sagaledger.ledger.table.ScratchTable;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.TransferId;
+import org.jspecify.annotations.Nullable;
+
+/** The outcomes of the deposits and withdrawals that booked losses to this shard's accounts. Unlike their idempotency keys, they never expire. */
+public final class BookingReceipts {
+    private final MachineContext context;
+    private final ScratchTable<Receipt> receipts;
+
+    /** {@code refusal} is null if the money moved. */
+    public record Receipt(
+            TransferId id,
+            long account,
+            String key,
+            Stamp stamp,
+            @Nullable Reason refusal) {
+        private void writeTo(ByteWriter writer) {
+            id.writeTo(writer);
+            writer.writeVarLong(account);
+            writer.writeString(key);
+            stamp.writeTo(writer, 0);
+            writer.writeNullableCode(refusal);
+        }
+
+        private static Receipt readFrom(ByteReader reader) {
+            return new Receipt(
+                    TransferId.readFrom(reader),
+                    reader.readVarLong(),
+                    reader.readString(),
+                    Stamp.readFrom(reader, 0),
+                    reader.readNullableCode(Reason.CODES));
+        }
+    }
+
+    BookingReceipts(MachineContext context, ScratchSpace space) {
+        this.context = context;
+        receipts = new ScratchTable<>(space, Receipt::writeTo, Receipt::readFrom);
+    }
+
+    public @Nullable Receipt findReceipt(long account, String key) {
+        return receipts.listValues(context.hashKey(account, key)).stream()
+                .filter(receipt -> receipt.account() == account && receipt.key().equals(key))
+                .findFirst()
+                .orElse(null);
+    }
+
+    public void addReceipt(Receipt receipt) {
+        receipts.addValue(context.hashKey(receipt.account(), receipt.key()), receipt);
+    }
+
+    SnapshotPart takeSnapshot() {
+        return context.getRules().repairsLosses() ? receipts.takeSnapshot() : _ -> {};
+    }
+
+    void restore(ChunkReader chunks) {
+        if (context.getRules().repairsLosses()) {
+            receipts.restore(chunks, this::addReceipt);
+        }
+    }
+}
