@@ -31,3 +31,34 @@ a measurement. Shards do not move back by themselves, because a machine that kee
   include one long outage, which gave 142. Both series passed.
 
 Re-replication of large shards, and at peak load, is not measured.
+
+## A reboot during the announcement
+
+With one site away, a reboot 150 to 350 ms after the switch blocked the shard. Two peers had stored the replacement's incarnation, and the
+third could no longer confirm it. The replaced node returned with an intact disk, saw the higher incarnation and counted as lost.
+These options were compared by counterexample.
+
+| Option | Why not, or why |
+|---|---|
+| A third round, in which the replacement stores "about to vote" on three peers | Every recovery would need a quorum after its copy, which today it does not. |
+| The replacement recovers with the source's statement as a third reply | It must also fetch entries that only the source has, and consensus has no links within a site. |
+| The replacement voids its incarnation (chosen) | No new message or record. |
+
+The replacement had chosen the source's counter plus 1. It now publishes the source's counter plus 2, with the source's node id. Only a
+replica whose own incarnation is exactly two lower takes that as its own, so one that missed any other recovery still counts as lost. The move is
+reverted only after the peers have stored that value, because a source that saw the void incarnation first would record a lost disk.
+
+- Reverting needed the control shard, so a blocked move of the control shard could never end. That one change now spreads by gossip. Two
+  maps of one version were already possible after a forced recovery, and their checksums decide.
+- A destination that had finished its copy and then rebooted was reverted too, which deleted the newer of the two replicas. Only an
+  unfinished copy is reverted now.
+- A destination that restarts forgets which incarnation preceded its own, and cannot void it. Storing that was not built.
+
+## Moves that never switch
+
+Simulator seeds 14 at `1689cdf3` and 473 at `153c0f68` ended with an unfinished move. Both had two drained replicas, and a move that was
+accepted because its source was cut off. The source returned, and the switch then waited for an undrain. The first suspects, the retained replica
+and the revert, were not involved. The destination now cancels such a move.
+
+The search for other endless waits found a cycle: a move waited for a dead node of another site, whose re-replication waited for the move.
+Re-replication now cancels a move that has not switched.

@@ -302,6 +302,16 @@ public final class ConsensusNode implements ConsensusCommands {
     }
 
     /**
+     * Prepares the return of the site's vote to {@code predecessorNode}, which must have been its voter directly before this replica was
+     * added. Returns true once the recovery is blocked, the predecessor's disk would complete its quorum, and the peers know that this
+     * replica's incarnation is void. Until then the caller repeats the call.
+     */
+    public boolean tryAbandonRecovery(int group, int predecessorNode) {
+        RaftReplica replica = replicas.get(group);
+        return replica != null && replica.tryAbandonRecovery(predecessorNode);
+    }
+
+    /**
      * An operator's command: lets the recoveries in progress finish with replies from all connected peers, if there
      * are at least two. That starts a new generation, which lacks the entries that only the absent sites hold and fences their replicas.
      */

@@ -55,9 +55,34 @@ final class Incarnations {
 
     Incarnations withNextIncarnation(int nodeId) {
         int site = NodeIds.getSite(nodeId);
-        long[] next = values.clone();
-        next[site] = (((values[site] >>> NODE_ID_BITS) + 1) << NODE_ID_BITS) | nodeId;
-        return new Incarnations(next);
+        return withIncarnation(site, createIncarnation(values[site], 1, nodeId));
+    }
+
+    /**
+     * Returns the vector in which {@code nodeId} continues with the state that it had in {@code incarnation}, or this vector if that was
+     * another node's. The new value exceeds the one incarnation in between, which must never have voted or acknowledged.
+     */
+    Incarnations withResumedIncarnation(long incarnation, int nodeId) {
+        boolean belongsToNode = incarnation == 0 || incarnation == createIncarnation(incarnation, 0, nodeId);
+        return belongsToNode
+                ? withIncarnation(NodeIds.getSite(nodeId), createIncarnation(incarnation, 2, nodeId))
+                : this;
+    }
+
+    /** Returns whether this vector lets {@code nodeId} continue with the state that it has in {@code earlier}. */
+    boolean resumesIncarnation(Incarnations earlier, int nodeId) {
+        int site = NodeIds.getSite(nodeId);
+        return values[site] == createIncarnation(earlier.values[site], 2, nodeId);
+    }
+
+    private static long createIncarnation(long base, int increment, int nodeId) {
+        return (((base >>> NODE_ID_BITS) + increment) << NODE_ID_BITS) | nodeId;
+    }
+
+    private Incarnations withIncarnation(int site, long incarnation) {
+        long[] changed = values.clone();
+        changed[site] = incarnation;
+        return new Incarnations(changed);
     }
 
     @Override

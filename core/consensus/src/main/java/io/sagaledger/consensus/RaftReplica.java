@@ -141,12 +141,15 @@ final class RaftReplica {
     private void mergeIncarnations(Incarnations received) {
         Incarnations known = state.getIncarnations();
         if (received.get(node.site) > known.get(node.site) && recovery == null) {
-            // Another node has recovered this site's voter. The disk state is persisted before the vector, so that no
-            // crash can leave this replica voting under the other node's incarnation.
             becomeFollower();
             commits.discardAllAcks();
-            state.setDiskState(DiskState.LOST);
-            recovery = new Recovery(state, delivery);
+            if (!received.resumesIncarnation(known, node.config.nodeId())) {
+                // Another node has recovered this site's voter. The disk state is persisted before the vector, so that
+                // no
+                // crash can leave this replica voting under the other node's incarnation.
+                state.setDiskState(DiskState.LOST);
+                recovery = new Recovery(state, delivery);
+            }
         }
         for (int site = 0; site < SITE_COUNT; site++) {
             if (received.get(site) > known.get(site)) {
@@ -293,6 +296,10 @@ final class RaftReplica {
 
     boolean isRecoveryBlocked() {
         return recovery != null && recovery.isBlocked();
+    }
+
+    boolean tryAbandonRecovery(int predecessorNode) {
+        return recovery != null && recovery.tryAbandon(predecessorNode);
     }
 
     void forceRecovery() {

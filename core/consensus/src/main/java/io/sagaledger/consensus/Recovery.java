@@ -3,7 +3,6 @@ package io.sagaledger.consensus;
 import static io.sagaledger.consensus.NodeIds.QUORUM_SIZE;
 import static io.sagaledger.consensus.NodeIds.SITE_COUNT;
 
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -51,6 +50,10 @@ final class Recovery {
     private long probableSinceNanos;
 
     private boolean forced;
+
+    /** The site's highest incarnation before this recovery chose its own. */
+    private long previousIncarnation;
+
     private int sourceSite;
     private EntryId target = new EntryId(0, 0);
     private EntryId fetchCursor = target;
@@ -78,6 +81,25 @@ final class Recovery {
         return (phase == Phase.DISCOVER || phase == Phase.ANNOUNCE)
                 && node.time.hasElapsed(phaseStartNanos, BLOCKED_NANOS)
                 && node.time.hasElapsed(probableSinceNanos, ABSENT_SITE_TIMEOUT_NANOS + BLOCKED_NANOS);
+    }
+
+    /** See {@link ConsensusNode#tryAbandonRecovery}. */
+    boolean tryAbandon(int predecessorNode) {
+        if (!isBlocked()
+                || state.getDiskState() != DiskState.LOST
+                || evaluateQuorum(DiskState.INTACT) == RecoveryQuorum.INSUFFICIENT) {
+            return false;
+        }
+        if (phase == Phase.DISCOVER) {
+            return true;
+        }
+        // The new replies show that the peers have stored the vector, so the predecessor never sees the abandoned
+        // incarnation.
+        state.setIncarnations(state.getIncarnations().withResumedIncarnation(previousIncarnation, predecessorNode));
+        long blockedPhaseStartNanos = phaseStartNanos;
+        enterPhase(Phase.DISCOVER);
+        phaseStartNanos = blockedPhaseStartNanos;
+        return false;
     }
 
     void forceRecovery() {
@@ -121,7 +143,7 @@ final class Recovery {
             return;
         }
         replies.put(site, reply);
-        RecoveryQuorum quorum = RecoveryQuorum.evaluateStates(listDiskStates());
+        RecoveryQuorum quorum = evaluateQuorum(state.getDiskState());
         if (quorum == RecoveryQuorum.PROBABLE && probableSinceNanos == 0) {
             probableSinceNanos = node.time.getNanos();
         }
@@ -129,6 +151,7 @@ final class Recovery {
             return;
         }
         if (phase == Phase.DISCOVER) {
+            previousIncarnation = state.getIncarnations().get(node.site);
             state.setIncarnations(state.getIncarnations().withNextIncarnation(node.config.nodeId()));
             enterPhase(Phase.ANNOUNCE);
             return;
@@ -142,11 +165,10 @@ final class Recovery {
         enterPhase(Phase.FETCH);
     }
 
-    private List<DiskState> listDiskStates() {
-        return Stream.concat(
-                        Stream.of(state.getDiskState()),
-                        replies.values().stream().map(Message.RecoveryReply::diskState))
-                .toList();
+    private RecoveryQuorum evaluateQuorum(DiskState localState) {
+        return RecoveryQuorum.evaluateStates(
+                Stream.concat(Stream.of(localState), replies.values().stream().map(Message.RecoveryReply::diskState))
+                        .toList());
     }
 
     private boolean mayOmitAbsentSites(RecoveryQuorum quorum) {

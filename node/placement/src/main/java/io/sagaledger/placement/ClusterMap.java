@@ -2,6 +2,7 @@ package io.sagaledger.placement;
 
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.Topology;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +73,19 @@ public record ClusterMap(
     boolean retainsReplica(int shard, int node) {
         Move move = moves.get(shard);
         return hasReplica(shard, node) || (move != null && move.source() == node);
+    }
+
+    boolean hasUndrainedMajorityWithout(int shard, int site) {
+        return Arrays.stream(topology.members()[shard])
+                        .filter(node -> NodeIds.getSite(node) != site && !drainedNodes.contains(node))
+                        .count()
+                >= NodeIds.QUORUM_SIZE;
+    }
+
+    /** Returns the node whose new replica of {@code shard} has not finished its copy, or {@link NodeIds#NONE}. */
+    int getCopyingNode(int shard) {
+        Move move = moves.get(shard);
+        return move != null && isSwitched(move) ? move.destination() : NodeIds.NONE;
     }
 
     public boolean isMovingTo(int shard, int node) {

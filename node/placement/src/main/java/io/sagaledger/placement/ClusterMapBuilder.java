@@ -109,8 +109,11 @@ public final class ClusterMapBuilder {
         return true;
     }
 
-    /** Starts a move of {@code shard} and makes {@code destination} the voter at once. */
+    /** Starts a move of {@code shard} and makes {@code destination} the voter at once. It cancels a move that waits to switch. */
     void replaceVoter(int shard, int destination) {
+        if (base.getCopyingNode(shard) == NodeIds.NONE) {
+            moves.remove(shard);
+        }
         if (startMove(shard, destination)) {
             members[shard][NodeIds.getSite(destination)] = destination;
         }
@@ -122,7 +125,7 @@ public final class ClusterMapBuilder {
         }
     }
 
-    /** Makes the source of {@code move} the voter again. If the destination has announced itself, the source recovers as a lost replica. */
+    /** Ends {@code move} with its source as the voter. */
     void revertMove(ClusterMap.Move move) {
         if (nodes.contains(move.source()) && moves.remove(move.shard(), move)) {
             members[move.shard()][NodeIds.getSite(move.source())] = move.source();

@@ -73,11 +73,14 @@ final class ControlClient {
                 .thenApply(replicas -> new ShardHealth(shard, replicas));
     }
 
-    CompletableFuture<List<Integer>> listBlockedRecoveries() {
-        CompletableFuture<List<Integer>> result = new CompletableFuture<>();
+    /** Returns those of {@code moves} whose new replica has abandoned its recovery; see {@code ConsensusNode.tryAbandonRecovery}. */
+    CompletableFuture<List<ClusterMap.Move>> abandonBlockedRecoveries(List<ClusterMap.Move> moves) {
+        CompletableFuture<List<ClusterMap.Move>> result = new CompletableFuture<>();
         environment.postToConsensus(consensus -> {
-            List<Integer> shards = consensus.listBlockedRecoveries();
-            environment.postToAgent(() -> result.complete(shards));
+            List<ClusterMap.Move> abandoned = moves.stream()
+                    .filter(move -> consensus.tryAbandonRecovery(move.shard(), move.source()))
+                    .toList();
+            environment.postToAgent(() -> result.complete(abandoned));
         });
         return result;
     }

@@ -4,6 +4,7 @@ import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.Settings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -24,43 +25,57 @@ final class MoveDriver {
     }
 
     /** Starts a round if {@code map} has moves to this node and the previous round has ended. */
-    void advanceMoves(ClusterMap map, Consumer<ClusterMap> onCommitted) {
+    void advanceMoves(ClusterMap map, Consumer<ClusterMap> onChanged) {
         PlacementException.rethrowUnexpected(round, "a move");
         if (round.isDone() && !listIncomingMoves(map).isEmpty()) {
-            round = control.listBlockedRecoveries()
-                    .thenCompose(blockedShards ->
-                            control.readSettings().thenCompose(settings -> runRound(settings, blockedShards)))
-                    .thenAccept(onCommitted);
+            round = runRound(map).thenAccept(onChanged);
         }
     }
 
-    /** A new replica that cannot recover gives way to the one that it replaced, if that node runs again. */
-    private CompletableFuture<ClusterMap> runRound(Settings settings, List<Integer> blockedShards) {
+    /** A blocked control shard cannot commit the end of its own move, so that one map spreads by gossip alone. */
+    private CompletableFuture<ClusterMap> runRound(ClusterMap map) {
+        int controlShard = map.topology().sharding().getControlShard();
+        return control.abandonBlockedRecoveries(listRevertibleMoves(map).stream()
+                        .filter(move -> move.shard() == controlShard)
+                        .toList())
+                .thenCompose(abandoned -> {
+                    if (abandoned.isEmpty()) {
+                        return control.readSettings().thenCompose(this::revertOrAdvanceMoves);
+                    }
+                    ClusterMapBuilder builder = new ClusterMapBuilder(map);
+                    abandoned.forEach(builder::revertMove);
+                    return CompletableFuture.completedFuture(builder.build());
+                });
+    }
+
+    /** A new replica that cannot recover gives way to the one that it replaced. */
+    private CompletableFuture<ClusterMap> revertOrAdvanceMoves(Settings settings) {
+        return control.abandonBlockedRecoveries(listRevertibleMoves(control.selectNewestMap(settings)))
+                .thenCompose(abandoned -> abandoned.isEmpty()
+                        ? advanceReadyMoves(settings)
+                        : control.commitChange(settings, builder -> abandoned.forEach(builder::revertMove)));
+    }
+
+    /** Returns the switched moves to this node whose source runs. */
+    private List<ClusterMap.Move> listRevertibleMoves(ClusterMap map) {
         List<Integer> runningNodes = failures.listHeardNodes(NodeIds.getSite(node));
-        List<ClusterMap.Move> blockedMoves = listIncomingMoves(control.selectNewestMap(settings)).stream()
-                .filter(move -> blockedShards.contains(move.shard()) && runningNodes.contains(move.source()))
+        return listIncomingMoves(map).stream()
+                .filter(move -> map.isSwitched(move) && runningNodes.contains(move.source()))
                 .toList();
-        return blockedMoves.isEmpty()
-                ? advanceReadyMoves(settings)
-                : control.commitChange(settings, builder -> blockedMoves.forEach(builder::revertMove));
     }
 
     /** Checks health between the read and the compare-and-set, so no other move can invalidate the check. */
     private CompletableFuture<ClusterMap> advanceReadyMoves(Settings settings) {
         ClusterMap map = control.selectNewestMap(settings);
-        List<ClusterMap.Move> readyMoves = new ArrayList<>();
+        List<Consumer<ClusterMapBuilder>> steps = new ArrayList<>();
         CompletableFuture<?>[] checks = listIncomingMoves(map).stream()
-                .map(move -> control.queryHealth(move.shard()).thenAccept(health -> {
-                    if (canAdvance(map, move, health)) {
-                        readyMoves.add(move);
-                    }
-                }))
+                .map(move -> control.queryHealth(move.shard())
+                        .thenAccept(health -> selectStep(map, move, health).ifPresent(steps::add)))
                 .toArray(CompletableFuture<?>[]::new);
         return CompletableFuture.allOf(checks)
-                .thenCompose(_ -> readyMoves.isEmpty()
+                .thenCompose(_ -> steps.isEmpty()
                         ? CompletableFuture.completedFuture(map)
-                        : control.commitChange(
-                                settings, builder -> readyMoves.forEach(move -> advanceMove(builder, map, move))));
+                        : control.commitChange(settings, builder -> steps.forEach(step -> step.accept(builder))));
     }
 
     private List<ClusterMap.Move> listIncomingMoves(ClusterMap map) {
@@ -69,19 +84,19 @@ final class MoveDriver {
                 .toList();
     }
 
-    private boolean canAdvance(ClusterMap map, ClusterMap.Move move, ShardHealth health) {
-        return map.isSwitched(move)
-                ? health.isHealthyOn(node)
-                : health.listOtherUnhealthySites(node).isEmpty()
-                        && (health.hasMajorityWithout(node, map) || !health.isHealthyOn(move.source()))
-                        && !health.isOwnedBySite(NodeIds.getSite(node));
-    }
-
-    private static void advanceMove(ClusterMapBuilder builder, ClusterMap map, ClusterMap.Move move) {
+    private Optional<Consumer<ClusterMapBuilder>> selectStep(ClusterMap map, ClusterMap.Move move, ShardHealth health) {
         if (map.isSwitched(move)) {
-            builder.finishMove(move);
-        } else {
-            builder.switchVoter(move);
+            return health.isHealthyOn(node) ? Optional.of(builder -> builder.finishMove(move)) : Optional.empty();
         }
+        boolean sourceHealthy = health.isHealthyOn(move.source());
+        if (sourceHealthy && !map.hasUndrainedMajorityWithout(move.shard(), NodeIds.getSite(node))) {
+            // The move was accepted as the repair of a source that did not work. It could now wait for an undrain
+            // indefinitely.
+            return Optional.of(builder -> builder.revertMove(move));
+        }
+        boolean canSwitch = health.listOtherUnhealthySites(node).isEmpty()
+                && (health.hasMajorityWithout(node, map) || !sourceHealthy)
+                && !health.isOwnedBySite(NodeIds.getSite(node));
+        return canSwitch ? Optional.of(builder -> builder.switchVoter(move)) : Optional.empty();
     }
 }

@@ -138,12 +138,13 @@ final class RereplicationDriver {
                 : List.of();
     }
 
-    /** Returns the shards on this site's silent nodes, except those that wait for a move to a running node. */
+    /** Returns the shards on this site's silent nodes, except those that another node is copying. */
     private List<Integer> listLostShards(ClusterMap map) {
         return listSiteNodes(map).stream()
                 .filter(this::isDead)
                 .flatMap(peer -> map.listShards(peer).stream()
-                        .filter(shard -> !map.moves().containsKey(shard) || map.isMovingTo(shard, peer)))
+                        .filter(shard ->
+                                map.getCopyingNode(shard) == NodeIds.NONE || map.getCopyingNode(shard) == peer))
                 .toList();
     }
 
@@ -168,6 +169,6 @@ final class RereplicationDriver {
     }
 
     private static boolean isReceiving(ClusterMap map, int destination) {
-        return map.moves().values().stream().anyMatch(move -> move.destination() == destination);
+        return map.moves().keySet().stream().anyMatch(shard -> map.getCopyingNode(shard) == destination);
     }
 }

@@ -52,6 +52,25 @@ class PlannedWorkScenarioTest {
     }
 
     @Test
+    void cancelsMoveFromUnreachableSourceThatReturnsWhileTwoOtherReplicasAreDrained() {
+        try (var scenario = createScenario()) {
+            assertThat(requestChange(scenario, drainNodes("s4n1", "s5n1"))).isEmpty();
+            Runnable reconnect = scenario.isolateNodes("s1n1", "s1n2");
+            assertThat(requestChange(scenario, agent -> agent.startMove(0, NodeIds.parse("s1n2"))))
+                    .isEmpty();
+            scenario.getNode("s1n2").pauseProcess();
+            reconnect.run();
+            scenario.runFor(5 * Nanos.SECOND);
+
+            scenario.healCluster();
+
+            ClusterMap map = scenario.getNode("s2n1").findProcess().getClusterMap();
+            assertThat(map.moves()).isEmpty();
+            assertThat(map.hasReplica(0, NodeIds.parse("s1n1"))).isTrue();
+        }
+    }
+
+    @Test
     void replacesDeadNodeOfShardWithoutMajority() {
         try (var scenario = createScenario()) {
             scenario.getNodes("s1n2", "s4n2", "s5n2").forEach(SimulatedNode::crashProcess);

@@ -2,6 +2,9 @@ package io.sagaledger.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.placement.ClusterMap;
 import io.sagaledger.placement.Footprint;
 import io.sagaledger.simulator.cluster.ClusterConfig;
@@ -10,6 +13,7 @@ import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.runtime.Nanos;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -112,28 +116,49 @@ class RereplicationScenarioTest {
         }
     }
 
-    /** The reboot comes before the replacement announces itself, or while it copies the log. One in between still blocks the shard. */
+    /** The reboot comes before the replacement announces its incarnation, during the announcement, or while it copies the log. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 100, 400, 500})
+    @ValueSource(ints = {0, 100, 150, 200, 250, 300, 350, 400, 500})
     void resumesAfterRebootDuringRereplicationWithOneSiteAway(int rebootDelayMillis) {
         try (var scenario = createScenario(Scenario.TWO_NODES_PER_SITE)) {
             List<Long> accounts =
                     IntStream.range(5, 10).mapToObj(scenario::createAccount).toList();
             scenario.getNodes("s1n2", "s4n1", "s4n2").forEach(SimulatedNode::crashProcess);
-            scenario.runUntil(
-                    () -> !scenario.getNode("s1n1")
-                            .findProcess()
-                            .getClusterMap()
-                            .moves()
-                            .isEmpty(),
-                    Scenario.TIMEOUT_NANOS);
-            scenario.runFor(rebootDelayMillis * Nanos.MILLISECOND);
-            scenario.getNode("s2n2").losePower();
-            scenario.runFor(Nanos.SECOND);
-            scenario.getNodes("s2n2", "s1n2").forEach(SimulatedNode::startProcess);
+            runUntilMap(scenario, "s1n1", map -> !map.moves().isEmpty());
+            rebootAndStartSource(scenario, rebootDelayMillis, "s2n2", "s1n2");
 
             for (long account : accounts) {
                 assertThat(scenario.getBalance("s3n1", account)).isEqualTo(Scenario.OPENING_BALANCE);
+            }
+        }
+    }
+
+    /** The shard that stores the cluster map is the blocked one, so it cannot commit the return to the source. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 200, 300, 500})
+    void resumesAfterRebootDuringRereplicationOfControlShard(int rebootDelayMillis) {
+        try (var scenario = createScenario(Scenario.TWO_NODES_PER_SITE)) {
+            int controlShard = scenario.cluster.getTopology().sharding().getControlShard();
+            scenario.getNodes("s1n1", "s4n1", "s4n2").forEach(SimulatedNode::crashProcess);
+            runUntilMap(scenario, "s1n2", map -> map.moves().containsKey(controlShard));
+            rebootAndStartSource(scenario, rebootDelayMillis, "s2n1", "s1n1");
+
+            assertThat(scenario.executeRequest("s3n1", new GetSettings(true)))
+                    .isInstanceOf(Response.CurrentSettings.class);
+        }
+    }
+
+    /** The move waits for four other replicas, and one of those waits for its re-replication. */
+    @ParameterizedTest
+    @ValueSource(strings = {"s2n1", "s1n1 s2n1", "s1n2 s2n1"})
+    void replacesNodesOfShardWhoseMoveWaitsToSwitch(String crashedNodes) {
+        try (var scenario = createScenario(THREE_NODES_PER_SITE)) {
+            scenario.getNode("s5n1").findProcess().changePlacement(agent -> agent.startMove(0, NodeIds.parse("s1n2")));
+            runUntilMap(scenario, "s5n1", map -> !map.moves().isEmpty());
+            scenario.getNodes(crashedNodes.split(" ")).forEach(SimulatedNode::crashProcess);
+
+            for (String node : crashedNodes.split(" ", -1)) {
+                waitUntilReplaced(scenario, node);
             }
         }
     }
@@ -199,6 +224,18 @@ class RereplicationScenarioTest {
             scenario.getNode("s1n2").setCapacity(ample);
             waitUntilReplaced(scenario, "s1n1");
         }
+    }
+
+    private static void runUntilMap(Scenario scenario, String node, Predicate<ClusterMap> condition) {
+        scenario.runUntil(
+                () -> condition.test(scenario.getNode(node).findProcess().getClusterMap()), Scenario.TIMEOUT_NANOS);
+    }
+
+    private static void rebootAndStartSource(Scenario scenario, int delayMillis, String rebootedNode, String source) {
+        scenario.runFor(delayMillis * Nanos.MILLISECOND);
+        scenario.getNode(rebootedNode).losePower();
+        scenario.runFor(Nanos.SECOND);
+        scenario.getNodes(rebootedNode, source).forEach(SimulatedNode::startProcess);
     }
 
     private static void checkNothingMoves(Consumer<Scenario> fault) {

@@ -57,8 +57,8 @@ final class MoveRunner {
                 if (placement.nodes().stream()
                         .noneMatch(node ->
                                 node.id().equals(destination) && node.shards().contains(shard))) {
-                    throw new IOException(
-                            "another command replaced the move of shard=%d to node=%s".formatted(shard, destination));
+                    throw new IOException("the move of shard=%d to node=%s was cancelled, or replaced by another move"
+                            .formatted(shard, destination));
                 }
             }
         }
