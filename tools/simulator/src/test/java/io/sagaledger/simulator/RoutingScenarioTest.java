@@ -4,12 +4,15 @@ import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.model.operation.account.ListEntries;
+import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.settings.CreateToken;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.settings.RevokeToken;
@@ -60,6 +63,25 @@ class RoutingScenarioTest {
             }
 
             assertThat(operations).map(lossy::awaitError).doesNotContain(ErrorCode.OUTCOME_UNKNOWN);
+        }
+    }
+
+    @Test
+    void forwardsLostWritesAgainAndReturnsTheirDefiniteResults() {
+        try (var lossy = new Scenario(1)) {
+            long payer = lossy.createAccount(0);
+            CreateTransfer original = lossy.createTransfer(payer, lossy.createAccount(0), 1);
+            lossy.executeTransfer("s2n1", original);
+            Runnable reconnect = lossy.cutOneWay("s2n1", "s1n1");
+            Operation conflicting = lossy.submitRequest("s2n1", new Deposit(payer, original.key(), 2));
+            Operation withoutKey = lossy.submitRequest("s2n1", new UpdateAccount(payer, AccountStatus.FROZEN, null));
+            lossy.runFor(50 * Nanos.MILLISECOND);
+            reconnect.run();
+
+            lossy.runUntil(() -> conflicting.isDone() && withoutKey.isDone(), 2 * SECOND);
+
+            assertThat(lossy.awaitError(conflicting)).isEqualTo(ErrorCode.IDEMPOTENCY_KEY_REUSED);
+            assertThat(lossy.awaitResponse(withoutKey)).isInstanceOf(Response.Account.class);
         }
     }
 

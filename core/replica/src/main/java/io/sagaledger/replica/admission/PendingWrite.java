@@ -14,7 +14,9 @@ final class PendingWrite {
     /** When the write arrived, or when it left the {@link AdmissionQueue}. */
     long timerStartNanos;
 
-    /** The epoch and the time of the latest forwarding. */
+    /** The id, the epoch and the time of the latest forwarding. */
+    long requestId;
+
     long epoch;
 
     long forwardedNanos;

@@ -21,7 +21,6 @@ import io.sagaledger.replica.worker.PeerLink;
 import io.sagaledger.replica.worker.ReplicaView;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +28,8 @@ import org.jspecify.annotations.Nullable;
 public final class WriteForwarder {
     private static final long COMMIT_TIMEOUT_NANOS = 8_000_000_000L;
 
-    /** After a lost frame, the writes that did reach the owner get this long to appear in the log, and keep a definite result. */
-    private static final long INTERRUPTION_DELAY_NANOS = 1_000_000_000L;
+    /** Above a commit. The fence can be lost too, or arrive before its epoch has an owner. */
+    private static final long FENCE_RESEND_NANOS = 500_000_000;
 
     static final Reply OVERLOADED =
             Reply.createRefusal(Refusal.Kind.OVERLOADED, "The shard is at its capacity. The request had no effect.");
@@ -56,10 +55,13 @@ public final class WriteForwarder {
     private final AdmissionQueue waitingWrites = new AdmissionQueue();
 
     private @Nullable PeerLink monitoredLink;
-    /** When the link to the owner reported the losses that have not interrupted any write yet. */
-    private final ArrayDeque<Long> lossNanos = new ArrayDeque<>();
+    /** Whether the link to the owner may have lost a write that no fence covers. */
+    private boolean linkInterrupted;
 
+    private @Nullable ForwardFence fence;
+    private long nextFenceNanos;
     private int interruptionCount;
+    private final long idOrigin;
     private long lastRequestId;
 
     /** When the most recently applied write was forwarded, and when it was applied. */
@@ -82,7 +84,8 @@ public final class WriteForwarder {
         this.localOwner = localOwner;
 
         this.window = new WriteWindow(context.getConfig().minWriteWindow());
-        this.lastRequestId = context.createIdOrigin();
+        this.idOrigin = context.createIdOrigin();
+        this.lastRequestId = idOrigin;
     }
 
     /** Control writes come from the operator or the cluster, and do not wait for the window. */
@@ -126,7 +129,8 @@ public final class WriteForwarder {
         pending.forwardedNanos = context.getNowNanos();
         var forwarded = new ForwardedWrite(
                 context.getConfig().node(), ++lastRequestId, pending.epoch, pending.principal, pending.write);
-        forwardedWrites.add(forwarded.requestId(), pending);
+        pending.requestId = forwarded.requestId();
+        forwardedWrites.add(pending.requestId, pending);
         PeerLink leader = replica.findLinkToLeader();
         if (leader == null) {
             localOwner.accept(forwarded);
@@ -186,6 +190,11 @@ public final class WriteForwarder {
     }
 
     public void onRetryApplied(long requestId) {
+        if (fence != null && fence.requestId() == requestId) {
+            fence = null;
+            unsentWrites.addAll(forwardedWrites.removeIf(pending -> pending.requestId < requestId));
+            return;
+        }
         PendingWrite pending = removeAppliedWrite(requestId);
         if (pending != null) {
             resolveResult(pending, machine.get().resolveRetry(pending.principal, pending.write));
@@ -217,25 +226,40 @@ public final class WriteForwarder {
         PeerLink leader = replica.findLinkToLeader();
         if (leader != null) {
             if (leader.equals(monitoredLink) && leader.getInterruptionCount() != interruptionCount) {
-                lossNanos.add(context.getNowNanos());
+                linkInterrupted |= !forwardedWrites.isEmpty();
             }
             interruptionCount = leader.getInterruptionCount();
             monitoredLink = leader;
             if (!forwardedWrites.isEmpty()) {
                 leader.pingIfDue();
+                sendFenceIfDue(leader);
             }
-        }
-        while (!lossNanos.isEmpty() && context.getNowNanos() - lossNanos.element() >= INTERRUPTION_DELAY_NANOS) {
-            long reportedNanos = lossNanos.remove();
-            interruptWrites(pending -> pending.forwardedNanos <= reportedNanos);
         }
         forwardUnsentWrites();
         waitingWrites.expireWrites(context.getNowNanos());
     }
 
+    private void sendFenceIfDue(PeerLink leader) {
+        long epoch = replica.getGroupStatus().term();
+        if (fence != null && fence.epoch() != epoch) {
+            fence = null;
+        }
+        if (fence == null && linkInterrupted) {
+            linkInterrupted = false;
+            fence = new ForwardFence(epoch, idOrigin, ++lastRequestId);
+            nextFenceNanos = context.getNowNanos();
+        }
+        if (fence != null && context.getNowNanos() >= nextFenceNanos) {
+            nextFenceNanos = context.getNowNanos() + FENCE_RESEND_NANOS;
+            fence.writeTo(leader.beginMessage(MessageType.FORWARD_FENCE, replica.getShard()));
+        }
+    }
+
     /** Fails the writes whose deadline is not after {@code timeNanos}. */
     public void expireWrites(long timeNanos) {
-        interruptWrites(pending -> getLastProgressNanos(pending) + COMMIT_TIMEOUT_NANOS <= timeNanos);
+        forwardedWrites
+                .removeIf(pending -> getLastProgressNanos(pending) + COMMIT_TIMEOUT_NANOS <= timeNanos)
+                .forEach(pending -> pending.callback.accept(Reply.Failed.INTERRUPTED));
         forwardUnsentWrites();
         admitWaitingWrites();
     }
@@ -245,10 +269,6 @@ public final class WriteForwarder {
         return lastForwardedNanos <= pending.forwardedNanos
                 ? Math.max(pending.timerStartNanos, lastAppliedNanos)
                 : pending.timerStartNanos;
-    }
-
-    private void interruptWrites(Predicate<PendingWrite> predicate) {
-        forwardedWrites.removeIf(predicate).forEach(pending -> pending.callback.accept(Reply.Failed.INTERRUPTED));
     }
 
     private void forwardUnsentWrites() {

@@ -8,6 +8,7 @@ import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.replica.ShardStore;
+import io.sagaledger.replica.admission.ForwardFence;
 import io.sagaledger.replica.admission.ForwardedWrite;
 import io.sagaledger.replica.admission.WriteForwarder;
 import io.sagaledger.replica.channel.ChannelControl;
@@ -242,6 +243,7 @@ final class ShardReplica implements ReplicaView {
     void onMessage(PeerLink link, MessageType type, ByteReader message) {
         switch (type) {
             case FORWARD -> admitWrite(ForwardedWrite.readFrom(link.getNode(), message, context.getProtocol()));
+            case FORWARD_FENCE -> ownership.addFence(link.getNode(), ForwardFence.readFrom(message));
             case REFUSAL -> writes.onRefusal(message);
             case PROPOSE_CUT -> addCut(message.readVarLong());
             case PROPOSE_SUSPENSION -> addChannelControl(ChannelControl.readFrom(message));

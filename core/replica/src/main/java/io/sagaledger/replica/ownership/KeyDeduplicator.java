@@ -10,6 +10,7 @@ import io.sagaledger.replica.machine.KeyUsage;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,11 +22,13 @@ final class KeyDeduplicator {
 
     private final OwnerPorts ports;
     private final EntryBuilder entry;
+    private final Predicate<ForwardedWrite> isFenced;
     private final LongPredicate historyFilter;
     private final LongHashSet reservedHashes = new LongHashSet();
     private final LongArrayDeque hashesInLogOrder = new LongArrayDeque();
 
-    KeyDeduplicator(OwnerPorts ports, EntryBuilder entry) {
+    KeyDeduplicator(OwnerPorts ports, EntryBuilder entry, Predicate<ForwardedWrite> isFenced) {
+        this.isFenced = isFenced;
         this.ports = ports;
         this.entry = entry;
         historyFilter = ports.store()::mightContain;
@@ -70,6 +73,10 @@ final class KeyDeduplicator {
     }
 
     private @Nullable ForwardRefusal checkNewWrite(ForwardedWrite forwarded) {
+        // A fence can arrive while the key is read from the history.
+        if (isFenced.test(forwarded)) {
+            return ForwardRefusal.UNAVAILABLE;
+        }
         return ports.hasCapacity(forwarded, hashesInLogOrder.size())
                 ? checkDestination(forwarded.write())
                 : ForwardRefusal.NO_CAPACITY;

@@ -3,6 +3,7 @@ package io.sagaledger.replica.ownership;
 import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.replica.admission.ForwardFence;
 import io.sagaledger.replica.admission.ForwardRefusal;
 import io.sagaledger.replica.admission.ForwardedWrite;
 import io.sagaledger.replica.channel.ChannelControl;
@@ -20,6 +21,8 @@ import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import io.sagaledger.replica.machine.WorkClass;
 import io.sagaledger.replica.worker.HostContext;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The ownership of a shard for one epoch. It exists once the leader has applied the first entry of its term, and so every earlier
@@ -43,6 +46,9 @@ final class Owner implements CallOwner {
     private final EntryBuilder entry;
     private final long[] nextAcknowledgementNanosBySource;
     private final KeyDeduplicator keys;
+    /** By the id origin of a replica's writes, the highest fenced id. */
+    private final TreeMap<Long, Long> fences = new TreeMap<>();
+
     private long unappliedBytes;
     private long nextProposalNanos = Long.MIN_VALUE;
     private long proposedCutNumber;
@@ -58,7 +64,7 @@ final class Owner implements CallOwner {
         nextAcknowledgementNanosBySource =
                 new long[context.getTopology().sharding().getGroupCount()];
         Arrays.fill(nextAcknowledgementNanosBySource, Long.MIN_VALUE);
-        this.keys = new KeyDeduplicator(ports, entry);
+        this.keys = new KeyDeduplicator(ports, entry, this::isFenced);
         activateRequiredFeatureLevel();
     }
 
@@ -98,7 +104,7 @@ final class Owner implements CallOwner {
     }
 
     void admitWrite(ForwardedWrite forwarded) {
-        if (mayHaveLostSettings()) {
+        if (mayHaveLostSettings() || isFenced(forwarded)) {
             ports.refuseWrite(forwarded, ForwardRefusal.UNAVAILABLE);
         } else if (!hasCapacity(forwarded.write())) {
             ports.refuseWrite(forwarded, ForwardRefusal.OVERLOADED);
@@ -114,6 +120,16 @@ final class Owner implements CallOwner {
                     forwarded.write());
         }
         proposeIfFull();
+    }
+
+    void addFence(int originNode, ForwardFence fence) {
+        fences.merge(fence.idOrigin(), fence.requestId(), Math::max);
+        entry.addRetry(NodeIds.getSite(originNode), fence.requestId());
+    }
+
+    private boolean isFenced(ForwardedWrite forwarded) {
+        Map.Entry<Long, Long> fence = fences.isEmpty() ? null : fences.floorEntry(forwarded.requestId());
+        return fence != null && forwarded.requestId() < fence.getValue();
     }
 
     /** Finishing admitted work comes before admitting more. */

@@ -2,6 +2,7 @@ package io.sagaledger.replica.ownership;
 
 import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.LogEntry;
+import io.sagaledger.replica.admission.ForwardFence;
 import io.sagaledger.replica.admission.ForwardRefusal;
 import io.sagaledger.replica.admission.ForwardedWrite;
 import io.sagaledger.replica.channel.ChannelControl;
@@ -91,6 +92,12 @@ public final class Ownership {
             owner.admitWrite(forwarded);
         } else {
             ports.refuseWrite(forwarded, ForwardRefusal.UNAVAILABLE);
+        }
+    }
+
+    public void addFence(int originNode, ForwardFence fence) {
+        if (owner != null && owner.getEpoch() == fence.epoch()) {
+            owner.addFence(originNode, fence);
         }
     }
 

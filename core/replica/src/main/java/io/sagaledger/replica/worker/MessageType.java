@@ -30,7 +30,9 @@ public enum MessageType implements Coded {
     /** Asks the owner to log that a peer shard has started a generation. */
     PROPOSE_SUSPENSION(20),
     /** From a follower to its leader: how far the follower's state may grow. */
-    CAPACITY(21);
+    CAPACITY(21),
+    /** From a replica to the owner, after a {@link #FORWARD} may have been lost. */
+    FORWARD_FENCE(15);
 
     private static final CodeTable<MessageType> CODES = CodeTable.of(MessageType.class);
 
