@@ -23,6 +23,11 @@ public interface Backend {
     /** Returns this node's estimate of the present log time. */
     long getLogTimeMillis();
 
+    /** Returns the monotonic time by which the participants' queues drain. */
+    default long getNanoTime() {
+        return System.nanoTime();
+    }
+
     /** Returns whether this node is worth sending requests to. */
     boolean isReady();
 

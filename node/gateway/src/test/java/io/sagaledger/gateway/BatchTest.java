@@ -168,6 +168,7 @@ class BatchTest extends GatewayTestBase {
     @Test
     void delaysABatchWithADeclaredLengthInAnOverloadAndRepeatsWhatAShardRefuses() throws Exception {
         exceedShare();
+        backend.nanoClock = System::nanoTime;
         AtomicInteger attemptCount = new AtomicInteger();
         backend.override = _ -> {
             gateway.getQueues().forEachQueue((_, queue) -> queue.setRate(Double.POSITIVE_INFINITY));
@@ -184,13 +185,29 @@ class BatchTest extends GatewayTestBase {
         assertThat(attemptCount).hasValue(3);
     }
 
-    /** Fills the payer's queue with 1.9 s of work. */
+    @Test
+    void repeatsWhatAShardRefusesOfAStreamOnlyWhileItCarriesAFile() throws Exception {
+        sendRequest(FakeBackend.PAYER_TOKEN, "GET /v1/accounts/1", "");
+        for (boolean waiting : new boolean[] {true, false}) {
+            gateway.getQueues().forEachQueue((_, queue) -> queue.setStreamsWaiting(waiting));
+            AtomicInteger attemptCount = new AtomicInteger();
+            backend.override = _ -> attemptCount.incrementAndGet() <= 2 ? Backend.OVERLOADED : null;
+            DuplexClient batch = openBatch("");
+            batch.writeJson(READ_LINE);
+            batch.endRequest();
+
+            assertThat(readStatuses(batch)).containsExactly(Map.entry(0, waiting ? 200 : 429));
+        }
+    }
+
+    /** Fills the payer's queue with 0.4 s of work, and stops its clock. */
     private void exceedShare() throws Exception {
         sendRequest(FakeBackend.PAYER_TOKEN, "GET /v1/accounts/1", "");
         backend.requests.clear();
-        gateway.getQueues().setRefusing(true);
+        long nowNanos = System.nanoTime();
+        backend.nanoClock = () -> nowNanos;
         gateway.getQueues().forEachQueue((_, queue) -> {
-            queue.setRate(ParticipantQueue.WRITE_COST / 1.9);
+            queue.setRate(ParticipantQueue.WRITE_COST / 0.4);
             queue.admitOperation(WorkClass.NEW_WRITE, 0, ParticipantQueue.Source.STREAM);
         });
     }

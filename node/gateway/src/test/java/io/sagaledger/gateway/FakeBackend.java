@@ -49,6 +49,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -85,6 +86,8 @@ class FakeBackend implements Backend {
     /** The responses to requests that match {@link #deferredRequests}; running one delivers it. */
     final BlockingQueue<Runnable> deferredResponses = new LinkedBlockingQueue<>();
     /** How many events of each shard retention has deleted. */
+    volatile LongSupplier nanoClock = System::nanoTime;
+
     volatile int droppedEventCount;
 
     /** The history of every shard; the event with index i has offset i + 1. */
@@ -246,6 +249,11 @@ class FakeBackend implements Backend {
     @Override
     public Settings getSettings() {
         return localSettings;
+    }
+
+    @Override
+    public long getNanoTime() {
+        return nanoClock.getAsLong();
     }
 
     @Override

@@ -22,6 +22,7 @@ import io.sagaledger.placement.PlacementAgent;
 import io.sagaledger.replica.HostConfig;
 import io.sagaledger.replica.NodeCapacity;
 import io.sagaledger.replica.Topology;
+import io.sagaledger.replica.WriteLoad;
 import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.server.adapter.FrameDispatcher;
 import io.sagaledger.server.adapter.LogClock;
@@ -32,6 +33,7 @@ import io.sagaledger.server.adapter.SystemClock;
 import io.sagaledger.server.adapter.WorkerEnvironment;
 import io.sagaledger.server.admission.AdmissionController;
 import io.sagaledger.server.admission.LoadReporter;
+import io.sagaledger.server.admission.WorkerLoad;
 import io.sagaledger.server.approval.ApprovalPoster;
 import io.sagaledger.server.backup.BackupRoutes;
 import io.sagaledger.server.config.FixedSettingsFile;
@@ -361,9 +363,13 @@ public final class Node implements AutoCloseable {
                             new WorkerEnvironment(worker, outputs)),
                     (host, queueDelayNanos) -> {
                         recordCycle.run();
-                        // A long backlog waits in the log instead of the worker's queue.
-                        admission.recordQueueDelay(
-                                hostConfig.worker(), Math.max(queueDelayNanos, host.takeApplyLagNanos()));
+                        WriteLoad writes = host.getWriteLoad();
+                        admission.recordWorkerLoad(
+                                hostConfig.worker(),
+                                new WorkerLoad(
+                                        Math.max(queueDelayNanos, writes.delayNanos()),
+                                        threads.getUtilization(),
+                                        writes.writeCount()));
                         threads.storageReads.flushTasks();
                         long deadlineNanos = host.flushOutput();
                         requests.flushResponses(hostConfig.worker());
@@ -429,7 +435,7 @@ public final class Node implements AutoCloseable {
                 backend,
                 apiLoops);
         latencies.setLocalMetrics(gateway.getMetrics());
-        LoadReporter reporter = new LoadReporter(node, admission, gateway.getQueues(), transport);
+        LoadReporter reporter = new LoadReporter(node, admission, gateway, transport);
         threads.scheduleTask(
                 LoadReporter.INTERVAL,
                 () -> reporter.reportLoad(membership.getMap(), health.isReady(), health.getReplicaStatuses()));

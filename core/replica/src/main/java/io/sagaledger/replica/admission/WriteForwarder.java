@@ -4,6 +4,7 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.replica.WriteLoad;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.MachineResponse;
@@ -52,6 +53,7 @@ public final class WriteForwarder {
     private final ArrayDeque<PendingWrite> unsentWrites = new ArrayDeque<>();
 
     private final WriteWindow window;
+    private final CommitDelay commitDelay = new CommitDelay();
     private final AdmissionQueue waitingWrites = new AdmissionQueue();
 
     private @Nullable PeerLink monitoredLink;
@@ -216,10 +218,18 @@ public final class WriteForwarder {
         if (pending != null) {
             lastForwardedNanos = pending.forwardedNanos;
             lastAppliedNanos = context.getNowNanos();
+            commitDelay.recordLatency(lastAppliedNanos - lastForwardedNanos);
             window.recordLatency(
                     context.getNowNanos() - pending.forwardedNanos, getOutstandingCount() + waitingWrites.size());
         }
         return pending;
+    }
+
+    public WriteLoad measureLoad() {
+        commitDelay.recordQuorum(
+                replica.getGroupStatus().term(), replica.getGroupStatus().servingSiteMask());
+        int writeCount = getOutstandingCount() + waitingWrites.size();
+        return new WriteLoad(commitDelay.measureDelayNanos(writeCount == 0, context.getNowNanos()), writeCount);
     }
 
     public void onTick() {

@@ -12,6 +12,8 @@ final class WriteWindow {
     /** Halves the window per round trip. */
     private static final double MAX_DECREASE_PER_WRITE = 0.5;
 
+    private static final double MAX_INCREASE_PER_WRITE = 3;
+
     /** Keeps the share of a distant site, and the throughput on slow disks, where a smaller window would not lower the latency. */
     private final double minSize;
 
@@ -32,8 +34,11 @@ final class WriteWindow {
      * @param demand the writes that are outstanding or wait for the window; a much larger window would be untested
      */
     void recordLatency(long latencyNanos, int demand) {
-        double slack = (double) (TARGET_LATENCY_NANOS - latencyNanos) / Math.max(TARGET_LATENCY_NANOS, latencyNanos);
-        double change = Math.max(slack, -MAX_DECREASE_PER_WRITE);
+        // After one round trip the window has the size at which the observed throughput would take the target latency.
+        double change = Math.clamp(
+                (double) TARGET_LATENCY_NANOS / Math.max(1, latencyNanos) - 1,
+                -MAX_DECREASE_PER_WRITE,
+                MAX_INCREASE_PER_WRITE);
         size = Math.clamp(size + change, minSize, minSize + 2.0 * demand);
     }
 }

@@ -10,6 +10,7 @@ import io.sagaledger.replica.HostEnvironment;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.replica.ShardStore;
 import io.sagaledger.replica.Topology;
+import io.sagaledger.replica.WriteLoad;
 import io.sagaledger.replica.checkpoint.Checkpointer;
 import io.sagaledger.replica.checkpoint.InstallationPacer;
 import io.sagaledger.replica.cut.BackupSource;
@@ -64,6 +65,7 @@ public final class ShardHost implements ConsensusListener {
 
     private long nextTickNanos = Long.MIN_VALUE;
     private long tickCount;
+    private WriteLoad writeLoad = WriteLoad.IDLE;
 
     public ShardHost(HostConfig config, Topology topology, MachineProtocol protocol, HostEnvironment environment) {
         context = new HostContext(config, topology, protocol, environment);
@@ -213,11 +215,20 @@ public final class ShardHost implements ConsensusListener {
         Checkpointer.writeNextCheckpoint(
                 replicas.getAll().stream().map(ShardReplica::getCheckpointer).toList());
         router.onTick();
+        writeLoad = measureWriteLoad();
     }
 
-    /** Returns how long, at least, the oldest entry that a serving replica applied since the previous call had been committed. */
-    public long takeApplyLagNanos() {
-        return TimeUnit.MILLISECONDS.toNanos(Math.max(0, context.takeMaxEntryAgeMillis() - MAX_COMMIT_MILLIS));
+    /** Returns the load at the latest tick. */
+    public WriteLoad getWriteLoad() {
+        return writeLoad;
+    }
+
+    private WriteLoad measureWriteLoad() {
+        WriteLoad load = WriteLoad.combineLoads(
+                replicas.getAll().stream().map(ShardReplica::measureWriteLoad).toList());
+        // A worker without clients of its own has a backlog only in the log.
+        long applyLagNanos = TimeUnit.MILLISECONDS.toNanos(context.takeMaxEntryAgeMillis() - MAX_COMMIT_MILLIS);
+        return new WriteLoad(Math.max(load.delayNanos(), applyLagNanos), load.writeCount());
     }
 
     public List<ShardStatus> getReplicaStatuses() {

@@ -8,6 +8,7 @@ import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.replica.ShardStore;
+import io.sagaledger.replica.WriteLoad;
 import io.sagaledger.replica.admission.ForwardFence;
 import io.sagaledger.replica.admission.ForwardedWrite;
 import io.sagaledger.replica.admission.WriteForwarder;
@@ -407,6 +408,10 @@ final class ShardReplica implements ReplicaView {
         capacity.onTick();
         reconciliation.onTick();
         ownership.onTick();
+    }
+
+    WriteLoad measureWriteLoad() {
+        return writes.measureLoad();
     }
 
     void expireCalls() {

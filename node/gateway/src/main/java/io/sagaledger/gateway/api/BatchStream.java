@@ -20,7 +20,6 @@ import io.sagaledger.replica.machine.WorkClass;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One running {@code POST /v1/batch}. A line starts once the memory for its result is reserved, and each result is written
@@ -39,9 +38,7 @@ final class BatchStream implements ExchangeListener {
     private final LoopContext context;
     private final ParticipantQueue queue;
     private final ParticipantQueue.Source source;
-
-    /** Null unless the batch has a declared length. */
-    private final @Nullable RetryingSubmitter retries;
+    private final RetryingSubmitter retries;
 
     private final Exchange exchange;
     private final Credential credential;
@@ -63,6 +60,8 @@ final class BatchStream implements ExchangeListener {
     private boolean requestEnded;
     private boolean yielded;
     private boolean revoked;
+    /** Whether load delays the current line instead of refusing it. */
+    private boolean waiting;
 
     /** {@code queuedInput} has the content that has already been read. */
     BatchStream(LoopContext context, ApiRequest request, boolean includeSteps, ContentQueue queuedInput) {
@@ -73,8 +72,8 @@ final class BatchStream implements ExchangeListener {
         this.queue = context.gateway().queues().getQueue(credential.principal());
         boolean file = exchange.getHead().contentLength() != RequestHead.UNKNOWN_LENGTH;
         this.source = file ? ParticipantQueue.Source.FILE : ParticipantQueue.Source.STREAM;
-        this.retries =
-                file ? new RetryingSubmitter(context.backendClient(), context.eventLoop(), exchange::isClosed) : null;
+        this.retries = new RetryingSubmitter(
+                context.backendClient(), context.eventLoop(), () -> exchange.isClosed() || !queue.canWait(source));
         this.reservation = exchange.getMemory().getReservation();
         this.queuedInput = queuedInput;
         this.splitter = new LineSplitter(context.gateway().config().limits().maxLineBytes());
@@ -190,7 +189,8 @@ final class BatchStream implements ExchangeListener {
         if (lineCount - resultCount >= MAX_OUTSTANDING_LINES || !reservation.hasRoom(requiredBytes)) {
             return false;
         }
-        if (retries != null && (retries.hasWaitingRequests() || !queue.hasOperationCapacity())) {
+        waiting = queue.canWait(source);
+        if (waiting && (retries.hasWaitingRequests() || !queue.hasOperationCapacity())) {
             return false;
         }
         try {
@@ -249,7 +249,7 @@ final class BatchStream implements ExchangeListener {
         try {
             context.executor()
                     .executeOperation(
-                            retries == null ? context.backendClient() : retries,
+                            waiting ? retries : context.backendClient(),
                             operation,
                             fields,
                             exchange,

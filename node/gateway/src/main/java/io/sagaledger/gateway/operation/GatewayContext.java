@@ -12,7 +12,7 @@ public record GatewayContext(
         ParticipantQueues queues,
         GatewayMetrics metrics) {
     public static GatewayContext create(GatewayConfig config, Backend backend, IntSupplier connectionCount) {
-        ParticipantQueues queues = new ParticipantQueues(config.limits(), System::nanoTime);
+        ParticipantQueues queues = new ParticipantQueues(config.limits(), backend::getNanoTime);
         GatewayMetrics metrics =
                 new GatewayMetrics(connectionCount, queues::getOutstandingCount, config.memoryBudget());
         return new GatewayContext(config, backend, new SettingsCache(backend), queues, metrics);

@@ -24,8 +24,10 @@ public final class ParticipantQueue {
     /** How long an unused share is saved, and how far interactive work may run ahead of files, which gives it priority over them. */
     private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** How far work that cannot wait may run ahead of the share. Decisions, which finish admitted work, get twice as much. */
-    private static final long MAX_BACKLOG_NANOS = TimeUnit.SECONDS.toNanos(1);
+    /** How far decisions, which finish admitted work, may run ahead of the share. */
+    private static final long DECISION_BURST_NANOS = 5 * BURST_NANOS;
+
+    private static final long NANOS_PER_SECOND = TimeUnit.SECONDS.toNanos(1);
 
     private static final int MAX_EVENT_STREAM_COUNT = 32;
 
@@ -37,7 +39,7 @@ public final class ParticipantQueue {
     public enum Source {
         /** A batch with a declared length, or a replay of events. It is never refused. */
         FILE,
-        /** A batch of unknown length. It waits until the overload has outlasted a burst. */
+        /** A batch of unknown length. It waits like a file after {@link #setStreamsWaiting}. */
         STREAM,
         SINGLE_REQUEST
     }
@@ -63,9 +65,10 @@ public final class ParticipantQueue {
     private volatile double nanosPerCost;
 
     private volatile boolean throttled;
+    private volatile boolean streamsWaiting;
 
     ParticipantQueue(ParticipantQueues node, boolean operator, GatewayLimits limits) {
-        nanosPerOperation = operator ? 0 : TimeUnit.SECONDS.toNanos(1) / limits.participantOperationsPerSecond();
+        nanosPerOperation = operator ? 0 : NANOS_PER_SECOND / limits.participantOperationsPerSecond();
         this.node = node;
         this.operator = operator;
     }
@@ -81,17 +84,17 @@ public final class ParticipantQueue {
 
     /** Decides like {@link #admitOperation}, but charges nothing. */
     public Outcome checkBacklog(WorkClass workClass, Source source) {
-        if (nanosPerCost == 0
-                || isExempt(workClass)
-                || drainedAtNanos.get() <= node.getNanoTime() + getMaxBacklogNanos(workClass, source)) {
+        if (nanosPerCost == 0 || isExempt(workClass)) {
             return Outcome.ADMITTED;
         }
-        if (!throttled) {
+        long backlogNanos = drainedAtNanos.get() - node.getNanoTime();
+        if (backlogNanos > 0 && !throttled) {
             throttled = true;
         }
-        return source == Source.FILE || (source == Source.STREAM && !node.isRefusing())
-                ? Outcome.DELAYED
-                : Outcome.REFUSED;
+        if (backlogNanos <= getMaxBacklogNanos(workClass, source)) {
+            return Outcome.ADMITTED;
+        }
+        return canWait(source) ? Outcome.DELAYED : Outcome.REFUSED;
     }
 
     /** An operator must reach an overloaded cluster. */
@@ -107,9 +110,19 @@ public final class ParticipantQueue {
             return 0;
         }
         if (workClass == WorkClass.DECISION || workClass == WorkClass.CONTROL_WRITE) {
-            return 2 * MAX_BACKLOG_NANOS;
+            return DECISION_BURST_NANOS;
         }
-        return source == Source.SINGLE_REQUEST && !node.isRefusing() ? MAX_BACKLOG_NANOS : BURST_NANOS;
+        return source == Source.SINGLE_REQUEST && streamsWaiting ? DECISION_BURST_NANOS : BURST_NANOS;
+    }
+
+    /** Sets whether load slows the participant's streams, instead of causing a 429. */
+    public void setStreamsWaiting(boolean waiting) {
+        streamsWaiting = waiting;
+    }
+
+    /** Returns whether load delays work from {@code source}, which includes repeating what a shard has refused. */
+    public boolean canWait(Source source) {
+        return source == Source.FILE || (source == Source.STREAM && streamsWaiting);
     }
 
     public boolean isLimited() {
@@ -150,7 +163,7 @@ public final class ParticipantQueue {
         if (!isLimited()) {
             drainedAtNanos.set(node.getNanoTime());
         }
-        nanosPerCost = TimeUnit.SECONDS.toNanos(1) / costPerSecond;
+        nanosPerCost = NANOS_PER_SECOND / costPerSecond;
     }
 
     /** Returns the cost charged since the previous call. */
@@ -158,7 +171,7 @@ public final class ParticipantQueue {
         return usedCost.sumThenReset();
     }
 
-    /** Returns whether work was delayed or refused since the previous call. */
+    /** Returns whether work has exceeded the share since the previous call. */
     public boolean takeThrottled() {
         boolean wasThrottled = throttled;
         throttled = false;
@@ -172,7 +185,7 @@ public final class ParticipantQueue {
 
     private boolean hasOperationCapacity(long nowNanos) {
         return operationCount.get() < node.getFreeOperationCount()
-                && theoreticalArrivalNanos.get() <= nowNanos + MAX_BACKLOG_NANOS - nanosPerOperation;
+                && theoreticalArrivalNanos.get() <= nowNanos + NANOS_PER_SECOND - nanosPerOperation;
     }
 
     /** Counts an operation against the configured limits. Unless its caller has {@code waited} for them, it throws a 429 beyond them. */

@@ -14,7 +14,6 @@ public final class ParticipantQueues {
     private final LongSupplier nanoClock;
     private final AtomicInteger outstandingCount = new AtomicInteger();
     private final Map<Integer, ParticipantQueue> queuesByParticipantId = new ConcurrentHashMap<>();
-    private volatile boolean refusing;
 
     public ParticipantQueues(GatewayLimits limits, LongSupplier nanoClock) {
         this.limits = limits;
@@ -32,15 +31,6 @@ public final class ParticipantQueues {
     /** Passes each participant's id and queue to {@code action}. */
     public void forEachQueue(BiConsumer<Integer, ParticipantQueue> action) {
         queuesByParticipantId.forEach(action);
-    }
-
-    /** Sets whether an overload has outlasted a burst, so that work beyond a participant's share is refused instead of delayed. */
-    public void setRefusing(boolean refusing) {
-        this.refusing = refusing;
-    }
-
-    boolean isRefusing() {
-        return refusing;
     }
 
     public int getOutstandingCount() {

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** Submits the requests of a batch with a declared length, and repeats those that a full queue on their way has refused. */
+/** Submits the requests of a batch that can wait, and repeats those that a full queue on their way has refused. */
 public final class RetryingSubmitter implements RequestSubmitter {
     private static final long RETRY_INTERVAL_MILLIS = 20;
     private static final int MAX_RETRIES_PER_INTERVAL = 4_096;

@@ -19,13 +19,14 @@ class ParticipantQueueTest {
     void admitsInteractiveWorkAheadOfFilesAndDecisionsAheadOfBoth() {
         var queues = new ParticipantQueues(GatewayLimits.DEFAULT, () -> 0);
         ParticipantQueue queue = queues.getQueue(FIRST_BANK);
+        queue.setStreamsWaiting(true);
         queue.setRate(1_000.0 * ParticipantQueue.WRITE_COST);
 
         assertThat(admitUntil(Outcome.DELAYED, queue, WorkClass.NEW_WRITE, Source.FILE))
                 .isEqualTo(1);
         assertThat(admitUntil(Outcome.DELAYED, queue, WorkClass.NEW_WRITE, Source.STREAM))
                 .isEqualTo(100);
-        queues.setRefusing(true);
+        queue.setStreamsWaiting(false);
         assertThat(admitUntil(Outcome.DELAYED, queue, WorkClass.NEW_WRITE, Source.FILE))
                 .isZero();
         assertThat(admitUntil(Outcome.REFUSED, queue, WorkClass.NEW_WRITE, Source.STREAM))
@@ -33,7 +34,7 @@ class ParticipantQueueTest {
         assertThat(admitUntil(Outcome.REFUSED, queue, WorkClass.NEW_WRITE, Source.SINGLE_REQUEST))
                 .isZero();
         assertThat(admitUntil(Outcome.REFUSED, queue, WorkClass.DECISION, Source.STREAM))
-                .isEqualTo(1_900);
+                .isEqualTo(400);
     }
 
     @Test

@@ -1,53 +1,51 @@
 package io.sagaledger.server.admission;
 
 import io.sagaledger.gateway.operation.ParticipantQueues;
-import java.util.Arrays;
+import io.sagaledger.server.admission.LoadReport.Flag;
+import io.sagaledger.server.admission.LoadReport.Usage;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sets the rates of a node's {@link ParticipantQueues}. Every replica applies the writes of all sites, so the nodes exchange their queue
- * delays and their participants' usage, agree on one {@link Share}, and divide it by where each participant sends its requests.
+ * Sets the rates of a node's {@link ParticipantQueues}. Every replica applies the writes of all sites, so the nodes exchange their
+ * delays and their participants' usage, compute the same share, and divide it by where each participant sends its requests.
  */
 public final class AdmissionController {
-    /** The lifetime of a report, and the longest reported delay, because the delay after a stall says nothing about the load. */
-    private static final long MAX_AGE_NANOS = 1_000_000_000;
-
-    /** A longer interval between two updates is a pause of this process. */
-    private static final long MAX_UPDATE_INTERVAL_NANOS = 200_000_000;
+    private static final long REPORT_LIFETIME_NANOS = 500_000_000;
 
     private record ReceivedReport(LoadReport report, long timeNanos) {}
 
     private final int localNode;
-    private final AtomicLongArray workerDelaysNanos;
+    private final AtomicReferenceArray<WorkerLoad> workerLoads;
     private final Map<Integer, ReceivedReport> reportsByNode = new ConcurrentHashMap<>();
     private volatile long linkDelayNanos;
 
     // State of the thread that calls updateRates.
     private final UsageMeter meter = new UsageMeter();
     private final ShareController controller = new ShareController();
-    private Share proposal = Share.UNLIMITED;
-    private Share share = Share.UNLIMITED;
     private long updateNanos;
     private boolean reporting;
 
     public AdmissionController(int localNode, int workerCount, long nowNanos) {
         this.localNode = localNode;
-        workerDelaysNanos = new AtomicLongArray(workerCount);
+        workerLoads = new AtomicReferenceArray<>(workerCount);
+        IntStream.range(0, workerCount).forEach(worker -> workerLoads.set(worker, WorkerLoad.IDLE));
         updateNanos = nowNanos;
     }
 
     /** Called by {@code worker} after each cycle. */
-    public void recordQueueDelay(int worker, long delayNanos) {
-        workerDelaysNanos.setOpaque(worker, Math.clamp(delayNanos, 0, MAX_AGE_NANOS));
+    public void recordWorkerLoad(int worker, WorkerLoad load) {
+        workerLoads.setRelease(worker, load);
     }
 
     /** Called after each cycle of consensus, with the backlog of the node's links to other sites. */
     public void recordLinkDelay(long delayNanos) {
-        linkDelayNanos = Math.clamp(delayNanos, 0, MAX_AGE_NANOS);
+        linkDelayNanos = Math.clamp(delayNanos, 0, WorkerLoad.MAX_DELAY_NANOS);
     }
 
     public void recordReport(int node, byte[] report, long nowNanos) {
@@ -58,42 +56,47 @@ public final class AdmissionController {
     byte @Nullable [] updateRates(ParticipantQueues queues, boolean ready, boolean settling, long nowNanos) {
         long elapsedNanos = Math.max(1, nowNanos - updateNanos);
         updateNanos = nowNanos;
-        long[] delaysNanos = new long[ready ? workerDelaysNanos.length() : 0];
-        Arrays.setAll(delaysNanos, workerDelaysNanos::getOpaque);
-        long maxDelayNanos =
-                Arrays.stream(delaysNanos).reduce(ClusterLoad.discountSingleQueue(linkDelayNanos), Math::max);
-        boolean congested = proposal.isLimited() || maxDelayNanos > ShareController.DOMINANT_TARGET_SECONDS * 1e9;
-        var report = new LoadReport(
-                congested,
-                settling,
-                delaysNanos,
-                linkDelayNanos,
-                meter.measureUsages(queues, nowNanos, elapsedNanos),
-                proposal);
+        LoadReport report = measureLoad(queues, ready, settling, elapsedNanos);
         reportsByNode.put(localNode, new ReceivedReport(report, nowNanos));
         ClusterLoad load = combineReports(nowNanos);
-        proposal = controller.updateShare(load, Math.min(elapsedNanos, MAX_UPDATE_INTERVAL_NANOS));
-        applyShare(load, queues);
+        // A much longer interval is a pause of this process, and no evidence of an overload.
+        int flags = controller.updateShare(load, Math.min(elapsedNanos, 2 * LoadReporter.INTERVAL.toNanos()) / 1e9);
+        boolean backlogTemporary = controller.isBacklogTemporary(load);
+        queues.forEachQueue((participantId, queue) -> {
+            queue.setStreamsWaiting(backlogTemporary || load.isBulkQueue(participantId, localNode));
+            if (controller.isLimited() || queue.isLimited()) {
+                queue.setRate(load.computeLocalRate(participantId, localNode, controller.getShare()));
+            }
+        });
         // The last report withdraws the congestion, which would otherwise last for the lifetime of the one before it.
-        boolean needed = reporting || load.isCongested();
-        reporting = load.isCongested();
-        return needed ? report.encode() : null;
+        boolean wasReporting = reporting;
+        reporting = load.hasFlag(Flag.CONGESTED);
+        return reporting || wasReporting ? report.addFlags(flags).encode() : null;
+    }
+
+    private LoadReport measureLoad(ParticipantQueues queues, boolean ready, boolean settling, long elapsedNanos) {
+        List<WorkerLoad> workers = IntStream.range(0, ready ? workerLoads.length() : 0)
+                .mapToObj(workerLoads::get)
+                .toList();
+        long[] delaysNanos = workers.stream().mapToLong(WorkerLoad::delayNanos).toArray();
+        long maxDelayNanos = workers.stream().mapToLong(WorkerLoad::delayNanos).reduce(linkDelayNanos, Math::max);
+        boolean congested = controller.isLimited() || maxDelayNanos > ShareController.DOMINANCE_DELAY_NANOS;
+        List<Usage> usages = meter.measureUsages(queues, updateNanos, elapsedNanos);
+        return new LoadReport(
+                Flag.CONGESTED.toBit(congested) | Flag.SETTLING.toBit(settling),
+                delaysNanos,
+                workers.stream().mapToLong(WorkerLoad::getCpuDelayNanos).max().orElse(0),
+                linkDelayNanos,
+                usages.stream().mapToLong(Usage::rate).sum(),
+                meter.measureBacklogGrowth(
+                        workers.stream().mapToLong(WorkerLoad::writeCount).sum(), elapsedNanos),
+                usages.subList(0, Math.min(usages.size(), LoadReport.MAX_USAGE_COUNT)));
     }
 
     private ClusterLoad combineReports(long nowNanos) {
-        reportsByNode.values().removeIf(received -> nowNanos - received.timeNanos() > MAX_AGE_NANOS);
+        reportsByNode.values().removeIf(received -> nowNanos - received.timeNanos() > REPORT_LIFETIME_NANOS);
         Map<Integer, LoadReport> reports = new HashMap<>();
         reportsByNode.forEach((node, received) -> reports.put(node, received.report()));
         return new ClusterLoad(reports);
-    }
-
-    private void applyShare(ClusterLoad load, ParticipantQueues queues) {
-        boolean wasLimited = share.isLimited();
-        share = load.selectShare();
-        if (wasLimited || share.isLimited()) {
-            queues.setRefusing(share.refusing());
-            queues.forEachQueue((participantId, queue) ->
-                    queue.setRate(load.computeLocalRate(participantId, localNode, share.rate())));
-        }
     }
 }

@@ -1,27 +1,37 @@
 package io.sagaledger.server.admission;
 
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.gateway.operation.ParticipantQueue;
+import io.sagaledger.server.admission.LoadReport.Flag;
+import io.sagaledger.server.admission.LoadReport.Usage;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.ToLongFunction;
-import java.util.stream.LongStream;
+import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The load of the cluster, from the recent report of each node. No single site determines it while a quorum of others keeps up. */
 final class ClusterLoad {
+    /** Participants that together use less than this part of the heaviest one's rate do not justify idle capacity. */
+    private static final double MIN_PROTECTED_FRACTION = 0.02;
 
-    /** The backlog that one link, or the worker of one hot shard, may have before it counts. */
-    private static final long SINGLE_QUEUE_ALLOWANCE_NANOS = 120_000_000;
+    /** A queue with more than this part of the cluster's load carries a file rather than interactive traffic. */
+    private static final double BULK_FRACTION = 0.25;
 
     private final Map<Integer, LoadReport> reportsByNode;
     private final Map<Integer, List<LoadReport>> readyReportsBySite = new HashMap<>();
 
     /** By participant id and node. */
-    private final Map<Integer, Map<Integer, LoadReport.Usage>> usages = new HashMap<>();
+    private final Map<Integer, Map<Integer, Usage>> usages = new HashMap<>();
+
+    private final long totalRate;
+    private final long heaviestRate;
+    private final long totalWeight;
 
     ClusterLoad(Map<Integer, LoadReport> reportsByNode) {
         this.reportsByNode = reportsByNode;
@@ -31,17 +41,39 @@ final class ClusterLoad {
                         .computeIfAbsent(NodeIds.getSite(node), _ -> new ArrayList<>())
                         .add(report);
             }
-            for (LoadReport.Usage usage : report.usages()) {
+            for (Usage usage : report.usages()) {
                 usages.computeIfAbsent(usage.participantId(), _ -> new HashMap<>())
                         .put(node, usage);
             }
         });
+        totalRate = reportsByNode.values().stream()
+                .mapToLong(LoadReport::admittedRate)
+                .sum();
+        totalWeight = streamUsages().mapToLong(ClusterLoad::computeWeight).sum();
+        heaviestRate = usages.values().stream()
+                .mapToLong(byNode -> sumRates(byNode.values()))
+                .max()
+                .orElse(0);
+    }
+
+    private Stream<Usage> streamUsages() {
+        return reportsByNode.values().stream().flatMap(report -> report.usages().stream());
+    }
+
+    private static long sumRates(Collection<Usage> usages) {
+        return usages.stream().mapToLong(Usage::rate).sum();
     }
 
     /** Ignores the workers of the slowest site, and the links of two sites, because both ends of a bad link report it. */
     long computeDelayNanos() {
         return Math.max(
-                selectSiteDelay(ClusterLoad::computeWorkerDelay, 1), selectSiteDelay(ClusterLoad::computeLinkDelay, 2));
+                selectSiteDelay(ClusterLoad::computeWorkerDelay, 1),
+                selectSiteDelay(site -> selectMax(site, LoadReport::linkDelayNanos), 2));
+    }
+
+    /** Returns the delay that a scarcity of CPU time causes on a site's slowest worker. */
+    long computeCpuDelayNanos() {
+        return selectSiteDelay(site -> selectMax(site, LoadReport::cpuDelayNanos), 1);
     }
 
     private long selectSiteDelay(ToLongFunction<List<LoadReport>> siteDelay, int ignoredSiteCount) {
@@ -54,85 +86,105 @@ final class ClusterLoad {
                 : delays[Math.max(NodeIds.QUORUM_SIZE, delays.length - ignoredSiteCount) - 1];
     }
 
+    /** Ignores the slowest worker, because a hot shard refuses its own excess and must not limit the other shards. */
     private static long computeWorkerDelay(List<LoadReport> site) {
         long[] delays = site.stream()
                 .flatMapToLong(report -> Arrays.stream(report.workerDelaysNanos()))
                 .sorted()
                 .toArray();
-        return Math.max(delays[Math.max(0, delays.length - 2)], discountSingleQueue(delays[delays.length - 1]));
+        return delays[Math.max(0, delays.length - 2)];
     }
 
-    private static long computeLinkDelay(List<LoadReport> site) {
-        return discountSingleQueue(
-                site.stream().mapToLong(LoadReport::linkDelayNanos).max().orElseThrow());
+    private static long selectMax(List<LoadReport> site, ToLongFunction<LoadReport> value) {
+        return site.stream().mapToLong(value).max().orElseThrow();
     }
 
-    static long discountSingleQueue(long delayNanos) {
-        return delayNanos - SINGLE_QUEUE_ALLOWANCE_NANOS;
-    }
-
-    boolean isCongested() {
-        return reportsByNode.values().stream().anyMatch(LoadReport::congested);
+    boolean hasFlag(Flag flag) {
+        return countFlags(flag) > 0;
     }
 
     /** One node that compiles its code slows no quorum. */
     boolean isSettling() {
-        return NodeIds.SITE_COUNT
-                        * reportsByNode.values().stream()
-                                .filter(LoadReport::settling)
-                                .count()
-                > reportsByNode.size();
+        return NodeIds.SITE_COUNT * countFlags(Flag.SETTLING) > reportsByNode.size();
+    }
+
+    private long countFlags(Flag flag) {
+        return reportsByNode.values().stream()
+                .filter(report -> report.hasFlag(flag))
+                .count();
     }
 
     boolean isAnyParticipantThrottled() {
-        return reportsByNode.values().stream()
-                .flatMap(report -> report.usages().stream())
-                .anyMatch(LoadReport.Usage::throttled);
+        return streamUsages().anyMatch(Usage::throttled);
     }
 
-    long computeHighestServedRate() {
-        return streamParticipantRates(LoadReport.Usage::servedRate).max().orElse(0);
+    boolean isBacklogGrowing() {
+        return computeServedRate() < totalRate;
     }
 
-    /** Returns whether one participant uses more than all others together. */
+    /** Returns the cost per second that the cluster completes. */
+    long computeServedRate() {
+        return totalRate
+                - reportsByNode.values().stream()
+                        .mapToLong(LoadReport::backlogGrowthRate)
+                        .sum();
+    }
+
+    /** Returns the rate of all participants but the heaviest, or infinity if it is too small to protect. */
+    double computeProtectedRate() {
+        long otherRate = totalRate - heaviestRate;
+        return otherRate > MIN_PROTECTED_FRACTION * heaviestRate ? (double) otherRate : Double.POSITIVE_INFINITY;
+    }
+
+    /** Returns whether one participant uses more than all others together, and they are worth protecting. */
     boolean hasDominantParticipant() {
-        LongSummaryStatistics rates = streamParticipantRates(usage -> Math.max(usage.rate(), usage.servedRate()))
-                .summaryStatistics();
-        return 2 * Math.max(0, rates.getMax()) > rates.getSum();
+        return heaviestRate > computeProtectedRate();
     }
 
-    private LongStream streamParticipantRates(ToLongFunction<LoadReport.Usage> rate) {
-        return usages.values().stream()
-                .mapToLong(byNode -> byNode.values().stream().mapToLong(rate).sum());
+    boolean isBulkQueue(int participantId, int node) {
+        Usage usage = usages.getOrDefault(participantId, Map.of()).get(node);
+        return usage != null && computeWeight(usage) > BULK_FRACTION * totalWeight;
     }
 
-    /** Returns the median of the nodes' proposals, so that all nodes apply the same share. */
-    Share selectShare() {
-        List<Share> proposals =
-                reportsByNode.values().stream().map(LoadReport::proposal).toList();
-        return new Share(
-                proposals.stream().mapToDouble(Share::rate).sorted().toArray()[proposals.size() / 2],
-                2 * proposals.stream().filter(Share::refusing).count() > proposals.size());
+    /** A queue that waits for its outstanding operations admits nothing in the meantime. */
+    private static long computeWeight(Usage usage) {
+        return usage.rate() + (long) usage.outstandingCount() * ParticipantQueue.WRITE_COST;
     }
 
-    /** Returns the part of {@code clusterRate} for {@code localNode}. The nodes at which the participant asks for more get equal parts. */
-    double computeLocalRate(int participantId, int localNode, double clusterRate) {
-        Map<Integer, LoadReport.Usage> usagesByNode = usages.getOrDefault(participantId, Map.of());
-        double[] demands = reportsByNode.entrySet().stream()
-                .filter(entry -> entry.getKey() != localNode)
-                .mapToDouble(entry -> estimateDemand(entry.getValue(), usagesByNode.get(entry.getKey())))
+    /** Returns the most that one participant may use if all together may use {@code clusterRate}. */
+    double divideRate(double clusterRate) {
+        double[] demands = usages.values().stream()
+                .mapToDouble(byNode -> byNode.values().stream().anyMatch(Usage::throttled)
+                        ? Double.POSITIVE_INFINITY
+                        : (double) sumRates(byNode.values()))
                 .sorted()
                 .toArray();
-        double remainingRate = clusterRate;
-        int remainingNodeCount = demands.length + 1;
-        for (int index = 0; index < demands.length && demands[index] < remainingRate / remainingNodeCount; index++) {
-            remainingRate -= demands[index];
-            remainingNodeCount--;
-        }
-        return remainingRate / remainingNodeCount;
+        return computeFairShare(clusterRate, Arrays.stream(demands).limit(Math.max(0, demands.length - 1)));
     }
 
-    private static double estimateDemand(LoadReport report, LoadReport.@Nullable Usage usage) {
+    /** Returns the part of {@code share} for {@code localNode}. The nodes at which the participant asks for more get equal parts. */
+    double computeLocalRate(int participantId, int localNode, double share) {
+        Map<Integer, Usage> usagesByNode = usages.getOrDefault(participantId, Map.of());
+        return computeFairShare(
+                share,
+                reportsByNode.entrySet().stream()
+                        .filter(entry -> entry.getKey() != localNode)
+                        .mapToDouble(entry -> estimateDemand(entry.getValue(), usagesByNode.get(entry.getKey()))));
+    }
+
+    /** Returns the max-min fair part of {@code rate} for a consumer without a bound that competes with {@code otherDemands}. */
+    private static double computeFairShare(double rate, DoubleStream otherDemands) {
+        double[] demands = otherDemands.sorted().toArray();
+        double remainingRate = rate;
+        int remainingCount = demands.length + 1;
+        for (int index = 0; index < demands.length && demands[index] < remainingRate / remainingCount; index++) {
+            remainingRate -= demands[index];
+            remainingCount--;
+        }
+        return remainingRate / remainingCount;
+    }
+
+    private static double estimateDemand(LoadReport report, @Nullable Usage usage) {
         if (usage == null) {
             return report.usages().size() < LoadReport.MAX_USAGE_COUNT
                     ? 0

@@ -7,61 +7,93 @@ import java.util.List;
 /**
  * What a node tells the others while any node is congested.
  *
- * @param congested whether the node has a backlog or proposes a limit, and therefore needs the others' reports
- * @param settling whether it is compiling its code or has just seen a change of owner, whose backlog ends by itself
+ * @param flags a bit for each {@link Flag} that holds
  * @param workerDelaysNanos empty if the node is not ready, because the backlog of a catch-up is no overload
+ * @param cpuDelayNanos the highest {@link WorkerLoad#getCpuDelayNanos}
+ * @param admittedRate the cost per second of all its participants
+ * @param backlogGrowthRate the cost per second by which its unapplied writes grow
  * @param usages its heaviest participants
- * @param proposal the output of its {@link ShareController}
  */
 record LoadReport(
-        boolean congested,
-        boolean settling,
+        int flags,
         long[] workerDelaysNanos,
+        long cpuDelayNanos,
         long linkDelayNanos,
-        List<Usage> usages,
-        Share proposal) {
-    static final int MAX_USAGE_COUNT = 64;
+        long admittedRate,
+        long backlogGrowthRate,
+        List<Usage> usages) {
+    static final int MAX_USAGE_COUNT = 256;
+
+    enum Flag {
+        /** The node has a delay or applies a limit, and therefore needs the others' reports. */
+        CONGESTED,
+        /** It is compiling its code or has just seen a change of owner, whose backlog ends by itself. */
+        SETTLING,
+        /** It has just found the cluster overloaded. All nodes follow it. */
+        OVERLOADED,
+        /** It has just found that a dominant participant delays the others. All nodes follow it. */
+        DOMINATED;
+
+        int toBit(boolean holds) {
+            return holds ? 1 << ordinal() : 0;
+        }
+    }
 
     /**
      * One participant at one node.
      *
      * @param rate the admitted cost per second
-     * @param servedRate the cost per second of the operations that have ended
      * @param throttled whether it has recently asked for more
      */
-    record Usage(int participantId, long rate, long servedRate, boolean throttled) {
+    record Usage(int participantId, long rate, int outstandingCount, boolean throttled) {
         void writeTo(ByteWriter writer) {
             writer.writeVarLong(participantId);
             writer.writeVarLong(rate);
-            writer.writeVarLong(servedRate);
+            writer.writeVarLong(outstandingCount);
             writer.writeBoolean(throttled);
         }
 
         static Usage readFrom(ByteReader reader) {
-            return new Usage(reader.readVarInt(), reader.readVarLong(), reader.readVarLong(), reader.readBoolean());
+            return new Usage(reader.readVarInt(), reader.readVarLong(), reader.readVarInt(), reader.readBoolean());
         }
+    }
+
+    boolean hasFlag(Flag flag) {
+        return (flags & flag.toBit(true)) != 0;
+    }
+
+    LoadReport addFlags(int addedFlags) {
+        return new LoadReport(
+                flags | addedFlags,
+                workerDelaysNanos,
+                cpuDelayNanos,
+                linkDelayNanos,
+                admittedRate,
+                backlogGrowthRate,
+                usages);
     }
 
     byte[] encode() {
         ByteWriter writer = new ByteWriter();
-        writer.writeBoolean(congested);
-        writer.writeBoolean(settling);
+        writer.writeVarLong(flags);
         writer.writeVarLongs(workerDelaysNanos);
+        writer.writeVarLong(cpuDelayNanos);
         writer.writeVarLong(linkDelayNanos);
+        writer.writeVarLong(admittedRate);
+        writer.writeLong(backlogGrowthRate);
         writer.writeList(usages, Usage::writeTo);
-        writer.writeLong(Double.doubleToLongBits(proposal.rate()));
-        writer.writeBoolean(proposal.refusing());
         return writer.toByteArray();
     }
 
     static LoadReport decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
         return new LoadReport(
-                reader.readBoolean(),
-                reader.readBoolean(),
+                reader.readVarInt(),
                 reader.readVarLongs(),
                 reader.readVarLong(),
-                reader.readList(Usage::readFrom),
-                new Share(Double.longBitsToDouble(reader.readLong()), reader.readBoolean()));
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readLong(),
+                reader.readList(Usage::readFrom));
     }
 }

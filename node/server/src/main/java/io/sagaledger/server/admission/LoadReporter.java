@@ -1,6 +1,6 @@
 package io.sagaledger.server.admission;
 
-import io.sagaledger.gateway.operation.ParticipantQueues;
+import io.sagaledger.gateway.Gateway;
 import io.sagaledger.placement.ClusterMap;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.transport.Lane;
@@ -9,6 +9,7 @@ import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Drives the {@link AdmissionController} of a node and sends its reports. While no node is congested it sends nothing. */
@@ -18,35 +19,28 @@ public final class LoadReporter {
     /** The worker address that marks a frame on {@link Lane#CONSOLE} as a load report. */
     public static final int REPORT_WORKER = 1;
 
-    /** How long a change of owner, or a second in which the compiler was busy for half of the time, may cause a backlog. */
-    private static final long SETTLING_NANOS = Duration.ofSeconds(4).toNanos();
-
     private final int localNode;
     private final AdmissionController admission;
-    private final ParticipantQueues queues;
+    private final Gateway gateway;
     private final PeerTransport transport;
     private final @Nullable CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
-    private long compilerSampleNanos = System.nanoTime();
-    private long sampledCompilationMillis;
-    private long epochSum;
-    private long settledNanos = Long.MIN_VALUE;
+    private final SettlingDetector settling = new SettlingDetector(System.nanoTime());
 
-    public LoadReporter(
-            int localNode, AdmissionController admission, ParticipantQueues queues, PeerTransport transport) {
+    public LoadReporter(int localNode, AdmissionController admission, Gateway gateway, PeerTransport transport) {
         this.localNode = localNode;
         this.admission = admission;
-        this.queues = queues;
+        this.gateway = gateway;
         this.transport = transport;
     }
 
     public void reportLoad(ClusterMap map, boolean ready, List<ShardStatus> replicas) {
         long nowNanos = System.nanoTime();
-        long previousEpochSum = epochSum;
-        epochSum = replicas.stream().mapToLong(ShardStatus::epoch).sum();
-        if (isCompilerBusy(nowNanos) || epochSum != previousEpochSum) {
-            settledNanos = nowNanos + SETTLING_NANOS;
-        }
-        byte[] report = admission.updateRates(queues, ready, nowNanos < settledNanos, nowNanos);
+        boolean settled = !settling.isSettling(
+                replicas.stream().mapToLong(ShardStatus::epoch).sum(),
+                compiler == null ? 0 : compiler.getTotalCompilationTime(),
+                LongStream.of(gateway.getMetrics().getDurationBucketCounts()).sum(),
+                nowNanos);
+        byte[] report = admission.updateRates(gateway.getQueues(), ready, !settled, nowNanos);
         if (report == null) {
             return;
         }
@@ -55,16 +49,5 @@ public final class LoadReporter {
                 transport.sendFrame(node, Lane.CONSOLE, REPORT_WORKER, report);
             }
         }
-    }
-
-    private boolean isCompilerBusy(long nowNanos) {
-        long compilationMillis = compiler == null ? 0 : compiler.getTotalCompilationTime();
-        Duration samplingInterval = Duration.ofSeconds(1);
-        boolean busy = 2 * (compilationMillis - sampledCompilationMillis) > samplingInterval.toMillis();
-        if (nowNanos - compilerSampleNanos >= samplingInterval.toNanos()) {
-            compilerSampleNanos = nowNanos;
-            sampledCompilationMillis = compilationMillis;
-        }
-        return busy;
     }
 }

@@ -41,6 +41,7 @@ final class CyclePolicy {
     private double scarcityFactor = 1;
     private double workerUtilization;
     private double coreCount;
+    private volatile double utilization;
     private volatile long intervalNanos;
     private volatile boolean shared;
 
@@ -57,12 +58,19 @@ final class CyclePolicy {
         scarcityFactor = Math.clamp(scarcityFactor * change, 1, maxFactor);
         workerUtilization += (sample.workerUtilization() - workerUtilization) * UTILIZATION_GAIN;
         coreCount += (sample.coreCount() - coreCount) * UTILIZATION_GAIN;
+        double busyFraction = sample.waitFraction() + (shared ? sample.coreCount() : sample.workerUtilization());
+        utilization = Math.min(1, (getUtilization() + busyFraction) / 2);
         double utilizationFactor =
                 Math.min(Math.pow(workerUtilization / UTILIZATION_AT_MINIMUM, 3), MAX_UTILIZATION_FACTOR);
         intervalNanos = (long) (minimumNanos * Math.clamp(utilizationFactor, scarcityFactor, maxFactor));
         shared = shared
                 ? scarcityFactor > STOP_SHARING_FACTOR && coreCount < STOP_SHARING_CORES
                 : scarcityFactor >= START_SHARING_FACTOR && coreCount < START_SHARING_CORES;
+    }
+
+    /** Returns the recent fraction of time in which the busiest thread that runs a worker had a core or waited for one. */
+    double getUtilization() {
+        return utilization;
     }
 
     long getIntervalNanos() {

@@ -69,6 +69,10 @@ public final class NodeThreads {
         return policy.getIntervalNanos();
     }
 
+    public double getUtilization() {
+        return policy.getUtilization();
+    }
+
     /** Repeats {@code task}, which must not block, on the timer thread. */
     public void scheduleTask(Duration interval, Runnable task) {
         // A scheduled executor would otherwise store the error in a future and silently stop repeating the task.

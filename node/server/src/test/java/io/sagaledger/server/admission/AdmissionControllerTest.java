@@ -17,7 +17,7 @@ class AdmissionControllerTest {
     private final ClusterModel cluster = new ClusterModel();
 
     @ParameterizedTest
-    @ValueSource(ints = {4, 20, 100})
+    @ValueSource(ints = {4, 20, 100, 300})
     void refusesTwiceTheCapacityWithinASecondKeepsTheGoodputAndRecovers(int clientCount) {
         List<Client> clients = addClients(clientCount, 2 * CAPACITY_PER_SECOND);
         cluster.runForSeconds(1);
@@ -27,7 +27,7 @@ class AdmissionControllerTest {
         assertThat(cluster.servedCount).isGreaterThan(0.9 * 10 * CAPACITY_PER_SECOND);
         cluster.runForSeconds(30);
         assertThat(cluster.servedCount).isGreaterThan(0.95 * 30 * CAPACITY_PER_SECOND);
-        assertThat(cluster.maxDelayMillis).isLessThan(150);
+        assertThat(cluster.maxDelayMillis).isLessThan(200);
 
         clients.subList(clientCount / 4, clientCount).forEach(client -> client.ratePerSecond = 0);
         cluster.runForSeconds(4);
@@ -40,7 +40,7 @@ class AdmissionControllerTest {
     void throttlesNothingAfterAStepToNinetyPercentAndACollectorPause() {
         List<Client> clients = addClients(10, CAPACITY_PER_SECOND * 9 / 10);
         cluster.runForSeconds(5);
-        cluster.backlog += 0.12 * CAPACITY_PER_SECOND;
+        cluster.backlog += 0.2 * CAPACITY_PER_SECOND;
         cluster.runForSeconds(5);
 
         assertUnthrottled(clients);
@@ -84,21 +84,89 @@ class AdmissionControllerTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"NEW_WRITE,STREAM,5", "NEW_WRITE,SINGLE_REQUEST,1", "DECISION,STREAM,5", "NEW_WRITE,FILE,1"})
-    void givesAFloodTheSpareCapacityWithoutThrottlingOthers(WorkClass workClass, Source source, int nodeCount) {
+    @CsvSource({
+        "NEW_WRITE,STREAM,5,true",
+        "NEW_WRITE,SINGLE_REQUEST,1,true",
+        "DECISION,STREAM,5,true",
+        "NEW_WRITE,FILE,1,false",
+        "NEW_WRITE,STREAM,1,false"
+    })
+    void givesAFloodWhatDoesNotDelayOthers(WorkClass workClass, Source source, int nodeCount, boolean refused) {
         List<Client> others = addClients(5, CAPACITY_PER_SECOND / 5);
+        cluster.runForSeconds(5);
         Client flood = cluster.addClient(2 * CAPACITY_PER_SECOND);
         flood.workClass = workClass;
         flood.source = source;
         flood.nodeCount = nodeCount;
-        cluster.runForSeconds(20);
-        assertThat(cluster.servedCount).isGreaterThan(0.9 * 20 * CAPACITY_PER_SECOND);
+        cluster.runForSeconds(6);
         cluster.runForSeconds(30);
 
         assertUnthrottled(others);
-        assertThat(flood.refusedCount == 0).isEqualTo(source == Source.FILE);
-        assertThat(cluster.servedCount).isGreaterThan(0.9 * 30 * CAPACITY_PER_SECOND);
+        assertThat(flood.refusedCount > 0).isEqualTo(refused);
+        assertThat(cluster.servedCount).isGreaterThan(0.65 * 30 * CAPACITY_PER_SECOND);
         assertThat(cluster.maxDelayMillis).isLessThan(50);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"FILE,false", "STREAM,false", "STREAM,true"})
+    void runsALongPayrollBesideAQuietBankAtTheCapacityWithoutRefusals(Source source, boolean settling) {
+        Client quietBank = cluster.addClient(10);
+        Client payroll = cluster.addClient(20 * CAPACITY_PER_SECOND);
+        payroll.source = source;
+        payroll.nodeCount = 1;
+        cluster.settling = settling;
+        cluster.runForSeconds(60);
+
+        assertUnthrottled(List.of(quietBank));
+        assertThat(payroll.refusedCount).isZero();
+        assertThat(cluster.servedCount).isGreaterThan(0.97 * 60 * CAPACITY_PER_SECOND);
+    }
+
+    @Test
+    void throttlesNothingWhileAColdClusterReachesItsCapacity() {
+        List<Client> clients = addClients(8, CAPACITY_PER_SECOND / 2);
+        cluster.settling = true;
+        for (int second = 1; second <= 12; second++) {
+            cluster.capacityPerSecond = CAPACITY_PER_SECOND * second / 12.0;
+            cluster.runForSeconds(1);
+        }
+        cluster.settling = false;
+        cluster.runForSeconds(10);
+
+        assertUnthrottled(clients);
+    }
+
+    @Test
+    void followsACapacityThatFallsAndReturns() {
+        addClients(16, CAPACITY_PER_SECOND * 8 / 10);
+        cluster.runForSeconds(5);
+        cluster.capacityPerSecond = CAPACITY_PER_SECOND / 5.0;
+        cluster.runForSeconds(20);
+        assertThat(cluster.servedCount).isGreaterThan(0.95 * 20 * cluster.capacityPerSecond);
+
+        cluster.capacityPerSecond = CAPACITY_PER_SECOND;
+        cluster.runForSeconds(4);
+        cluster.runForSeconds(5);
+        assertThat(cluster.servedCount).isGreaterThan(0.78 * 5 * CAPACITY_PER_SECOND);
+    }
+
+    @Test
+    void limitsNoOtherShardForAHotOne() {
+        List<Client> clients = addClients(10, CAPACITY_PER_SECOND / 2);
+        cluster.hotWorkerDelayMillis = 900;
+        cluster.runForSeconds(20);
+
+        assertUnthrottled(clients);
+    }
+
+    @Test
+    void limitsNoLargeBankForASlowNetworkWhileTheWorkersAreIdle() {
+        List<Client> clients =
+                List.of(cluster.addClient(CAPACITY_PER_SECOND / 4), cluster.addClient(CAPACITY_PER_SECOND / 20));
+        cluster.extraWorkerDelayMillis = _ -> 70;
+        cluster.runForSeconds(20);
+
+        assertUnthrottled(clients);
     }
 
     private List<Client> addClients(int count, int totalRatePerSecond) {

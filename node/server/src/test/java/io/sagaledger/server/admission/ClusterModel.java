@@ -11,25 +11,35 @@ import io.sagaledger.replica.machine.WorkClass;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.function.IntToLongFunction;
 
 /**
  * One node per site, with the production controllers and queues, around a fluid model of the workers. A write causes a third of its work
- * at each of three commits, and a report arrives one interval after it was sent.
+ * at each of three commits. Batching adds a delay that grows with the utilization, the write windows hide a backlog beyond 300 ms, a
+ * delay is measured one commit late, and a report arrives one interval after it was sent.
  */
 final class ClusterModel {
     static final int CAPACITY_PER_SECOND = 50_000;
 
     private static final int STEP_MILLIS = 10;
     private static final int STEPS_PER_SECOND = 1_000 / STEP_MILLIS;
-    private static final int STEPS_PER_COMMIT = 10;
+    private static final int STEPS_PER_COMMIT = 12;
     private static final long NANOS_PER_MILLI = 1_000_000;
+    private static final int WORKER_COUNT = 3;
+    private static final long MAX_VISIBLE_DELAY_MILLIS = 300;
+    private static final int MAX_OUTSTANDING_LINES = 200_000;
 
     /** By node. */
     IntToLongFunction extraWorkerDelayMillis = _ -> 0;
 
     IntToLongFunction linkDelayMillis = _ -> 0;
+
+    /** On one worker of every node. */
+    long hotWorkerDelayMillis;
+
     int liveNodeCount = NodeIds.SITE_COUNT;
+    double capacityPerSecond = CAPACITY_PER_SECOND;
     boolean settling;
     double backlog;
     double servedCount;
@@ -40,11 +50,14 @@ final class ClusterModel {
     private final List<Client> clients = new ArrayList<>();
     private final List<Runnable> deliveries = new ArrayList<>();
     private final double[] futureWork = new double[3 * STEPS_PER_COMMIT];
+    private final long[] recentDelaysMillis = new long[STEPS_PER_COMMIT];
     private final ArrayDeque<ParticipantQueue> outstandingWrites = new ArrayDeque<>();
+    private final Random random = new Random(1);
     private double unreleasedCount;
+    private double utilization;
     private int step;
 
-    /** Offers the same rate at each of the first {@code nodeCount} nodes. */
+    /** Offers the same rate at each of the first {@code nodeCount} nodes, and offers delayed writes again. */
     final class Client {
         int ratePerSecond;
         int nodeCount = liveNodeCount;
@@ -53,30 +66,42 @@ final class ClusterModel {
         long admittedCount;
         long delayedCount;
         long refusedCount;
+        private final long[] unsentCounts = new long[NodeIds.SITE_COUNT];
         private final Principal principal = new Principal(clients.size() + 1, 1);
 
         private long offerWrites() {
             long previousCount = admittedCount;
             for (int node = 0; node < nodeCount; node++) {
+                unsentCounts[node] += (long)
+                        (ratePerSecond * 2 * random.nextDouble() / STEPS_PER_SECOND / nodeCount + random.nextDouble());
                 ParticipantQueue queue = queues.get(node).getQueue(principal);
-                for (int count = ratePerSecond / STEPS_PER_SECOND / nodeCount; count > 0; count--) {
-                    Outcome outcome = queue.admitOperation(workClass, 0, source);
-                    if (outcome == Outcome.ADMITTED) {
-                        admittedCount++;
-                        queue.acquireOperation(getNowNanos(), true);
-                        outstandingWrites.add(queue);
-                    }
-                    delayedCount += outcome == Outcome.DELAYED ? 1 : 0;
-                    refusedCount += outcome == Outcome.REFUSED ? 1 : 0;
+                while (unsentCounts[node] > 0
+                        && queue.getOutstandingCount() < MAX_OUTSTANDING_LINES
+                        && offerWrite(queue)) {
+                    unsentCounts[node]--;
                 }
             }
             return admittedCount - previousCount;
+        }
+
+        private boolean offerWrite(ParticipantQueue queue) {
+            Outcome outcome = queue.admitOperation(workClass, 0, source);
+            switch (outcome) {
+                case ADMITTED -> {
+                    admittedCount++;
+                    queue.acquireOperation(getNowNanos(), true);
+                    outstandingWrites.add(queue);
+                }
+                case DELAYED -> delayedCount++;
+                case REFUSED -> refusedCount++;
+            }
+            return outcome != Outcome.DELAYED;
         }
     }
 
     ClusterModel() {
         for (int node = 0; node < NodeIds.SITE_COUNT; node++) {
-            controllers.add(new AdmissionController(NodeIds.of(node, 0), 2, 0));
+            controllers.add(new AdmissionController(NodeIds.of(node, 0), WORKER_COUNT, 0));
             queues.add(new ParticipantQueues(GatewayLimits.DEFAULT, this::getNowNanos));
         }
     }
@@ -89,30 +114,36 @@ final class ClusterModel {
     }
 
     /** Resets {@link #servedCount} and {@link #maxDelayMillis} first. */
-    void runForSeconds(int seconds) {
+    void runForSeconds(double seconds) {
         servedCount = 0;
         maxDelayMillis = 0;
-        for (int remainingCount = seconds * STEPS_PER_SECOND; remainingCount > 0; remainingCount--) {
+        for (long remainingCount = Math.round(seconds * STEPS_PER_SECOND); remainingCount > 0; remainingCount--) {
             step++;
-            long admittedCount = clients.stream().mapToLong(Client::offerWrites).sum();
-            for (int commit = 0; commit < 3; commit++) {
-                futureWork[(step + commit * STEPS_PER_COMMIT) % futureWork.length] += admittedCount / 3.0;
-            }
-            backlog += futureWork[step % futureWork.length];
-            futureWork[step % futureWork.length] = 0;
-            double served = Math.min(backlog, (double) CAPACITY_PER_SECOND / STEPS_PER_SECOND);
-            backlog -= served;
-            servedCount += served;
-            for (unreleasedCount = Math.min(unreleasedCount + served, outstandingWrites.size());
-                    unreleasedCount >= 1;
-                    unreleasedCount--) {
-                outstandingWrites.remove().releaseOperation();
-            }
-            long delayMillis = (long) (1_000 * backlog / CAPACITY_PER_SECOND);
+            serveWrites(clients.stream().mapToLong(Client::offerWrites).sum());
+            long delayMillis =
+                    (long) (1_000 * backlog / Math.max(1, capacityPerSecond) + 50 * Math.pow(utilization, 3));
             maxDelayMillis = Math.max(maxDelayMillis, delayMillis);
             if (getNowNanos() % LoadReporter.INTERVAL.toNanos() == 0) {
-                exchangeReports(delayMillis);
+                exchangeReports(Math.min(MAX_VISIBLE_DELAY_MILLIS, recentDelaysMillis[step % STEPS_PER_COMMIT]));
             }
+            recentDelaysMillis[step % STEPS_PER_COMMIT] = delayMillis;
+        }
+    }
+
+    private void serveWrites(long admittedCount) {
+        for (int commit = 0; commit < 3; commit++) {
+            futureWork[(step + commit * STEPS_PER_COMMIT) % futureWork.length] += admittedCount / 3.0;
+        }
+        backlog += futureWork[step % futureWork.length];
+        futureWork[step % futureWork.length] = 0;
+        double served = Math.min(backlog, capacityPerSecond / STEPS_PER_SECOND);
+        backlog -= served;
+        servedCount += served;
+        utilization += (served * STEPS_PER_SECOND / Math.max(1, capacityPerSecond) - utilization) * STEP_MILLIS / 500;
+        for (unreleasedCount = Math.min(unreleasedCount + served, outstandingWrites.size());
+                unreleasedCount >= 1;
+                unreleasedCount--) {
+            outstandingWrites.remove().releaseOperation();
         }
     }
 
@@ -121,9 +152,16 @@ final class ClusterModel {
         deliveries.clear();
         for (int node = 0; node < liveNodeCount; node++) {
             AdmissionController controller = controllers.get(node);
-            for (int worker = 0; worker < 2; worker++) {
-                controller.recordQueueDelay(
-                        worker, NANOS_PER_MILLI * (delayMillis + extraWorkerDelayMillis.applyAsLong(node)));
+            for (int worker = 0; worker < WORKER_COUNT; worker++) {
+                long workerDelayMillis = delayMillis
+                        + extraWorkerDelayMillis.applyAsLong(node)
+                        + (worker == 0 ? hotWorkerDelayMillis : 0);
+                controller.recordWorkerLoad(
+                        worker,
+                        new WorkerLoad(
+                                NANOS_PER_MILLI * workerDelayMillis,
+                                utilization,
+                                outstandingWrites.size() / liveNodeCount / WORKER_COUNT));
             }
             controller.recordLinkDelay(NANOS_PER_MILLI * linkDelayMillis.applyAsLong(node));
             byte[] report = controller.updateRates(queues.get(node), true, settling, getNowNanos());

@@ -1,0 +1,59 @@
+package io.sagaledger.server.admission;
+
+/**
+ * Holds a delay at a target by limiting the cluster's rate to a multiple of what it currently serves. The rate has no memory, so all
+ * nodes compute the same one, and it follows a capacity that changes, as after a pause or while code is compiled.
+ */
+final class DelayLimit {
+    /** A higher exponent oscillates, because an admitted saga adds load for three commits. */
+    private static final double GAIN = 0.2;
+
+    /** Bounds the overshoot when the delay is zero and therefore does not show how much capacity is unused. */
+    private static final double MAX_FACTOR = 1.15;
+
+    /** The limit ends after it has throttled nobody for this long. */
+    private static final double RELEASE_SECONDS = 1;
+
+    private final long targetNanos;
+
+    /** Rises while the delay is above the target and falls otherwise, so that a brief drain does not hide an overload. */
+    private double usedBurstFraction;
+
+    private double remainingSeconds;
+    private double activeSeconds;
+
+    DelayLimit(long targetNanos) {
+        this.targetNanos = targetNanos;
+    }
+
+    /** Returns whether the delay has now exceeded the target for {@code burstSeconds}. */
+    boolean recordDelay(long delayNanos, double burstSeconds, double elapsedSeconds) {
+        remainingSeconds -= elapsedSeconds;
+        activeSeconds = isActive() ? activeSeconds + elapsedSeconds : 0;
+        usedBurstFraction = Math.clamp(
+                usedBurstFraction + (delayNanos > targetNanos ? elapsedSeconds / burstSeconds : -elapsedSeconds), 0, 1);
+        boolean exceeded = usedBurstFraction == 1;
+        if (exceeded) {
+            usedBurstFraction = 0;
+        }
+        return exceeded;
+    }
+
+    void renewLimit() {
+        remainingSeconds = RELEASE_SECONDS;
+    }
+
+    double getActiveSeconds() {
+        return activeSeconds;
+    }
+
+    boolean isActive() {
+        return remainingSeconds > 0;
+    }
+
+    /** Returns the most that one participant may use, in cost per second. */
+    double computeShare(ClusterLoad load, long delayNanos) {
+        double factor = Math.min(MAX_FACTOR, Math.pow((double) targetNanos / Math.max(1, delayNanos), GAIN));
+        return isActive() ? load.divideRate(factor * load.computeServedRate()) : Double.POSITIVE_INFINITY;
+    }
+}
