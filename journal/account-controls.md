@@ -16,8 +16,20 @@ operator's change from 5,000 to 4,000 let 3,000 through, and the operator's reop
 A checkpoint of level 2 has the applied limits and the operator's, so it cannot tell whether a participant chose a limit equal to the
 operator's. Replay therefore drops that fact too. Otherwise replicas that start from different checkpoints would disagree at level 3.
 
-A participant's request that is looser than the operator's still gets 403. Storing it would be harmless, but a released client takes 200
-to mean that the account is open.
+A participant's reopening, or a limit that is looser than the operator's, still gets 403. Storing it would be harmless, but a released client
+takes 200 to mean that the account is open. At first every status but the operator's and the applied one got 403 too. A bank then could not
+freeze an account that the operator had closed, so the operator's reopening let it pay. The simulator's checker had an exception for the
+applied status, which led to this.
+
+## A full disk share
+
+| Option for a keyed freeze | Assessment |
+|---|---|
+| Refuse it | Money keeps moving. |
+| Store its key beyond the share | Keyed freezes and unkeyed reopenings could fill the disk for everyone. |
+| Apply it without its key (chosen) | A late duplicate can freeze again, but never reopen. |
+
+New limits still need a share of the heap, because each distinct pair costs 200 B against an account's 72.
 
 ## Related rules
 

@@ -27,6 +27,16 @@ A count below the sender's origin is therefore a loss too.
 | Key refund totals by the key's hash | A key that is reused after it expires would share a total. |
 | Refund under the id of the credit entry (chosen) | The gateway reads the original from the payer's shard anyway. That read maps the id, and refuses a missing credit. |
 
+## Refunds during a reconciliation
+
+Until the findings are applied, nobody knows whether a credit is lost, and the two shards resume independently.
+
+| Option | Why not, or why |
+|---|---|
+| The payee's shard refuses while its channel is suspended | It can resume before the payer's shard has its findings, and the original can come from a stale replica. |
+| The payee's shard looks for the credit's time in its gaps | A credit in the millisecond of the last surviving entry is ambiguous, and a shard keeps 16 gaps. |
+| The original carries the payee's generation that its shard has reconciled (chosen) | The payee's shard compares it with its own when the total is read. The total's version covers the time from there to the log. |
+
 ## Lost credits
 
 A new account can have the id of a lost one, and an account row has no creation time. Adding one would cost 8 B for every account. A shard instead
@@ -70,5 +80,5 @@ accident, because the retry got the lost transfer's sequence and so its id.
 
 - Each page of `audit losses` scans its shard's losses, and each checkpoint rewrites them.
 - The requests that repeat lost credits wait on the heap until they are acknowledged.
-- A refund that starts between a forced recovery and its findings is not refused.
+
 

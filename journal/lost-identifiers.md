@@ -20,7 +20,7 @@ These were compared by counterexample.
 | Counter | Treatment |
 |---|---|
 | Transfer sequence, version of the refund totals, round of a quota recall | At least 512 times the generation |
-| Settings version, and so participant, token and quota ids | Above 2^24, plus 2^18 for each generation and one for each elapsed second |
+| Settings version, and so participant, token and quota ids | 16 for each second of log time, and never ahead of that |
 | Quota allowances | Discarded by the shard, and recalled by the control shard |
 | Epochs, channel sequences, cut numbers, cluster map versions, event cursors | Already jump, are reconciled or carry a checksum |
 | Entry sequences and entry cursors | Unchanged, because an account's entries have no gaps |
@@ -33,10 +33,19 @@ These were compared by counterexample.
 - Participant ids were an index into a bit set, and were shifted left by 8 bits in an int. Both assumed small ids.
 - A reboot without one site starts a generation too. It cannot prove that it lost nothing, so it also jumps.
 
-## Limits
+## Several lost generations
 
-If the lost entries themselves contain jumps, only the seconds separate the versions. A lost generation that made more changes than
-seconds have passed since, or two lost generations in a row, can have used versions that the survivor reaches later.
+The first version added 2^18 for each generation and one for each second. Two lost generations then left a higher version than the survivor's,
+and so did one that made more changes than seconds had passed. No distance fixes that, because the lost log can contain any number of jumps.
+Versions now never run ahead of the clock, so the time of a recovery bounds all lost ones.
+
+| Versions per second | 31-bit ids last | 10,000 changes right after a recovery take |
+|---|---|---|
+| 1 | 68 years | 2.8 hours |
+| 16, wrapping around (chosen) | 4.2 years per cycle | 10 minutes |
+| 512 | 48 days per cycle, which a stale cache might survive | 20 s |
+
+A cluster that has never started a generation is not limited. The rule relies on the clock: it does not hold if log time was ahead in the lost entries.
 
 ## Restore and the clock
 

@@ -2,7 +2,7 @@ package io.sagaledger.codec;
 
 /** A family of record types. The body of a record is the row of its type's {@link RowLayout}, followed by a tail of other bytes. */
 public interface RecordFormat<T> {
-    /** Returns {@link RowLayout#EMPTY} for a type without a row, and for an unknown one. */
+    /** Returns {@link RowLayout#EMPTY} for a type without a row. An unknown type may throw {@link MalformedDataException}. */
     RowLayout getLayout(int typeCode);
 
     /** The result may be a view of {@code row}. */

@@ -9,6 +9,7 @@ import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.Health;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.replica.admission.ForwardedWrite;
 import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.replica.log.RuntimeState;
 import io.sagaledger.replica.machine.Idempotency;
@@ -25,11 +26,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class FeatureLevelTest {
     /** The command and its length, one record, the column mask, the type code 0x7e in ZigZag form, the request id, and no row. */
     private static final String BLOCK_OF_ONE_WRITE = "17..0109fc01(..){1,10}00";
+
+    /** The request id 9 and the code of the refusal. */
+    private static final String REFUSAL_AS_UNDECODABLE = "0900000000000000" + "06";
 
     private final List<String> proposals = new ArrayList<>();
     private final List<byte[]> frames = new ArrayList<>();
@@ -156,21 +161,49 @@ class FeatureLevelTest {
     @Test
     void answersCallWithUnknownOperationCode() {
         ShardHost host = startOwner(FeatureLevelConfig.DEFAULT);
+
+        receiveMessage(host, MessageType.CALL, message -> {
+            message.writeLong(9);
+            new Call.Execute(Principal.OPERATOR, new WriteOfLevel(4)).writeTo(message);
+        });
+
+        assertThat(frames)
+                .anySatisfy(frame ->
+                        assertThat(frame).asString(StandardCharsets.ISO_8859_1).contains("unknown request code=126"));
+    }
+
+    @Test
+    void refusesForwardedWriteWithUnknownOperationCodeWithoutLoggingIt() {
+        ShardHost host = startOwner(FeatureLevelConfig.DEFAULT);
+
+        receiveMessage(
+                host,
+                MessageType.FORWARD,
+                new ForwardedWrite(1, 9, 1, Principal.OPERATOR, new WriteOfLevel(4))::writeTo);
+        applyEntry(host, "");
+
+        assertThat(proposals).containsExactly("100103");
+        assertThat(frames).map(HexFormat.of()::formatHex).anyMatch(frame -> frame.endsWith(REFUSAL_AS_UNDECODABLE));
+    }
+
+    @Test
+    void stopsAtUndecodableEntryAndNamesIt() {
+        ShardHost host = startReplica(FeatureLevelConfig.DEFAULT);
+
+        assertThatThrownBy(() -> applyEntry(host, "1205" + "05" + "0000" + "7e00"))
+                .hasMessageContaining("entry index=1 of shard=0")
+                .hasMessageContaining("unknown request code=126");
+    }
+
+    private static void receiveMessage(ShardHost host, MessageType type, Consumer<ByteWriter> encoder) {
         var peer = new HostContext(
                 Stubs.CONFIG,
                 Topology.createUniform(1, 1, 1),
                 Stubs.PROTOCOL,
                 Stubs.createEnvironment(() -> 0, _ -> {}, frame -> host.onFrame(1, frame)));
-        ByteWriter message = peer.beginMessage(1, MessageType.CALL, 0);
-        message.writeLong(9);
-        new Call.Execute(Principal.OPERATOR, new WriteOfLevel(4)).writeTo(message);
-
+        encoder.accept(peer.beginMessage(1, type, 0));
         peer.sendFrames();
         host.flushOutput();
-
-        assertThat(frames)
-                .anySatisfy(frame ->
-                        assertThat(frame).asString(StandardCharsets.ISO_8859_1).contains("unknown request code=126"));
     }
 
     /** A write whose code {@link Stubs#PROTOCOL} cannot decode. */

@@ -30,6 +30,7 @@ import io.sagaledger.model.operation.settings.CreateToken;
 import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.model.operation.transfer.FindRefundPayer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
+import io.sagaledger.model.operation.transfer.GetRefundOriginal;
 import io.sagaledger.model.operation.transfer.GetRefundTotal;
 import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.model.operation.transfer.ListHolds;
@@ -152,7 +153,10 @@ class FakeBackend implements Backend {
             return;
         }
         requests.add(request);
-        Response response = Objects.requireNonNullElseGet(override.apply(request), () -> createResponse(request));
+        Response selected = Objects.requireNonNullElseGet(override.apply(request), () -> createResponse(request));
+        Response response = request instanceof GetRefundOriginal && selected instanceof Response.Transfer original
+                ? new Response.RefundOriginal(original, 0)
+                : selected;
         if (deferredRequests.test(request)) {
             deferredResponses.add(() -> callback.accept(response));
         } else {

@@ -79,7 +79,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     public void beginEntry(long timeMillis, int ownerSite, long epoch) {
         if (Generations.startsGeneration(context.getStamp().epoch(), epoch)) {
             state.losses.addGap(context.getTimeMillis(), timeMillis);
-            state.skipLostIdentifiers(context.getStamp().epoch(), epoch);
+            state.skipLostIdentifiers(epoch, timeMillis);
         }
         long previousShrinkPeriod = getShrinkPeriod(context.getTimeMillis());
         if (context.beginEntry(timeMillis, ownerSite, epoch)) {
@@ -124,7 +124,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
             Level1Migration.migrateState(state, engine);
         }
         if (hasUnskippedGeneration) {
-            state.skipLostIdentifiers(0, context.getStamp().epoch());
+            state.skipLostIdentifiers(context.getStamp().epoch(), context.getTimeMillis());
         }
         if (!repairedLosses && context.getRules().repairsLosses()) {
             state.losses.removeUnlistedAmounts().forEach(state::listMissingAmount);

@@ -83,7 +83,7 @@ class AccessTest {
     void onlyOperatorLiftsOperatorFreeze() {
         setStatus(Principal.OPERATOR, AccountStatus.FROZEN);
         assertThat(setStatus(bank, AccountStatus.FROZEN)).isInstanceOf(Response.Account.class);
-        assertProblem(setStatus(bank, AccountStatus.CLOSED), ErrorCode.FORBIDDEN);
+        assertThat(setStatus(bank, AccountStatus.CLOSED)).isInstanceOf(Response.Account.class);
         assertProblem(setStatus(bank, AccountStatus.OPEN), ErrorCode.FORBIDDEN);
 
         setStatus(Principal.OPERATOR, AccountStatus.OPEN);

@@ -5,16 +5,21 @@ import static io.sagaledger.engine.TestCluster.PAYER;
 import static io.sagaledger.engine.TestCluster.assertProblem;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.model.AccountControls;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Limits;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.cluster.FencedWrite;
+import io.sagaledger.model.operation.cluster.SetCapacity;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.ShardCapacity;
+import io.sagaledger.replica.machine.WorkClass;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -92,6 +97,45 @@ class FencedWriteTest {
         assertProblem(
                 cluster.submitRequest(fenceWrite(new PutParticipant("south", Patch.ofAbsent(), "secret"), "key")),
                 ErrorCode.IDEMPOTENCY_KEY_REUSED);
+    }
+
+    @Test
+    void appliesOnlyRestrictionsWhenTheParticipantsDiskShareIsFull() {
+        cluster.submitRequest(new SetCapacity(0, new ShardCapacity(1 << 30, 1 << 20, 0, 1_000)));
+        long historyOffset = cluster.getOwner(0).history.getNextOffset();
+        Limits limits = new Limits(5, 50);
+
+        cluster.submitRequest(bank, fenceWrite(FREEZE, "freeze"));
+        cluster.submitRequest(bank, fenceWrite(new UpdateAccount(PAYER, null, limits), "tighten"));
+
+        assertProblem(cluster.submitRequest(bank, fenceWrite(REOPEN, "reopen")), ErrorCode.CAPACITY_EXCEEDED);
+        assertProblem(
+                cluster.submitRequest(
+                        bank, fenceWrite(new UpdateAccount(PAYER, AccountStatus.FROZEN, Limits.NONE), "loosen")),
+                ErrorCode.CAPACITY_EXCEEDED);
+        assertThat(cluster.getAccount(PAYER).participantControls())
+                .isEqualTo(new AccountControls(AccountStatus.FROZEN, limits));
+        assertThat(cluster.getOwner(0).history.getNextOffset()).isEqualTo(historyOffset);
+    }
+
+    @Test
+    void admitsAFreezeBeforeNewWrites() {
+        assertThat(fenceWrite(FREEZE, "key").getWorkClass()).isEqualTo(WorkClass.DECISION);
+        assertThat(fenceWrite(REOPEN, "key").getWorkClass()).isEqualTo(WorkClass.NEW_WRITE);
+    }
+
+    @Test
+    void leavesTheKeyOfADelayedSettingsWriteUnused() {
+        cluster.startEpoch(cluster.getTimeMillis());
+        FencedWrite write = fenceWrite(new PutParticipant("north", Patch.ofAbsent(), "secret"), "key");
+        assertThat(cluster.awaitResponse(Principal.OPERATOR, write))
+                .as("submitted again")
+                .isNull();
+
+        cluster.advanceTime(100);
+        cluster.awaitResponse(Principal.OPERATOR, write);
+
+        assertThat(cluster.getOwner(0).machine.getSettings().participants()).containsKey("north");
     }
 
     private FencedWrite fenceWrite(Request.Fenceable write, String key) {

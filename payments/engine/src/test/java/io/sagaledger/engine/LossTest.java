@@ -136,6 +136,34 @@ class LossTest {
         assertListedWithoutRefund(transfer);
     }
 
+    @Test
+    void refusesRefundsUntilThePayersShardHasReconciledAndRepeatedTheCredit() {
+        Runnable rollback = cluster.prepareRollback(PAYEE_SHARD);
+        Response.Transfer transfer = cluster.runSaga(REQUEST);
+
+        rollback.run();
+        assertProblem(refundTransfer(transfer.id(), "refund", 30), ErrorCode.OVERLOADED);
+        cluster.reconcileShards();
+        assertProblem(refundTransfer(transfer.id(), "refund", 30), ErrorCode.OVERLOADED);
+        cluster.deliverAllMessages();
+
+        assertTransferredOnce();
+        assertThat(((Response.Transfer) refundTransfer(transfer.id(), "refund", 30)).state())
+                .isEqualTo(TransferState.COMPLETED);
+    }
+
+    @Test
+    void refusesARefundThatWasPreparedBeforeTheRecovery() {
+        Runnable rollback = cluster.prepareRollback(PAYEE_SHARD);
+        Response.Transfer transfer = cluster.runSaga(REQUEST);
+        CreateRefund delayed = cluster.createRefund("delayed", transfer, 10);
+        recoverCluster(rollback);
+        // Brings the counter into memory, which otherwise makes any total acceptable.
+        refundTransfer(transfer.id(), "refund", 10);
+
+        assertProblem(cluster.submitRequest(delayed), ErrorCode.OVERLOADED);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void repeatsOnceWhenThePayersShardLosesTheResult(boolean forgetsTheLoss) {

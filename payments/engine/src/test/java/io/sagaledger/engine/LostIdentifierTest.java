@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Principal;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,6 +37,37 @@ class LostIdentifierTest {
         assertThat(newSequence).isGreaterThan(lostSequence);
     }
 
+    @ParameterizedTest
+    @CsvSource({"2,1", "1,400"})
+    void issuesNoIdentifierOfTheLostGenerations(int generationCount, int participantCount) {
+        TestCluster lost = new TestCluster(1_000);
+        for (int index = 0; index < generationCount; index++) {
+            startGeneration(lost, GENERATION + 20_000L * index);
+            lost.createParticipant("bank" + index, null);
+        }
+        List<Principal> lostTokens = IntStream.range(0, participantCount)
+                .mapToObj(index -> lost.createParticipant("other" + index, null))
+                .toList();
+
+        TestCluster recovered = recoverCluster(FeatureLevel.LATEST, lost.getTimeMillis() + 20_000);
+
+        assertThat(recovered.createParticipant("bank", null).participantId())
+                .isGreaterThan(lostTokens.getLast().tokenId());
+        assertThat(recovered.getOwner(0).machine.getSettings().version())
+                .isGreaterThan(lost.getOwner(0).machine.getSettings().version());
+    }
+
+    @Test
+    void skipsIssuedIdentifiersWhenTheyWrapAround() {
+        TestCluster cluster = recoverCluster(FeatureLevel.LATEST, GENERATION);
+        Principal first = cluster.createParticipant("first", null);
+
+        startGeneration(cluster, GENERATION + ((1L << 31) - (1 << 24)) * 1_000 / 16);
+
+        assertThat(cluster.createParticipant("second", null))
+                .isEqualTo(new Principal(first.tokenId() + 1, first.tokenId() + 2));
+    }
+
     @Test
     void keepsIdentifiersSmallAcrossElections() {
         TestCluster cluster = new TestCluster();
@@ -55,11 +88,16 @@ class LostIdentifierTest {
 
     private static TestCluster recoverCluster(int level, long generation) {
         TestCluster cluster = TestCluster.createAtLevel(level);
-        cluster.startEpoch(generation);
+        startGeneration(cluster, generation);
         if (level < FeatureLevel.LATEST) {
             cluster.activateLevel(FeatureLevel.LATEST);
         }
         return cluster;
+    }
+
+    private static void startGeneration(TestCluster cluster, long generation) {
+        cluster.advanceTime(generation - cluster.getTimeMillis());
+        cluster.startEpoch(generation);
     }
 
     private static long runTransfer(TestCluster cluster) {

@@ -93,6 +93,16 @@ class OperatorControlTest {
         assertThat(setStatus(bank, AccountStatus.OPEN)).isEqualTo(AccountStatus.OPEN);
     }
 
+    @ParameterizedTest
+    @CsvSource({"FROZEN,CLOSED", "CLOSED,FROZEN"})
+    void recordsAnotherRestrictionThanTheOperators(AccountStatus operatorStatus, AccountStatus participantStatus) {
+        cluster.createAccount(PAYER, "bank", 0);
+        setStatus(Principal.OPERATOR, operatorStatus);
+
+        assertThat(setStatus(bank, participantStatus)).isEqualTo(AccountStatus.CLOSED);
+        assertThat(setStatus(Principal.OPERATOR, AccountStatus.OPEN)).isEqualTo(participantStatus);
+    }
+
     @Test
     void recordsTheParticipantsFreezeDuringTheOperators() {
         cluster.createAccount(PAYER, "bank", 0);

@@ -54,6 +54,8 @@ final class TestCluster {
     static final long SAME_SHARD_PAYEE = findAccountId(0, PAYER + 1);
     static final long TIMEOUT_MILLIS = 10_000;
 
+    private static final long TICK_MILLIS = 50;
+
     private final List<TestReplica> owners = createReplicas(true);
     private final List<TestReplica> followers = createReplicas(false);
     private final int entriesPerRestart;
@@ -144,6 +146,7 @@ final class TestCluster {
             advanceTime(60_000);
             epoch = timeMillis;
             changeOwners();
+            owners.get(shard).generations[shard] = epoch;
         };
     }
 
@@ -172,6 +175,7 @@ final class TestCluster {
                 startMillis = comparison.endMillis();
             }
             applyEntry(shard, replica -> replica.machine.getChannelReconciler().applyChannelReset(peer));
+            owner.generations[peer] = owners.get(peer).generations[peer];
         }
     }
 
@@ -287,7 +291,7 @@ final class TestCluster {
     }
 
     Response readRefundTotal(Response.Transfer original) {
-        return submitRequest(GetRefundTotal.of(original));
+        return submitRequest(GetRefundTotal.of(original, Long.MAX_VALUE));
     }
 
     /** Returns the request that a gateway would submit now. */
@@ -303,8 +307,14 @@ final class TestCluster {
                 (Response.RefundTotal) readRefundTotal(original));
     }
 
+    /** Submits {@code write} again at each tick, as a replica would, until it has a response. */
     Settings changeSettings(Request.SettingsWrite write) {
-        return ((Response.SettingsExcerpt) awaitResponse(Principal.OPERATOR, write)).excerpt();
+        Response response = awaitResponse(Principal.OPERATOR, write);
+        while (response == null) {
+            advanceTime(TICK_MILLIS);
+            response = awaitResponse(Principal.OPERATOR, write);
+        }
+        return ((Response.SettingsExcerpt) response).excerpt();
     }
 
     Principal createParticipant(String name, String approvalUrl) {

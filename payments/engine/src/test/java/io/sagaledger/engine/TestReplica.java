@@ -25,7 +25,11 @@ final class TestReplica {
     final ArrayDeque<SentMessage> outbox = new ArrayDeque<>();
     final List<Response.Transfer> changes = new ArrayList<>();
     final List<ApprovalTask> tasks = new ArrayList<>();
+    /** Stands for the channel state of the runtime. */
+    final long[] generations = new long[TestCluster.SHARDING.getGroupCount()];
+
     PaymentMachine machine;
+
     private final SagaConfig config;
     private final boolean owner;
     private final Map<Long, List<Waiter>> waitersByKey = new HashMap<>();
@@ -74,6 +78,8 @@ final class TestReplica {
         return switch (result) {
             case ApplyResult.Ready ready -> CompletableFuture.completedFuture((Response) ready.response());
             case ApplyResult.Deferred deferred -> resolveResult(deferred.task().apply(history));
+            case ApplyResult.GenerationRead pending ->
+                resolveResult(pending.read().apply(shard -> generations[shard]));
             case ApplyResult.BulkRead bulk -> resolveResult(bulk.read());
             case ApplyResult.Resubmit _ -> CompletableFuture.completedFuture(null);
             case ApplyResult.Pending pending -> {

@@ -140,6 +140,9 @@ public sealed interface Response extends MachineResponse, View {
     /** {@code nextCursor} is 0 on the last page. */
     record LossPage(List<Losses.Listing> losses, long nextCursor) implements Response {}
 
+    /** The transfer that a refund names. Its credit exists unless the payee's shard has a newer generation than {@code payeeGeneration}. */
+    record RefundOriginal(Transfer transfer, long payeeGeneration) implements Response {}
+
     /** The deposit, or withdrawal if {@code missingAmount} is negative, that books a loss to {@code account}. */
     record LossBooking(long account, String key, long missingAmount) implements Response {}
 

@@ -23,6 +23,7 @@ public final class ResponseCodec {
     private static final int RELEASED_HOLDS = 13;
     private static final int LOSS_PAGE = 30;
     private static final int LOSS_BOOKING = 31;
+    private static final int REFUND_ORIGINAL = 32;
 
     private ResponseCodec() {}
 
@@ -49,6 +50,7 @@ public final class ResponseCodec {
             case Response.RefundTotal _ -> REFUND_TOTAL;
             case Response.ReleasedHolds _ -> RELEASED_HOLDS;
             case Response.LossPage _ -> LOSS_PAGE;
+            case Response.RefundOriginal _ -> REFUND_ORIGINAL;
             case Response.LossBooking _ -> LOSS_BOOKING;
         };
     }
@@ -87,6 +89,10 @@ public final class ResponseCodec {
             case Response.LossPage value -> {
                 writer.writeList(value.losses(), Losses.Listing::writeTo);
                 writer.writeVarLong(value.nextCursor());
+            }
+            case Response.RefundOriginal value -> {
+                writeTransfer(value.transfer(), writer);
+                writer.writeSignedVarLong(value.payeeGeneration());
             }
             case Response.LossBooking value -> {
                 writer.writeVarLong(value.account());
@@ -131,6 +137,7 @@ public final class ResponseCodec {
             case HOLD_PAGE -> new Response.HoldPage(reader.readList(ResponseCodec::readTransfer), reader.readVarLong());
             case SETTINGS_EXCERPT -> new Response.SettingsExcerpt(Settings.readFrom(reader));
             case LOSS_PAGE -> new Response.LossPage(reader.readList(Losses.Listing::readFrom), reader.readVarLong());
+            case REFUND_ORIGINAL -> new Response.RefundOriginal(readTransfer(reader), reader.readSignedVarLong());
             case LOSS_BOOKING ->
                 new Response.LossBooking(reader.readVarLong(), reader.readString(), reader.readSignedVarLong());
             case RELEASED_HOLDS -> new Response.ReleasedHolds(reader.readVarLong(), reader.readVarInt());

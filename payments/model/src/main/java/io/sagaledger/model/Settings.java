@@ -38,6 +38,9 @@ public record Settings(
     /** The versions from this one on follow a forced recovery or a restore. */
     public static final long FIRST_RECOVERED_VERSION = 1 << 24;
 
+    /** Ids have 31 bits. */
+    private static final long RECOVERED_ID_COUNT = (1L << 31) - FIRST_RECOVERED_VERSION;
+
     /**
      * A member bank. Ids start at 1.
      *
@@ -101,7 +104,13 @@ public record Settings(
 
     /** Returns the id of a participant that this version adds. Ids are consecutive only while no participant can have been lost. */
     public int selectParticipantId() {
-        return version < FIRST_RECOVERED_VERSION ? participants.size() + 1 : Math.toIntExact(version);
+        return version < FIRST_RECOVERED_VERSION ? participants.size() + 1 : toId(version);
+    }
+
+    /** Returns the id of a token that {@code version} adds. After a recovery, versions follow the clock and ids wrap around. */
+    public static int toId(long version) {
+        return (int)
+                (version < FIRST_RECOVERED_VERSION ? version : FIRST_RECOVERED_VERSION + version % RECOVERED_ID_COUNT);
     }
 
     /** Returns settings of this version without content, to which an excerpt adds its part. */

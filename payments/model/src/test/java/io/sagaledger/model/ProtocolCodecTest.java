@@ -8,6 +8,7 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.model.api.Operations;
+import io.sagaledger.model.api.RequestFormat;
 import io.sagaledger.replica.machine.MachineStatistics;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -22,6 +23,7 @@ import java.util.function.Consumer;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.pcollections.TreePMap;
 
 class ProtocolCodecTest {
@@ -54,6 +56,13 @@ class ProtocolCodecTest {
                 encodeValue((Response) generateValue(Response.class, random), ResponseCodec::writeResponse),
                 random,
                 ResponseCodec::readResponse);
+    }
+
+    @Test
+    void namesAnUnknownOperationBeforeReadingTheColumnsThatFollowIt() {
+        assertThatThrownBy(() -> RequestFormat.INSTANCE.getLayout(255))
+                .isInstanceOf(MalformedDataException.class)
+                .hasMessageContaining("code=255 is not a known operation");
     }
 
     private static void decodeCorrupted(byte[] bytes, Random random, Consumer<ByteReader> decoder) {

@@ -26,14 +26,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One shard's copy of the settings. The control shard orders changes, broadcasts them and collects confirmations. */
 public final class ReplicatedSettings {
-    /** Exceeds the changes that one recovery loses. Token ids are versions and have 31 bits, which limits the distance. */
-    private static final long MIN_VERSION_JUMP = 1 << 18;
+    /** Limits the average rate of changes after a recovery. The ids that derive from versions wrap around after 4.2 years. */
+    private static final long VERSIONS_PER_SECOND = 16;
 
-    /** Limits the versions that a wrong clock can consume. */
-    private static final long MAX_JUMP_SECONDS = 1 << 30;
-
-    /** 2026-01-01, which precedes every generation. */
-    private static final long MIN_GENERATION = 1_767_225_600_000L;
+    /** A greater lead means that a clock was set back, and waiting for it would block revocations. */
+    private static final long MAX_AWAITED_VERSION_COUNT = 2 * VERSIONS_PER_SECOND;
 
     /** Only a jump advances the enforced version further at once, and no write waits for a skipped version. */
     private static final int MAX_NOTIFIED_VERSION_COUNT = 4_096;
@@ -53,8 +50,8 @@ public final class ReplicatedSettings {
     /** Properties up to this version describe the machines of the cluster from whose backup this one was restored. */
     private long lastDiscardedVersion;
 
-    /** On the control shard, the distance of the jump that a new generation still requires, or 0. */
-    private long pendingVersionJump;
+    /** On the control shard, the version to which a new generation must still jump, or 0. */
+    private long pendingVersion;
 
     public ReplicatedSettings(int shardCount, SettingsOutputs outputs) {
         this.outputs = outputs;
@@ -88,14 +85,19 @@ public final class ReplicatedSettings {
         return schedule == null ? Settings.FeeSchedule.NONE : schedule;
     }
 
-    /** Applies the operator's write on the control shard. */
-    public Response applyWrite(Request.SettingsWrite write) {
+    /** Applies the operator's write on the control shard. Returns null, without a change, if the write must wait for the clock. */
+    public @Nullable Response applyWrite(Request.SettingsWrite write, long timeMillis) {
         Response.Problem problem = write.findProblem(settings, issuedTokens);
         if (problem != null) {
             return problem;
         }
         // A restored cluster has no reconciliation whose end would apply the jump.
         applyVersionJump();
+        skipIssuedIds();
+        long leadVersionCount = settings.version() + 1 - getMaxVersion(timeMillis);
+        if (leadVersionCount > 0 && leadVersionCount <= MAX_AWAITED_VERSION_COUNT) {
+            return null;
+        }
         changeSettings(write);
         Settings excerpt = write.selectExcerpt(settings);
         excerpt.tokens().values().forEach(token -> issuedTokens.put(token.tokenId(), token.participantId()));
@@ -127,21 +129,39 @@ public final class ReplicatedSettings {
 
     /**
      * Plans a jump beyond the lost versions, and so beyond their participant and token ids. It waits for the other shards' copies,
-     * which {@link #recoverSettings} compares by version. One version per elapsed second separates it from a jump that was itself lost.
+     * which {@link #recoverSettings} compares by version. No version is issued before its time, so this holds however many generations were lost.
      */
-    public void scheduleVersionJump(long previousEpoch, long generation) {
-        long elapsedSeconds = TimeUnit.MILLISECONDS.toSeconds(generation - Math.max(previousEpoch, MIN_GENERATION));
-        pendingVersionJump += MIN_VERSION_JUMP + Math.clamp(elapsedSeconds, 0, MAX_JUMP_SECONDS);
+    public void scheduleVersionJump(long timeMillis) {
+        pendingVersion = getMaxVersion(timeMillis);
     }
 
     /** Applies the planned jump, if any. Every copy and cache of the settings is then older, and is replaced. */
     public void applyVersionJump() {
-        if (pendingVersionJump > 0) {
-            replaceSettings(settings.withVersion(
-                    Math.max(settings.version(), Settings.FIRST_RECOVERED_VERSION) + pendingVersionJump));
-            pendingVersionJump = 0;
-            outputs.broadcastSnapshot(settings);
+        if (pendingVersion > 0) {
+            jumpToVersion(Math.max(settings.version() + 1, pendingVersion));
+            pendingVersion = 0;
         }
+    }
+
+    private static long getMaxVersion(long timeMillis) {
+        return Settings.FIRST_RECOVERED_VERSION + timeMillis * VERSIONS_PER_SECOND / TimeUnit.SECONDS.toMillis(1);
+    }
+
+    /** Has an effect only after the ids have wrapped around. */
+    private void skipIssuedIds() {
+        long nextVersion = settings.version() + 1;
+        while (issuedTokens.containsKey(Settings.toId(nextVersion))
+                || settings.participantsById().containsKey(Settings.toId(nextVersion))) {
+            nextVersion++;
+        }
+        if (nextVersion > settings.version() + 1) {
+            jumpToVersion(nextVersion - 1);
+        }
+    }
+
+    private void jumpToVersion(long version) {
+        replaceSettings(settings.withVersion(version));
+        outputs.broadcastSnapshot(settings);
     }
 
     private void replaceSettings(Settings replacement) {
@@ -221,7 +241,7 @@ public final class ReplicatedSettings {
         Settings capturedSettings = settings;
         long[] capturedVersions = confirmedVersions.clone();
         long capturedDiscardedVersion = lastDiscardedVersion;
-        long capturedVersionJump = pendingVersionJump;
+        long capturedPendingVersion = pendingVersion;
         List<Principal> capturedTokens = issuedTokens.entrySet().stream()
                 .map(token -> new Principal(token.getValue(), token.getKey()))
                 .toList();
@@ -232,8 +252,8 @@ public final class ReplicatedSettings {
             writer.writeVarLong(capturedDiscardedVersion);
             writer.writeList(capturedTokens, Principal::writeTo);
             // Levels 1 and 2 have no jumps, and their item ends here.
-            if (capturedVersionJump > 0) {
-                writer.writeVarLong(capturedVersionJump);
+            if (capturedPendingVersion > 0) {
+                writer.writeVarLong(capturedPendingVersion);
             }
             chunks.writeLargeItem(writer);
         };
@@ -247,6 +267,6 @@ public final class ReplicatedSettings {
         confirmedVersions = reader.readVarLongs();
         lastDiscardedVersion = reader.readVarLong();
         reader.readList(Principal::readFrom).forEach(token -> issuedTokens.put(token.tokenId(), token.participantId()));
-        pendingVersionJump = reader.hasRemaining() ? reader.readVarLong() : 0;
+        pendingVersion = reader.hasRemaining() ? reader.readVarLong() : 0;
     }
 }

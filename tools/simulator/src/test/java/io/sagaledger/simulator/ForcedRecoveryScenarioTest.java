@@ -4,6 +4,7 @@ import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.Response;
@@ -18,6 +19,8 @@ import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
+import io.sagaledger.model.operation.transfer.GetRefundOriginal;
+import io.sagaledger.model.operation.transfer.GetRefundTotal;
 import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.history.HistoryChecker;
 import io.sagaledger.simulator.history.Operation;
@@ -85,6 +88,20 @@ class ForcedRecoveryScenarioTest {
         scenario.executeTransfer("s3n2", scenario.createTransfer(intact, rolledBack, 7));
         assertBalanceChanges(37, -37);
         assertThat(readLosses().count()).isZero();
+    }
+
+    @Test
+    void refusesTheTotalOfRefundsForAnOriginalThatWasReadBeforeTheRecovery() {
+        Runnable reconnect = isolateSurvivors();
+        Response.Transfer lost = scenario.executeTransfer("s1n2", scenario.createTransfer(intact, rolledBack, 30));
+        GetRefundTotal outdatedRead = prepareRefund(lost);
+        forceRecovery(reconnect);
+        readLosses();
+
+        assertThat(scenario.awaitError(scenario.submitRequest("s3n2", outdatedRead)))
+                .isEqualTo(ErrorCode.OVERLOADED);
+        assertThat(scenario.executeRequest("s3n2", prepareRefund(lost))).isInstanceOf(Response.RefundTotal.class);
+        assertBalanceChanges(30, -30);
     }
 
     @Test
@@ -226,6 +243,12 @@ class ForcedRecoveryScenarioTest {
         Losses losses = readLosses();
         assertThat(losses.count()).isEqualTo(12_000);
         assertThat(losses.missingAmounts()).isEqualTo(Map.of("EUR", -12_000L));
+    }
+
+    private GetRefundTotal prepareRefund(Response.Transfer transfer) {
+        var original =
+                (Response.RefundOriginal) scenario.executeRequest("s3n2", new GetRefundOriginal(transfer.id(), true));
+        return GetRefundTotal.of(transfer, original.payeeGeneration());
     }
 
     private Runnable isolateSurvivors() {

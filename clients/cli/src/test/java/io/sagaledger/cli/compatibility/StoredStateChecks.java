@@ -379,12 +379,22 @@ abstract class StoredStateChecks {
         if (caller.equals(OPERATOR) || !transfer.has("key")) {
             return transfer;
         }
-        boolean ownsKey = transfer.hasNonNull("payer")
-                && transfer.hasNonNull("payee")
-                && api.sendUntilDefinite(createGet(caller, "/v1/accounts/" + transfer.get("payer")))
-                                .status()
-                        == 200;
-        return ownsKey ? transfer : transfer.<ObjectNode>deepCopy().putNull("key");
+        boolean hasBothParties = transfer.hasNonNull("payer") && transfer.hasNonNull("payee");
+        if (hasBothParties && ownsAccount(caller, transfer.get("payer"))) {
+            return transfer;
+        }
+        // The nodes under test tell the ownership, so a payer that they wrongly disown must not excuse a missing key.
+        assertThat(!hasBothParties || ownsAccount(caller, transfer.get("payee")))
+                .as("caller=%s is a party of %s", caller, transfer)
+                .isTrue();
+        return transfer.<ObjectNode>deepCopy().putNull("key");
+    }
+
+    private boolean ownsAccount(String caller, JsonNode account) throws Exception {
+        int status = api.sendUntilDefinite(createGet(caller, "/v1/accounts/" + account))
+                .status();
+        assertThat(status).as("caller=%s reads account=%s", caller, account).isIn(200, 403);
+        return status == 200;
     }
 
     private String getId(String key) {

@@ -14,7 +14,9 @@ public enum ForwardRefusal implements Coded {
     /** The shard lacks capacity for the write. The origin answers it with a confirmed read. */
     NO_CAPACITY(4),
     /** The shard lacks capacity, and the write's key is in use. The origin answers the retry with a confirmed read. */
-    KEY_USED(5);
+    KEY_USED(5),
+    /** The receiver does not know the operation or its encoding. */
+    UNDECODABLE(6);
 
     private static final CodeTable<ForwardRefusal> CODES = CodeTable.of(ForwardRefusal.class);
 

@@ -2,6 +2,7 @@ package io.sagaledger.replica.admission;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.WriteLoad;
@@ -141,14 +142,31 @@ public final class WriteForwarder {
         }
     }
 
-    /** Tells the origin of {@code forwarded}, which may be this replica, that it was not appended. */
-    public void sendRefusal(ForwardedWrite forwarded, ForwardRefusal refusal) {
-        if (forwarded.originNode() == context.getConfig().node()) {
-            handleRefusal(forwarded.requestId(), refusal);
+    /** Passes a peer's write to the owner, or refuses it if it cannot be decoded. */
+    public void onForwardedWrite(int originNode, ByteReader message) {
+        long requestId = message.duplicate().readLong();
+        ForwardedWrite forwarded;
+        try {
+            forwarded = ForwardedWrite.readFrom(originNode, message, context.getProtocol());
+        } catch (MalformedDataException exception) {
+            sendRefusal(originNode, requestId, ForwardRefusal.UNDECODABLE);
             return;
         }
-        ByteWriter message = context.beginMessage(forwarded.originNode(), MessageType.REFUSAL, replica.getShard());
-        message.writeLong(forwarded.requestId());
+        localOwner.accept(forwarded);
+    }
+
+    /** Tells the origin of {@code forwarded}, which may be this replica, that it was not appended. */
+    public void sendRefusal(ForwardedWrite forwarded, ForwardRefusal refusal) {
+        sendRefusal(forwarded.originNode(), forwarded.requestId(), refusal);
+    }
+
+    private void sendRefusal(int originNode, long requestId, ForwardRefusal refusal) {
+        if (originNode == context.getConfig().node()) {
+            handleRefusal(requestId, refusal);
+            return;
+        }
+        ByteWriter message = context.beginMessage(originNode, MessageType.REFUSAL, replica.getShard());
+        message.writeLong(requestId);
         message.writeCode(refusal);
     }
 
@@ -162,6 +180,11 @@ public final class WriteForwarder {
             switch (refusal) {
                 case OVERLOADED -> pending.callback.accept(OVERLOADED);
                 case DESTINATION_BLOCKED -> pending.callback.accept(DESTINATION_BLOCKED);
+                case UNDECODABLE ->
+                    pending.callback.accept(Reply.createRefusal(
+                            Refusal.Kind.CONFLICT,
+                            "The owner of shard=%d cannot decode the request, and may run an older release. The request had no effect."
+                                    .formatted(replica.getShard())));
                 case UNAVAILABLE -> unsentWrites.add(pending);
                 case NO_CAPACITY -> reads.add(() -> confirmRefusal(pending), pending.callback);
                 case KEY_USED ->

@@ -2,6 +2,7 @@ package io.sagaledger.replica.channel;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.replica.machine.ReconciledGenerations;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -77,6 +78,18 @@ public final class ChannelSuspensions {
 
     public boolean isSuspendedAt(int peer, ChannelPosition position) {
         return isSuspended(peer) && positions[peer].equals(position);
+    }
+
+    public ReconciledGenerations captureGenerations(int ownShard) {
+        long[] generations = new long[positions.length];
+        for (int peer = 0; peer < positions.length; peer++) {
+            if (peer != ownShard) {
+                generations[peer] =
+                        isSuspended(peer) ? ReconciledGenerations.SUSPENDED : positions[peer].peerGeneration();
+                generations[ownShard] = Math.max(generations[ownShard], positions[peer].generation());
+            }
+        }
+        return shard -> generations[shard];
     }
 
     /** Returns the first suspended peer that is not below {@code minPeer}, or -1. */

@@ -104,7 +104,8 @@ final class ShardReplica implements ReplicaView {
         Sharding sharding = context.getTopology().sharding();
         machineConfig = new MachineConfig(shard, sharding, context.getConfig().keyHashSeed());
         waiters = new OutcomeWaiters(context);
-        results = new ResultResolver(store, waiters);
+        results = new ResultResolver(
+                store, waiters, () -> state.getChannels().getSuspensions().captureGenerations(shard));
         reads = new ReadBarrierQueue(context, shard, this::getMachine);
         writes = new WriteForwarder(context, this, this::getMachine, results, reads, this::admitWrite);
         cuts = new CutParticipant(context, this, this::getState, results, this::addCut);
@@ -243,8 +244,8 @@ final class ShardReplica implements ReplicaView {
 
     void onMessage(PeerLink link, MessageType type, ByteReader message) {
         switch (type) {
-            case FORWARD -> admitWrite(ForwardedWrite.readFrom(link.getNode(), message, context.getProtocol()));
             case FORWARD_FENCE -> ownership.addFence(link.getNode(), ForwardFence.readFrom(message));
+            case FORWARD -> writes.onForwardedWrite(link.getNode(), message);
             case REFUSAL -> writes.onRefusal(message);
             case PROPOSE_CUT -> addCut(message.readVarLong());
             case PROPOSE_SUSPENSION -> addChannelControl(ChannelControl.readFrom(message));

@@ -1,6 +1,7 @@
 package io.sagaledger.replica.log;
 
 import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.codec.Row;
 import io.sagaledger.codec.RowBatch;
 import io.sagaledger.codec.RowLayout;
@@ -75,7 +76,14 @@ public final class EntryApplier implements EntrySink {
         if (Generations.startsGeneration(previous.term(), entry.term())) {
             channels.startGeneration(shard, entry.term(), previous.timeMillis());
         }
-        decoder.decodeEntry(entry.payload());
+        try {
+            decoder.decodeEntry(entry.payload());
+        } catch (MalformedDataException cause) {
+            throw new IllegalStateException(
+                    "cannot apply the committed entry index=%d of shard=%d, which another release may have written: %s"
+                            .formatted(entry.index(), shard, cause.getMessage()),
+                    cause);
+        }
         flushCommands();
     }
 

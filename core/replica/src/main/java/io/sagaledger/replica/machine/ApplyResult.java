@@ -13,6 +13,9 @@ public sealed interface ApplyResult {
     /** A {@code read} of many records. Those of one participant run one after another, so that they delay nobody else. */
     record BulkRead(int participantId, Deferred read) implements ApplyResult {}
 
+    /** A read that also needs the state of the shard's channels. {@code read} runs at once, on the apply thread. */
+    record GenerationRead(Function<ReconciledGenerations, ApplyResult> read) implements ApplyResult {}
+
     /** Waits for the first {@link Effect.NotifyWaiter} of {@code waitKey} from which {@code resolver} derives a response. */
     record Pending(long waitKey, Function<MachineResponse, @Nullable MachineResponse> resolver)
             implements ApplyResult {}

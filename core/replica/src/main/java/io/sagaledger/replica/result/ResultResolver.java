@@ -4,20 +4,24 @@ import io.sagaledger.replica.ShardStore;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.MachineResponse;
+import io.sagaledger.replica.machine.ReconciledGenerations;
 import io.sagaledger.replica.routing.Reply;
 import io.sagaledger.replica.worker.IdMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Turns the state machine's results into replies, reading the history or waiting for a notification where they need it. */
 public final class ResultResolver {
     private final ShardStore store;
     private final OutcomeWaiters waiters;
+    private final Supplier<ReconciledGenerations> generations;
     private final IdMap<Consumer<Reply>> openReads = new IdMap<>();
     private final BulkReadQueue bulkReads = new BulkReadQueue();
     private long lastReadId;
 
-    public ResultResolver(ShardStore store, OutcomeWaiters waiters) {
+    public ResultResolver(ShardStore store, OutcomeWaiters waiters, Supplier<ReconciledGenerations> generations) {
+        this.generations = generations;
         this.store = store;
         this.waiters = waiters;
     }
@@ -38,6 +42,8 @@ public final class ResultResolver {
             case ApplyResult.Ready(MachineResponse response) -> callback.accept(new Reply.Executed(response));
             case ApplyResult.Pending pending -> waiters.addWaiter(pending, isWrite, callback);
             case ApplyResult.Resubmit resubmit -> onResubmit.accept(resubmit);
+            case ApplyResult.GenerationRead pending ->
+                resolveResult(pending.read().apply(generations.get()), isWrite, callback, onResubmit);
             case ApplyResult.BulkRead bulk -> queueBulkRead(bulk, callback);
             case ApplyResult.Deferred deferred ->
                 readHistory(deferred.task(), next -> resolveResult(next, isWrite, callback, onResubmit), callback);

@@ -34,7 +34,7 @@ class CutParticipantTest {
             context,
             Stubs.createStub(ReplicaView.class, (method, _) -> method.equals("isOwner") ? true : null),
             () -> state,
-            new ResultResolver(Stubs.createStore(_ -> {}), new OutcomeWaiters(context)),
+            new ResultResolver(Stubs.createStore(_ -> {}), new OutcomeWaiters(context), () -> _ -> 0),
             _ -> {});
     private final List<Reply> replies = new ArrayList<>();
 

@@ -21,7 +21,7 @@ class ResultResolverTest {
     private final HostContext context = new HostContext(
             Stubs.CONFIG, Topology.createUniform(1, 1, 1), Stubs.PROTOCOL, Stubs.createEnvironment(() -> nowNanos));
     private final OutcomeWaiters waiters = new OutcomeWaiters(context);
-    private final ResultResolver results = new ResultResolver(Stubs.createStore(_ -> {}), waiters);
+    private final ResultResolver results = new ResultResolver(Stubs.createStore(_ -> {}), waiters, () -> _ -> 0);
     private final List<Reply> replies = new ArrayList<>();
 
     @Test

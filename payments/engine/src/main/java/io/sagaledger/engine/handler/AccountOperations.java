@@ -176,11 +176,14 @@ final class AccountOperations {
     }
 
     private Response.@Nullable Problem authorizeUpdate(Principal principal, Account account, UpdateAccount request) {
-        if (request.status() != null
-                && request.status() != account.getStatus()
-                && request.status() != account.getOperatorControls().status()
-                && account.isLockedByOperator()
-                && !principal.isOperator()) {
+        // With separate controls, only a reopening is refused, because a client would take its success to mean that the
+        // account is open.
+        boolean overridesLock = context.getRules().separatesControls()
+                ? request.status() == AccountStatus.OPEN
+                : request.status() != null
+                        && request.status() != account.getStatus()
+                        && request.status() != account.getOperatorControls().status();
+        if (overridesLock && account.isLockedByOperator() && !principal.isOperator()) {
             return Problems.createOperatorRequired(
                     "changing the status that the operator set on account id=" + request.account());
         }

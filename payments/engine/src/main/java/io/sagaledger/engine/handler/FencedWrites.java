@@ -3,11 +3,14 @@ package io.sagaledger.engine.handler;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.history.UpdateKeyRecord;
 import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.ledger.Account;
+import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.HistoryReader;
@@ -48,19 +51,37 @@ final class FencedWrites {
         Principal principal = caller.principal();
         String key = UpdateKeys.getKey(fenced);
         Response.Problem problem = KeyLookup.checkPortable(PackedKey.of(key));
-        // The operator must be able to shorten the retention of a full disk.
-        if (problem == null && !principal.isOperator()) {
-            problem = state.capacity.checkHistory(principal, principal.participantId());
-        }
         if (problem != null) {
             return new ApplyResult.Ready(problem);
         }
+        // The operator must be able to shorten the retention of a full disk.
+        problem = principal.isOperator() ? null : state.capacity.checkHistory(principal, principal.participantId());
+        if (problem != null) {
+            // Recording the key would let one participant fill the disk. A repetition can only restrict the account
+            // again.
+            return isRestriction(fenced.write())
+                    ? executor.apply(caller, fenced.write())
+                    : new ApplyResult.Ready(problem);
+        }
         ApplyResult result = executor.apply(caller, fenced.write());
-        if (!(result instanceof ApplyResult.Ready(Response.Problem _))) {
+        if (!(result instanceof ApplyResult.Ready(Response.Problem _) || result instanceof ApplyResult.Resubmit)) {
             history.appendUpdateKey(keys.hashKey(fenced), keys.createRecord(principal, fenced));
             state.capacity.recordTransfer(principal.participantId(), key.length());
         }
         return result;
+    }
+
+    /** Returns whether a participant's {@code write} neither reopens its account nor loosens a limit. */
+    private boolean isRestriction(Request write) {
+        if (!(write instanceof UpdateAccount update)) {
+            return false;
+        }
+        Account account = state.ledger.findAccount(update.account());
+        return account != null
+                && update.status() != AccountStatus.OPEN
+                && (update.limits() == null
+                        || update.limits()
+                                .isWithin(account.getParticipantControls().limits()));
     }
 
     /** Answers an authorized write whose key was in use with the present state of what it changed. */

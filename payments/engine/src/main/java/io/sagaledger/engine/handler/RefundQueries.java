@@ -2,6 +2,7 @@ package io.sagaledger.engine.handler;
 
 import io.sagaledger.engine.history.EntryRecord;
 import io.sagaledger.engine.history.RefundTotalRecord;
+import io.sagaledger.engine.reconciliation.RefundOriginals;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Response;
@@ -24,6 +25,13 @@ final class RefundQueries {
     }
 
     ApplyResult getRefundTotal(Caller caller, GetRefundTotal request) {
+        return new ApplyResult.GenerationRead(
+                generations -> request.reconciledGeneration() < generations.getGeneration(state.context.getShard())
+                        ? new ApplyResult.Ready(RefundOriginals.RECONCILIATION_IN_PROGRESS)
+                        : readTotal(request));
+    }
+
+    private ApplyResult readTotal(GetRefundTotal request) {
         long version = state.refunds.getVersion();
         RefundTotalRecord inMemory = state.refunds.findTotal(request.original());
         if (inMemory != null) {

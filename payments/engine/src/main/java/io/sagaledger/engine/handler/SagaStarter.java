@@ -35,7 +35,8 @@ final class SagaStarter {
                     .formatted(CancelNotices.MAX_COUNT_PER_PARTICIPANT));
 
     private static final Response.Problem OUTDATED_REFUND_TOTAL = new Response.Problem(
-            ErrorCode.OVERLOADED, "The refund took over a minute to reach its shard. The request had no effect.");
+            ErrorCode.OVERLOADED,
+            "The refund took over a minute to reach its shard, or the shard has recovered since. The request had no effect.");
 
     private final MachineState state;
     private final HistoryAppender history;

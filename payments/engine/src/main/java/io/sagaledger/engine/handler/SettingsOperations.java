@@ -21,7 +21,10 @@ final class SettingsOperations {
 
     /** Answers once every shard enforces the change. */
     ApplyResult applyWrite(Request.SettingsWrite write) {
-        Response response = state.settings.applyWrite(write);
+        Response response = state.settings.applyWrite(write, state.context.getTimeMillis());
+        if (response == null) {
+            return new ApplyResult.Resubmit(true);
+        }
         return response instanceof Response.SettingsExcerpt(Settings excerpt)
                 ? new ApplyResult.Pending(SettingsChannel.getWaitKey(excerpt.version()), _ -> response)
                 : new ApplyResult.Ready(response);

@@ -59,8 +59,8 @@ final class TransferQueries {
     }
 
     ApplyResult getRefundOriginal(Caller caller, GetRefundOriginal request) {
-        return RefundOriginals.readOriginal(
-                request.id(), state.losses, id -> getTransfer(caller, new GetTransfer(id, request.confirmed())));
+        return new ApplyResult.GenerationRead(generations -> RefundOriginals.readOriginal(
+                request.id(), state, generations, id -> getTransfer(caller, new GetTransfer(id, request.confirmed()))));
     }
 
     private static ApplyResult showIfVisible(@Nullable TransferRecord transfer, Principal principal) {

@@ -1,49 +1,74 @@
 package io.sagaledger.engine.reconciliation;
 
 import io.sagaledger.engine.state.Loss;
-import io.sagaledger.engine.state.LossTable;
+import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.ReconciledGenerations;
+import io.sagaledger.replica.machine.Sharding;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Decides what a refund refers to if its original lost one side. A retried transfer has two ids, which share one refund total. */
 public final class RefundOriginals {
+    public static final Response.Problem RECONCILIATION_IN_PROGRESS = new Response.Problem(
+            ErrorCode.OVERLOADED,
+            "The original's credit is being reconciled after a recovery. The request had no effect.");
+
     private RefundOriginals() {}
 
     /** Answers a {@code GetRefundOriginal} of {@code id}. {@code transferReader} reads a transfer as the caller. */
     public static ApplyResult readOriginal(
-            TransferId id, LossTable losses, Function<TransferId, ApplyResult> transferReader) {
-        for (Loss loss : losses.listByKeyHash(id.keyHash())) {
+            TransferId id,
+            MachineState state,
+            ReconciledGenerations generations,
+            Function<TransferId, ApplyResult> transferReader) {
+        TransferId recordId = id;
+        TransferId creditId = id;
+        for (Loss loss : state.losses.listByKeyHash(id.keyHash())) {
             if (loss.state() == Loss.State.RETRIED) {
                 var retryId = new TransferId(id.shard(), loss.stateValue(), id.keyHash());
                 if (id.equals(retryId) || id.equals(loss.transfer().id())) {
-                    return checkCredit(
-                            transferReader.apply(retryId), loss.transfer().id(), isCreditMissing(retryId, losses));
+                    recordId = retryId;
+                    creditId = loss.transfer().id();
                 }
             }
         }
-        return checkCredit(transferReader.apply(id), id, isCreditMissing(id, losses));
+        var credit = new CreditStatus(
+                creditId, state.losses.findLoss(recordId, false), state.context.getSharding(), generations);
+        return mapTransfer(transferReader.apply(recordId), credit::describeOriginal);
     }
 
-    private static boolean isCreditMissing(TransferId id, LossTable losses) {
-        Loss loss = losses.findLoss(id, false);
-        return loss != null && loss.state() != Loss.State.REPEATED;
+    /** What the apply thread knew of the credit {@code id}. */
+    private record CreditStatus(
+            TransferId id, @Nullable Loss loss, Sharding sharding, ReconciledGenerations generations) {
+        Response describeOriginal(Response.Transfer transfer) {
+            return switch (loss == null ? Loss.State.REPEATED : loss.state()) {
+                case REPEATED ->
+                    new Response.RefundOriginal(
+                            transfer.withId(id), generations.getGeneration(sharding.getShard(transfer.payee())));
+                case REPEAT_PENDING, REPEAT_SENT -> RECONCILIATION_IN_PROGRESS;
+                default -> createMissingCreditProblem(transfer.id());
+            };
+        }
     }
 
-    private static ApplyResult checkCredit(ApplyResult result, TransferId creditId, boolean creditMissing) {
-        if (result instanceof ApplyResult.Deferred deferred) {
-            return new ApplyResult.Deferred(
-                    history -> checkCredit(deferred.task().apply(history), creditId, creditMissing));
-        }
-        if (!(result instanceof ApplyResult.Ready(Response.Transfer transfer))) {
-            return result;
-        }
-        if (creditMissing) {
-            return new ApplyResult.Ready(createMissingCreditProblem(transfer.id()));
-        }
-        return transfer.id().equals(creditId) ? result : new ApplyResult.Ready(transfer.withId(creditId));
+    private static ApplyResult mapTransfer(ApplyResult result, Function<Response.Transfer, Response> mapper) {
+        return switch (result) {
+            case ApplyResult.Deferred deferred ->
+                new ApplyResult.Deferred(history -> mapTransfer(deferred.task().apply(history), mapper));
+            case ApplyResult.Pending pending ->
+                new ApplyResult.Pending(
+                        pending.waitKey(),
+                        pending.resolver()
+                                .andThen(response -> response instanceof Response.Transfer transfer
+                                        ? mapper.apply(transfer)
+                                        : response));
+            case ApplyResult.Ready(Response.Transfer transfer) -> new ApplyResult.Ready(mapper.apply(transfer));
+            default -> result;
+        };
     }
 
     static Response.Problem createMissingCreditProblem(TransferId id) {

@@ -98,10 +98,10 @@ public final class MachineState {
     }
 
     /**
-     * Moves every counter beyond the values that were issued after the last surviving entry, of {@code previousEpoch}. A fixed distance
-     * would not do, because that jump can be lost too. {@code generation} is a Unix time in milliseconds.
+     * Moves every counter beyond the values that were issued after the last surviving entry. A fixed distance
+     * would not do, because that jump can be lost too. {@code generation} is a Unix time in milliseconds, and {@code timeMillis} the log time.
      */
-    public void skipLostIdentifiers(long previousEpoch, long generation) {
+    public void skipLostIdentifiers(long generation, long timeMillis) {
         if (!context.getRules().skipsLostIdentifiers()) {
             return;
         }
@@ -111,7 +111,7 @@ public final class MachineState {
         quotaAllowances.discardAllowances();
         quotaPools.recallAllowances(lastSkipped);
         if (context.getShard() == context.getSharding().getControlShard()) {
-            settings.scheduleVersionJump(previousEpoch, generation);
+            settings.scheduleVersionJump(timeMillis);
         }
     }
 

@@ -66,6 +66,9 @@ public final class RefundCounters {
     /** Every counter that has changed after this version is in memory. */
     private long evictedVersion;
 
+    /** The first version of the present generation. A refund with an older total can have an original whose credit is lost. */
+    private long generationVersion;
+
     public RefundCounters(MachineContext context, Ledger ledger) {
         this.context = context;
         this.ledger = ledger;
@@ -84,6 +87,7 @@ public final class RefundCounters {
     void skipVersionsThrough(long lastSkippedVersion) {
         version = Math.max(version, lastSkippedVersion) + 1;
         evictedVersion = version;
+        generationVersion = version;
     }
 
     public boolean isWindowOpen(CreateRefund refund) {
@@ -98,7 +102,9 @@ public final class RefundCounters {
 
     /** Returns whether the total that {@code refund} brings, or the counter in memory, includes every earlier refund. */
     public boolean isTotalKnown(CreateRefund refund) {
-        return refund.storedTotal().version() >= evictedVersion || findTotal(refund.original()) != null;
+        long readVersion = refund.storedTotal().version();
+        return readVersion >= evictedVersion
+                || (readVersion >= generationVersion && findTotal(refund.original()) != null);
     }
 
     public boolean exceedsCapturedAmount(CreateRefund refund) {
@@ -194,11 +200,15 @@ public final class RefundCounters {
     void writeHeader(ByteWriter writer) {
         writer.writeVarLong(version);
         writer.writeVarLong(evictedVersion);
+        if (context.getRules().skipsLostIdentifiers()) {
+            writer.writeVarLong(generationVersion);
+        }
     }
 
     void restoreHeader(ByteReader reader) {
         version = reader.readVarLong();
         evictedVersion = reader.readVarLong();
+        generationVersion = context.getRules().skipsLostIdentifiers() ? reader.readVarLong() : 0;
     }
 
     private void addAmount(Row counter, long delta) {

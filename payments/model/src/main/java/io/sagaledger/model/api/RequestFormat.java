@@ -7,7 +7,7 @@ import io.sagaledger.codec.Row;
 import io.sagaledger.codec.RowLayout;
 import io.sagaledger.model.Request;
 import java.util.function.Function;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes requests by their type codes. */
 public final class RequestFormat implements RecordFormat<Request> {
@@ -15,17 +15,12 @@ public final class RequestFormat implements RecordFormat<Request> {
 
     private static final int CODE_COUNT = 256;
 
-    private final RowDecoder<?>[] decodersByCode = new RowDecoder<?>[CODE_COUNT];
+    private final @Nullable RowDecoder<?>[] decodersByCode = new RowDecoder<?>[CODE_COUNT];
 
     private RequestFormat() {
 
         Level2Requests.DECODERS_BY_CODE.forEach(this::addDecoder);
         Operations.ALL.forEach(spec -> addDecoder(spec.code(), spec.decoder()));
-        IntStream.range(0, CODE_COUNT)
-                .filter(code -> decodersByCode[code] == null)
-                .forEach(code -> addDecoder(code, _ -> {
-                    throw new MalformedDataException("code=%d is not a known operation".formatted(code));
-                }));
     }
 
     private void addDecoder(int code, Function<ByteReader, ? extends Request> decoder) {
@@ -39,11 +34,19 @@ public final class RequestFormat implements RecordFormat<Request> {
 
     @Override
     public RowLayout getLayout(int typeCode) {
-        return decodersByCode[typeCode].layout();
+        return getDecoder(typeCode).layout();
     }
 
     @Override
     public Request decodeRecord(int typeCode, Row row, ByteReader tail) {
-        return (Request) decodersByCode[typeCode].decoder().apply(row, tail);
+        return (Request) getDecoder(typeCode).decoder().apply(row, tail);
+    }
+
+    private RowDecoder<?> getDecoder(int code) {
+        RowDecoder<?> decoder = decodersByCode[code];
+        if (decoder == null) {
+            throw new MalformedDataException("code=%d is not a known operation".formatted(code));
+        }
+        return decoder;
     }
 }

@@ -150,19 +150,10 @@ final class AccountRuleChecker {
         Predicate<Limits> permitsLimits = ceiling -> limits == null
                 || (isWithin(limits.perTransfer(), ceiling.perTransfer()) && isWithin(limits.daily(), ceiling.daily()));
         Predicate<AccountStatus> permitsStatus =
-                lock -> update.status() == null || lock == AccountStatus.OPEN || lock == update.status();
-        boolean mayRepeatOwnClosure = update.status() == AccountStatus.CLOSED
-                && listPartyValues(
-                                false,
-                                operation.getStartTime(),
-                                operation.getEndTime(),
-                                AccountStatus.OPEN,
-                                change -> change.equals(operation) ? null : getStatus(change, account))
-                        .contains(AccountStatus.CLOSED);
+                lock -> update.status() != AccountStatus.OPEN || lock == AccountStatus.OPEN;
         boolean possible = refused
                 ? !ceilings.stream().allMatch(permitsLimits) || !locks.stream().allMatch(permitsStatus)
-                : ceilings.stream().anyMatch(permitsLimits)
-                        && (mayRepeatOwnClosure || locks.stream().anyMatch(permitsStatus));
+                : ceilings.stream().anyMatch(permitsLimits) && locks.stream().anyMatch(permitsStatus);
         Invariant.SETTINGS_ENFORCED.checkCondition(
                 possible, "%s contradicts the operator's limits %s and status %s", operation, ceilings, locks);
     }

@@ -48,6 +48,7 @@ final class ResponseChecker {
                     Response.ReleasedHolds _,
                     Response.LossPage _,
                     Response.LossBooking _,
+                    Response.RefundOriginal _,
                     Response.RefundTotal _,
                     Response.SiteStatus _ -> {}
         }

@@ -55,6 +55,12 @@ public record UpdateAccount(
         };
     }
 
+    /** A freeze or closure must pass when new writes are refused. */
+    @Override
+    public WorkClass getWorkClass() {
+        return status != null && status != AccountStatus.OPEN && limits == null ? WorkClass.DECISION : SPEC.workClass();
+    }
+
     @Override
     public OperationSpec<?> getSpec() {
         return SPEC;

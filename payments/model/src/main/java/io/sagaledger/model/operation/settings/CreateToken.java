@@ -26,7 +26,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Gives a participant a token, whose id is the settings version that adds it. */
+/** Gives a participant a token, whose id derives from the settings version that adds it. */
 public record CreateToken(String participant, String tokenHash) implements Request.SettingsWrite {
     public static final OperationSpec<CreateToken> SPEC = new OperationSpec<>(
             11,
@@ -66,7 +66,7 @@ public record CreateToken(String participant, String tokenHash) implements Reque
 
     @Override
     public Settings applyTo(Settings settings) {
-        var principal = new Principal(settings.getParticipant(participant).id(), Math.toIntExact(settings.version()));
+        var principal = new Principal(settings.getParticipant(participant).id(), Settings.toId(settings.version()));
         return settings.tokens().containsKey(tokenHash)
                 ? settings
                 : settings.withTokens(settings.tokens().plus(tokenHash, principal));

@@ -18,8 +18,10 @@ import java.util.List;
  * Reads how much of {@code original} its payee {@code account} has refunded. It is not found if the history that would tell is deleted.
  *
  * @param creditedAtMillis the time of the original's credit step, which is a log time of this shard
+ * @param reconciledGeneration the generation of this shard for which the payer's shard has verified the credit
  */
-public record GetRefundTotal(long account, TransferId original, long creditedAtMillis, boolean confirmed)
+public record GetRefundTotal(
+        long account, TransferId original, long creditedAtMillis, long reconciledGeneration, boolean confirmed)
         implements Request.ForAccount {
     public static final OperationSpec<GetRefundTotal> SPEC = new OperationSpec<>(
             42,
@@ -33,12 +35,12 @@ public record GetRefundTotal(long account, TransferId original, long creditedAtM
             List.of());
 
     /** Returns a local read for a completed {@code original}. The shard checks at the refund that the result is recent enough. */
-    public static GetRefundTotal of(Response.Transfer original) {
+    public static GetRefundTotal of(Response.Transfer original, long reconciledGeneration) {
         Step credit = original.steps().stream()
                 .filter(step -> step.name() == Step.Name.CREDIT)
                 .findFirst()
                 .orElseThrow();
-        return new GetRefundTotal(original.payee(), original.id(), credit.timeMillis(), false);
+        return new GetRefundTotal(original.payee(), original.id(), credit.timeMillis(), reconciledGeneration, false);
     }
 
     @Override
@@ -51,11 +53,16 @@ public record GetRefundTotal(long account, TransferId original, long creditedAtM
         writer.writeVarLong(account);
         original.writeTo(writer);
         writer.writeVarLong(creditedAtMillis);
+        writer.writeSignedVarLong(reconciledGeneration);
         writer.writeBoolean(confirmed);
     }
 
     private static GetRefundTotal readFields(ByteReader reader) {
         return new GetRefundTotal(
-                reader.readVarLong(), TransferId.readFrom(reader), reader.readVarLong(), reader.readBoolean());
+                reader.readVarLong(),
+                TransferId.readFrom(reader),
+                reader.readVarLong(),
+                reader.readSignedVarLong(),
+                reader.readBoolean());
     }
 }

@@ -42,9 +42,9 @@ final class RefundCall {
     /** A terminal transfer never changes, so a local read of one is sufficient. */
     private void readOriginal(boolean confirmed) {
         call.submitRequest(call.getPrincipal(), new GetRefundOriginal(originalId, confirmed), response -> {
-            if (response instanceof Response.Transfer original
+            if (response instanceof Response.RefundOriginal(Response.Transfer original, long payeeGeneration)
                     && (confirmed || original.state().isTerminal())) {
-                refundOriginal(original);
+                refundOriginal(original, payeeGeneration);
             } else if (response instanceof Response.Problem && !Problems.isTransferNotFound(response)) {
                 call.sendView(response);
             } else if (confirmed) {
@@ -55,7 +55,7 @@ final class RefundCall {
         });
     }
 
-    private void refundOriginal(Response.Transfer original) {
+    private void refundOriginal(Response.Transfer original, long payeeGeneration) {
         Response.Problem problem = findProblem(original);
         if (problem != null) {
             call.sendView(problem);
@@ -66,7 +66,7 @@ final class RefundCall {
             findEarlierRefund(original.payee(), REFUND_OF_REFUND);
             return;
         }
-        call.submitRequest(call.getPrincipal(), GetRefundTotal.of(original), response -> {
+        call.submitRequest(call.getPrincipal(), GetRefundTotal.of(original, payeeGeneration), response -> {
             if (response instanceof Response.RefundTotal total) {
                 long finishedAtMillis = original.steps().getLast().timeMillis();
                 call.submitRequest(new CreateRefund(
