@@ -81,6 +81,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
             state.losses.addGap(context.getTimeMillis(), timeMillis);
             state.skipLostIdentifiers(epoch, timeMillis);
         }
+        state.sagas.renewWorkingCopy();
         long previousShrinkPeriod = getShrinkPeriod(context.getTimeMillis());
         if (context.beginEntry(timeMillis, ownerSite, epoch)) {
             state.sagas.onNewEpoch();

@@ -19,17 +19,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The accounts, fee accounts and running totals of one shard. */
 public final class Ledger {
-    /** Gives pages of about 23 KiB at 667,000 accounts. */
-    private static final int ACCOUNT_PAGE_COUNT = 2048;
 
-    private final RowMap accounts = new RowMap(Account.COLUMN_COUNT, ACCOUNT_PAGE_COUNT);
+    private final RowMap accounts = new RowMap(Account.COLUMN_COUNT);
     private final ProfilePool profiles = new ProfilePool();
     private final CreationTerms creationTerms = new CreationTerms();
     private final List<CurrencyTotals> currencies = new ArrayList<>();
     private final Map<String, CurrencyTotals> currenciesByCode = new HashMap<>();
-
-    /** The authorization and each step of a command look up the same account. Whatever invalidates a view clears this. */
-    private @Nullable Account lastAccount;
 
     /** What a snapshot stores of the controls in an account profile. */
     public enum ProfileFormat {
@@ -66,13 +61,8 @@ public final class Ledger {
     }
 
     public @Nullable Account findAccount(long id) {
-        Account account = lastAccount;
-        if (account == null || account.getId() != id) {
-            Row row = accounts.findRow(id);
-            account = row == null ? null : new Account(row, profiles);
-            lastAccount = account;
-        }
-        return account;
+        Row row = accounts.findRow(id);
+        return row == null ? null : new Account(row, profiles);
     }
 
     /** See {@link RowMap#prefetchRows}. */
@@ -82,11 +72,11 @@ public final class Ledger {
 
     /** Returns an account that is known to exist. Accounts are never deleted. */
     public Account getAccount(long id) {
-        Account account = findAccount(id);
-        if (account == null) {
+        Row row = accounts.findRow(id);
+        if (row == null) {
             throw new IllegalStateException("account id=%d does not exist".formatted(id));
         }
-        return account;
+        return new Account(row, profiles);
     }
 
     /** Creates an open, empty account with an unused {@code id}. The caller deposits {@code openingBalance}. */
@@ -98,7 +88,7 @@ public final class Ledger {
                 limitsByOperator ? limits : Limits.NONE,
                 limitsByOperator ? Limits.NONE : limits,
                 AccountStatus.OPEN);
-        lastAccount = null;
+
         return Account.initializeRow(
                 accounts.findOrInsert(id), profiles, profile, creationTerms.createHandle(openingBalance, limits));
     }
@@ -143,12 +133,12 @@ public final class Ledger {
     }
 
     public DeepAudit captureDeepAudit() {
-        lastAccount = null;
+
         return new DeepAudit(currencies, profiles.copyProfiles(), accounts.captureRows());
     }
 
     public SnapshotPart takeSnapshot() {
-        lastAccount = null;
+
         return SnapshotPart.concatenateParts(
                 SnapshotPart.encodeItem(this::writeCurrencies),
                 profiles.takeSnapshot(),

@@ -207,6 +207,11 @@ public final class WriteForwarder {
         forwardUnsentWrites();
     }
 
+    public long prefetchWrite(long requestId) {
+        PendingWrite pending = forwardedWrites.get(requestId);
+        return pending == null ? 0 : pending.forwardedNanos + pending.timerStartNanos;
+    }
+
     public void onWriteApplied(long requestId, ApplyResult result) {
         PendingWrite pending = removeAppliedWrite(requestId);
         if (pending != null) {

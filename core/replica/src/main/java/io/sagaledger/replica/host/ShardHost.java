@@ -171,6 +171,7 @@ public final class ShardHost implements ConsensusListener {
             ByteReader message = new ByteReader(frame, reader.skipBytes(length), length);
             dispatchMessage(link, MessageType.readFrom(message), message.readVarInt(), message);
         }
+        router.deliverReplies();
     }
 
     private void dispatchMessage(PeerLink link, MessageType type, int shard, ByteReader message) {

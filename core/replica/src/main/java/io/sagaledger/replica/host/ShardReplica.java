@@ -276,6 +276,7 @@ final class ShardReplica implements ReplicaView {
         }
         advanceStoreTime(entry.timeMillis());
         applier.applyEntry(entry);
+        waiters.deliverNotifications();
         ownership.onEntryApplied(entry);
         if (newEpoch) {
             ownership.updateOwner();
@@ -434,7 +435,7 @@ final class ShardReplica implements ReplicaView {
         switch (effect) {
             case Effect.SendMessage(int destination, ByteWriter message) -> sendMessage(destination, message);
             case Effect.CallEndpoint(EndpointCall call) -> ownership.addEndpointCall(call);
-            case Effect.NotifyWaiter notification -> waiters.notifyWaiters(notification);
+            case Effect.NotifyWaiter notification -> waiters.addNotification(notification);
         }
     }
 
@@ -451,6 +452,11 @@ final class ShardReplica implements ReplicaView {
     }
 
     private final class Observer implements ApplyObserver {
+        @Override
+        public long prefetchWrite(long requestId) {
+            return writes.prefetchWrite(requestId);
+        }
+
         @Override
         public void onWriteApplied(long requestId, MachineRequest write, @Nullable ApplyResult result) {
             ownership.onWriteApplied(write);

@@ -6,6 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Receives what applying a log entry means for the runtime. The state machine's own outputs are effects. */
 public interface ApplyObserver {
+    /** Prefetches what {@link #onWriteApplied} needs for a write that this site forwarded, and returns a meaningless number. */
+    default long prefetchWrite(long requestId) {
+        return 0;
+    }
+
     /** Reports a write; {@code result} is present in the site that forwarded it. */
     void onWriteApplied(long requestId, MachineRequest write, @Nullable ApplyResult result);
 

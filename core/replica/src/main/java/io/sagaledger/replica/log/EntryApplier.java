@@ -31,6 +31,16 @@ public final class EntryApplier implements EntrySink {
     private static final int ACKNOWLEDGED_SEQUENCE = MESSAGE.addColumn();
     private static final int CUT_NUMBER = MESSAGE.addColumn();
 
+    /**
+     * The decoded commands that are not applied yet. The messages precede the writes. Each batch is a new object, because storing a
+     * reference in an old one costs a memory fence.
+     */
+    private static final class Batch {
+        final List<MachineMessage> messages = new ArrayList<>(PREFETCH_BATCH_SIZE / 2);
+        final List<MachineRequest> writes = new ArrayList<>(PREFETCH_BATCH_SIZE / 4);
+        final List<Principal> principals = new ArrayList<>(PREFETCH_BATCH_SIZE / 4);
+    }
+
     private final MachineProtocol protocol;
     private final FeatureLevelConfig featureLevels;
     private final int shard;
@@ -41,13 +51,15 @@ public final class EntryApplier implements EntrySink {
     private final int localSite;
     private final EntryDecoder decoder;
 
-    // The decoded commands that are not applied yet. The messages precede the writes.
-    private final List<MachineMessage> messages = new ArrayList<>();
+    private Batch batch = new Batch();
     private final RowBatch messageHeaders = new RowBatch(MESSAGE.getColumnCount());
-    private final List<MachineRequest> writes = new ArrayList<>();
-    private final Principal[] principals = new Principal[PREFETCH_BATCH_SIZE];
+
     private final long[] requestIds = new long[PREFETCH_BATCH_SIZE];
     private final boolean[] hasLocalOrigin = new boolean[PREFETCH_BATCH_SIZE];
+
+    /** Keeps the compiler from eliminating the prefetches. */
+    @SuppressWarnings("unused")
+    private long prefetchSink;
 
     public EntryApplier(
             MachineProtocol protocol,
@@ -103,12 +115,12 @@ public final class EntryApplier implements EntrySink {
 
     @Override
     public void addWrite(int originSite, long requestId, Principal principal, MachineRequest write) {
-        int index = writes.size();
-        principals[index] = principal;
+        int index = batch.writes.size();
         requestIds[index] = requestId;
         hasLocalOrigin[index] = originSite == localSite;
-        writes.add(write);
-        if (writes.size() == PREFETCH_BATCH_SIZE) {
+        batch.principals.add(principal);
+        batch.writes.add(write);
+        if (batch.writes.size() == PREFETCH_BATCH_SIZE) {
             flushCommands();
         }
     }
@@ -139,7 +151,7 @@ public final class EntryApplier implements EntrySink {
             long acknowledgedSequence,
             long cutNumber,
             @Nullable MachineMessage message) {
-        if (message == null || !writes.isEmpty() || messages.size() == PREFETCH_BATCH_SIZE) {
+        if (message == null || !batch.writes.isEmpty() || batch.messages.size() == PREFETCH_BATCH_SIZE) {
             flushCommands();
         }
         if (message == null) {
@@ -151,7 +163,7 @@ public final class EntryApplier implements EntrySink {
         header.set(SEQUENCE, sequence);
         header.set(ACKNOWLEDGED_SEQUENCE, acknowledgedSequence);
         header.set(CUT_NUMBER, cutNumber);
-        messages.add(message);
+        batch.messages.add(message);
     }
 
     @Override
@@ -175,9 +187,16 @@ public final class EntryApplier implements EntrySink {
 
     @Override
     public void flushCommands() {
+        List<MachineMessage> messages = batch.messages;
+        List<MachineRequest> writes = batch.writes;
         if (messages.isEmpty() && writes.isEmpty()) {
             return;
         }
+        long sum = 0;
+        for (int index = 0; index < writes.size(); index++) {
+            sum += hasLocalOrigin[index] ? observer.prefetchWrite(requestIds[index]) : 0;
+        }
+        prefetchSink = sum;
         machine.prefetchCommands(writes, messages);
         for (int index = 0; index < messages.size(); index++) {
             Row header = messageHeaders.get(index);
@@ -191,11 +210,12 @@ public final class EntryApplier implements EntrySink {
         for (int index = 0; index < writes.size(); index++) {
             MachineRequest write = writes.get(index);
             observer.onWriteApplied(
-                    requestIds[index], write, machine.applyWrite(principals[index], write, hasLocalOrigin[index]));
+                    requestIds[index],
+                    write,
+                    machine.applyWrite(batch.principals.get(index), write, hasLocalOrigin[index]));
         }
-        messages.clear();
         messageHeaders.clear();
-        writes.clear();
+        batch = new Batch();
     }
 
     private void applyMessage(

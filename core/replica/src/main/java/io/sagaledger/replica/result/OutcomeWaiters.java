@@ -7,6 +7,9 @@ import io.sagaledger.replica.machine.Refusal;
 import io.sagaledger.replica.routing.Reply;
 import io.sagaledger.replica.worker.HostContext;
 import io.sagaledger.replica.worker.IdMap;
+import io.sagaledger.replica.worker.Prefetch;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -30,14 +33,23 @@ public final class OutcomeWaiters {
             long deadlineNanos,
             @Nullable Waiter next) {}
 
+    private record Notification(long waitKey, MachineResponse change) {}
+
     private final HostContext context;
     private final IdMap<Waiter> waitersByKey = new IdMap<>();
+    private List<Notification> notifications = new ArrayList<>();
+
+    /** Keeps the compiler from eliminating the reads of {@link #prefetchWaiters}. */
+    @SuppressWarnings("unused")
+    private long prefetchSink;
 
     public OutcomeWaiters(HostContext context) {
         this.context = context;
     }
 
     void addWaiter(ApplyResult.Pending pending, boolean isWrite, Consumer<Reply> callback) {
+        // This waiter has seen a later state than the queued changes.
+        deliverNotifications();
         addWaiter(pending, isWrite, callback, context.getNowNanos() + WAIT_TIMEOUT_NANOS);
     }
 
@@ -46,13 +58,44 @@ public final class OutcomeWaiters {
         waitersByKey.add(waitKey, new Waiter(pending, isWrite, callback, deadlineNanos, waitersByKey.remove(waitKey)));
     }
 
-    public void notifyWaiters(Effect.NotifyWaiter notification) {
-        Waiter first = waitersByKey.remove(notification.waitKey());
-        if (first == null) {
+    /** Queues a change. Call {@link #deliverNotifications} at the end of its log entry. */
+    public void addNotification(Effect.NotifyWaiter notification) {
+        if (waitersByKey.containsKey(notification.waitKey())) {
+            notifications.add(new Notification(
+                    notification.waitKey(), notification.response().get()));
+        }
+    }
+
+    public void deliverNotifications() {
+        if (notifications.isEmpty()) {
             return;
         }
-        MachineResponse change = notification.response().get();
-        for (Waiter waiter = first; waiter != null; waiter = waiter.next()) {
+        List<Notification> batch = notifications;
+        notifications = new ArrayList<>(batch.size());
+        prefetchWaiters(batch);
+        for (Notification notification : batch) {
+            notifyWaiters(notification.waitKey(), notification.change());
+        }
+    }
+
+    /** A waiter and its callback have left the cache. In these short loops their misses overlap. */
+    private void prefetchWaiters(List<Notification> batch) {
+        @Nullable Waiter[] waiters = new Waiter[batch.size()];
+        for (int index = 0; index < waiters.length; index++) {
+            waiters[index] = waitersByKey.get(batch.get(index).waitKey());
+        }
+        long sum = 0;
+        for (Waiter waiter : waiters) {
+            sum += waiter == null
+                    ? 0
+                    : Prefetch.readObject(waiter.callback())
+                            + Prefetch.readObject(waiter.pending().resolver());
+        }
+        prefetchSink = sum;
+    }
+
+    private void notifyWaiters(long waitKey, MachineResponse change) {
+        for (Waiter waiter = waitersByKey.remove(waitKey); waiter != null; waiter = waiter.next()) {
             MachineResponse response = waiter.pending().resolver().apply(change);
             if (response == null) {
                 addWaiter(waiter.pending(), waiter.isWrite(), waiter.callback(), waiter.deadlineNanos());

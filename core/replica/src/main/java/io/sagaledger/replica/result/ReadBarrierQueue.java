@@ -5,6 +5,7 @@ import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import io.sagaledger.replica.routing.Reply;
 import io.sagaledger.replica.worker.HostContext;
+import io.sagaledger.replica.worker.Prefetch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,19 +17,30 @@ import org.jspecify.annotations.Nullable;
 public final class ReadBarrierQueue {
     private static final long BARRIER_TIMEOUT_NANOS = 5_000_000_000L;
 
-    private record WaitingRead(
-            long token,
-            long deadlineNanos,
-            @Nullable MachineRequest request,
-            Runnable read,
-            Consumer<Reply> callback) {}
+    /** Up to {@link EntryApplier#PREFETCH_BATCH_SIZE} reads that wait for the same barrier. */
+    private static final class Batch {
+        final long token;
+        final long deadlineNanos;
+        final List<MachineRequest> requests = new ArrayList<>();
+        final List<Runnable> reads = new ArrayList<>();
+        final List<Consumer<Reply>> callbacks = new ArrayList<>();
+
+        Batch(long token, long deadlineNanos) {
+            this.token = token;
+            this.deadlineNanos = deadlineNanos;
+        }
+    }
 
     private final HostContext context;
     private final int shard;
     private final Supplier<ReplicatedStateMachine> machine;
-    private final ArrayDeque<WaitingRead> reads = new ArrayDeque<>();
+    private final ArrayDeque<Batch> batches = new ArrayDeque<>();
     /** The token of the next barrier request, or 0 if no read needs one. */
     private long unrequestedToken;
+
+    /** Keeps the compiler from eliminating the prefetches. */
+    @SuppressWarnings("unused")
+    private long prefetchSink;
 
     public ReadBarrierQueue(HostContext context, int shard, Supplier<ReplicatedStateMachine> machine) {
         this.context = context;
@@ -46,8 +58,18 @@ public final class ReadBarrierQueue {
         if (unrequestedToken == 0) {
             unrequestedToken = context.createBarrierToken();
         }
-        reads.add(new WaitingRead(
-                unrequestedToken, context.getNowNanos() + BARRIER_TIMEOUT_NANOS, request, read, callback));
+        Batch batch = batches.peekLast();
+        if (batch == null
+                || batch.token != unrequestedToken
+                || batch.reads.size() == EntryApplier.PREFETCH_BATCH_SIZE) {
+            batch = new Batch(unrequestedToken, context.getNowNanos() + BARRIER_TIMEOUT_NANOS);
+            batches.add(batch);
+        }
+        if (request != null) {
+            batch.requests.add(request);
+        }
+        batch.reads.add(read);
+        batch.callbacks.add(callback);
     }
 
     public void flushReads() {
@@ -58,33 +80,23 @@ public final class ReadBarrierQueue {
     }
 
     public void onBarrier(long token) {
-        while (isFirstReadDue(token)) {
-            runBatch(token);
+        while (!batches.isEmpty() && batches.element().token <= token) {
+            runBatch(batches.remove());
         }
     }
 
-    private boolean isFirstReadDue(long token) {
-        return !reads.isEmpty() && reads.element().token() <= token;
-    }
-
-    private void runBatch(long token) {
-        List<Runnable> actions = new ArrayList<>();
-        List<MachineRequest> requests = new ArrayList<>();
-        while (isFirstReadDue(token) && actions.size() < EntryApplier.PREFETCH_BATCH_SIZE) {
-            WaitingRead waiting = reads.remove();
-            actions.add(waiting.read());
-            if (waiting.request() != null) {
-                requests.add(waiting.request());
-            }
-        }
-        machine.get().prefetchCommands(requests, List.of());
-        actions.forEach(Runnable::run);
+    private void runBatch(Batch batch) {
+        prefetchSink = Prefetch.readObjects(batch.reads)
+                + Prefetch.readObjects(batch.requests)
+                + Prefetch.readObjects(batch.callbacks);
+        machine.get().prefetchCommands(batch.requests, List.of());
+        batch.reads.forEach(Runnable::run);
     }
 
     /** Fails the reads whose deadline is not after {@code timeNanos}. */
     public void expireReads(long timeNanos) {
-        while (!reads.isEmpty() && reads.element().deadlineNanos() <= timeNanos) {
-            reads.remove().callback().accept(Reply.Failed.NOT_SERVING);
+        while (!batches.isEmpty() && batches.element().deadlineNanos <= timeNanos) {
+            batches.remove().callbacks.forEach(callback -> callback.accept(Reply.Failed.NOT_SERVING));
         }
     }
 }

@@ -10,7 +10,9 @@ import io.sagaledger.replica.worker.HostContext;
 import io.sagaledger.replica.worker.IdMap;
 import io.sagaledger.replica.worker.MessageType;
 import io.sagaledger.replica.worker.PeerLink;
+import io.sagaledger.replica.worker.Prefetch;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -41,6 +43,14 @@ public final class Router {
 
     private final Map<PeerLink, RemoteCalls> remoteCalls = new LinkedHashMap<>();
     private final ArrayDeque<RoutedCall> retries = new ArrayDeque<>();
+    /** The replies of the frame that is being read, and their callbacks. */
+    private List<Reply> replies = new ArrayList<>();
+
+    private List<Consumer<Reply>> replyCallbacks = new ArrayList<>();
+
+    /** Keeps the compiler from eliminating the prefetches. */
+    @SuppressWarnings("unused")
+    private long prefetchSink;
 
     public Router(HostContext context, LocalReplicas replicas) {
         this.context = context;
@@ -101,13 +111,30 @@ public final class Router {
         replicas.executeCall(shard, call, sender);
     }
 
+    /** Queues a reply for {@link #deliverReplies}. */
     public void onReply(PeerLink link, ByteReader message) {
         long callId = message.readLong();
         Reply reply = Reply.readFrom(message, context.getProtocol());
         RemoteCalls calls = remoteCalls.get(link);
         Consumer<Reply> callback = calls == null ? null : calls.callbacks.remove(callId);
         if (callback != null) {
-            callback.accept(reply);
+            replies.add(reply);
+            replyCallbacks.add(callback);
+        }
+    }
+
+    /** Runs the callbacks of the queued replies together, so that their cache misses overlap. */
+    public void deliverReplies() {
+        if (replies.isEmpty()) {
+            return;
+        }
+        List<Reply> batch = replies;
+        List<Consumer<Reply>> callbacks = replyCallbacks;
+        replies = new ArrayList<>(batch.size());
+        replyCallbacks = new ArrayList<>(batch.size());
+        prefetchSink = Prefetch.readObjects(callbacks);
+        for (int index = 0; index < batch.size(); index++) {
+            callbacks.get(index).accept(batch.get(index));
         }
     }
 

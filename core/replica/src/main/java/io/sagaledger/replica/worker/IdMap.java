@@ -1,31 +1,27 @@
 package io.sagaledger.replica.worker;
 
-import com.carrotsearch.hppc.BitSet;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
+import com.carrotsearch.hppc.LongObjectHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A map for ids that are issued in sequence and mostly removed in that order. An id's low bits index a ring, so consecutive operations
- * share cache lines. A value that outlives a turn of the ring moves to a hash map.
+ * A map for ids that are issued in sequence and mostly removed in that order. Consecutive ids share a chunk, and so their cache lines. A
+ * chunk is usually in the young generation, where storing a reference needs no memory fence.
  */
 public final class IdMap<V> {
-    private static final int MAX_SLOTS_PER_VALUE = 16;
+    private static final int CHUNK_SHIFT = 5;
+    private static final int CHUNK_SIZE = 1 << CHUNK_SHIFT;
 
-    private final Map<Long, V> overflow = new HashMap<>();
-    private long[] ids = new long[16];
-    private List<@Nullable V> values = createSlots(ids.length);
+    private static final class Chunk {
+        final @Nullable Object[] values = new Object[CHUNK_SIZE];
+        int occupiedMask;
+    }
 
-    /** Answers most lookups of absent ids from a few cache lines. */
-    private final BitSet occupiedSlots = new BitSet();
-
-    private long maxOverflowId = Long.MIN_VALUE;
+    private final LongObjectHashMap<Chunk> chunks = new LongObjectHashMap<>();
     private int size;
 
     public int size() {
@@ -36,25 +32,41 @@ public final class IdMap<V> {
         return size == 0;
     }
 
-    boolean containsKey(long id) {
-        return isInRing(id) || (id <= maxOverflowId && overflow.containsKey(id));
+    public boolean containsKey(long id) {
+        Chunk chunk = chunks.get(id >> CHUNK_SHIFT);
+        return chunk != null && (chunk.occupiedMask & (1 << getIndex(id))) != 0;
+    }
+
+    public @Nullable V get(long id) {
+        Chunk chunk = chunks.get(id >> CHUNK_SHIFT);
+        return chunk == null ? null : getValue(chunk, getIndex(id));
     }
 
     /** Adds a value whose {@code id} is not in the map. */
     public void add(long id, V value) {
-        size++;
-        if (occupiedSlots.get(getSlot(id)) && ids.length < (long) MAX_SLOTS_PER_VALUE * size) {
-            growRing();
+        Chunk chunk = chunks.get(id >> CHUNK_SHIFT);
+        if (chunk == null) {
+            chunk = new Chunk();
+            chunks.put(id >> CHUNK_SHIFT, chunk);
         }
-        insertIntoRing(id, value);
+        chunk.values[getIndex(id)] = value;
+        chunk.occupiedMask |= 1 << getIndex(id);
+        size++;
     }
 
-    @Nullable
-    public V remove(long id) {
-        V removed = isInRing(id) ? clearSlot(getSlot(id)) : id <= maxOverflowId ? overflow.remove(id) : null;
-        if (removed != null) {
-            size--;
+    public @Nullable V remove(long id) {
+        Chunk chunk = chunks.get(id >> CHUNK_SHIFT);
+        int index = getIndex(id);
+        if (chunk == null || (chunk.occupiedMask & (1 << index)) == 0) {
+            return null;
         }
+        V removed = getValue(chunk, index);
+        chunk.values[index] = null;
+        chunk.occupiedMask &= ~(1 << index);
+        if (chunk.occupiedMask == 0) {
+            chunks.remove(id >> CHUNK_SHIFT);
+        }
+        size--;
         return removed;
     }
 
@@ -64,60 +76,25 @@ public final class IdMap<V> {
             return List.of();
         }
         Map<Long, V> matches = new TreeMap<>();
-        BiConsumer<Long, V> collector = (id, value) -> {
-            if (predicate.test(value)) {
-                matches.put(id, value);
+        for (var cursor : chunks) {
+            for (int mask = cursor.value.occupiedMask; mask != 0; mask &= mask - 1) {
+                int index = Integer.numberOfTrailingZeros(mask);
+                V value = Objects.requireNonNull(getValue(cursor.value, index));
+                if (predicate.test(value)) {
+                    matches.put((cursor.key << CHUNK_SHIFT) + index, value);
+                }
             }
-        };
-        overflow.forEach(collector);
-        forEachSlot(ids, values, collector);
+        }
         matches.keySet().forEach(this::remove);
         return List.copyOf(matches.values());
     }
 
-    private boolean isInRing(long id) {
-        return occupiedSlots.get(getSlot(id)) && ids[getSlot(id)] == id;
+    @SuppressWarnings("unchecked")
+    private @Nullable V getValue(Chunk chunk, int index) {
+        return (V) chunk.values[index];
     }
 
-    private @Nullable V clearSlot(int slot) {
-        occupiedSlots.clear(slot);
-        return values.set(slot, null);
-    }
-
-    private int getSlot(long id) {
-        return (int) id & (ids.length - 1);
-    }
-
-    private void insertIntoRing(long id, V value) {
-        int slot = getSlot(id);
-        V evicted = values.set(slot, value);
-        if (evicted != null) {
-            overflow.put(ids[slot], evicted);
-            maxOverflowId = Math.max(maxOverflowId, ids[slot]);
-        }
-        ids[slot] = id;
-        occupiedSlots.set(slot);
-    }
-
-    private void growRing() {
-        long[] oldIds = ids;
-        List<@Nullable V> oldValues = values;
-        ids = new long[2 * oldIds.length];
-        values = createSlots(ids.length);
-        occupiedSlots.clear();
-        forEachSlot(oldIds, oldValues, this::insertIntoRing);
-    }
-
-    private void forEachSlot(long[] slotIds, List<@Nullable V> slotValues, BiConsumer<Long, V> action) {
-        for (int slot = 0; slot < slotIds.length; slot++) {
-            V value = slotValues.get(slot);
-            if (value != null) {
-                action.accept(slotIds[slot], value);
-            }
-        }
-    }
-
-    private List<@Nullable V> createSlots(int count) {
-        return new ArrayList<>(Collections.nCopies(count, null));
+    private static int getIndex(long id) {
+        return (int) id & (CHUNK_SIZE - 1);
     }
 }

@@ -30,16 +30,28 @@ class ResultResolverTest {
         results.resolveWriteResult(awaitValue(3), replies::add, _ -> {});
 
         List.of(1, 2, 3, 4).forEach(this::notifyValue);
+        waiters.deliverNotifications();
 
         assertThat(replies)
                 .containsExactly(new Reply.Executed(new TestResponse(2)), new Reply.Executed(new TestResponse(3)));
     }
 
     @Test
+    void passesNoQueuedNotificationToLaterWaiter() {
+        results.resolveReadResult(awaitValue(3), replies::add);
+        notifyValue(1);
+        results.resolveReadResult(awaitValue(0), replies::add);
+        notifyValue(2);
+        waiters.deliverNotifications();
+
+        assertThat(replies).containsExactly(new Reply.Executed(new TestResponse(2)));
+    }
+
+    @Test
     void buildsNoResponseWithoutWaiter() {
         results.resolveReadResult(awaitValue(0), replies::add);
 
-        waiters.notifyWaiters(new Effect.NotifyWaiter(WAIT_KEY + 1, () -> {
+        waiters.addNotification(new Effect.NotifyWaiter(WAIT_KEY + 1, () -> {
             throw new AssertionError("no request waits for this key");
         }));
 
@@ -75,7 +87,7 @@ class ResultResolverTest {
     }
 
     private void notifyValue(int value) {
-        waiters.notifyWaiters(new Effect.NotifyWaiter(WAIT_KEY, () -> new TestResponse(value)));
+        waiters.addNotification(new Effect.NotifyWaiter(WAIT_KEY, () -> new TestResponse(value)));
     }
 
     private void advanceSeconds(long seconds) {

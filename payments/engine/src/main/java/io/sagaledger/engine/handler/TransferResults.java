@@ -2,7 +2,6 @@ package io.sagaledger.engine.handler;
 
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.model.Response;
-import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.replica.machine.ApplyResult;
 import java.util.function.Predicate;
@@ -15,7 +14,7 @@ final class TransferResults {
     static ApplyResult awaitState(Response.Transfer transfer, Predicate<TransferState> condition) {
         return condition.test(transfer.state())
                 ? new ApplyResult.Ready(transfer)
-                : awaitChange(transfer.id(), condition);
+                : awaitChange(transfer.id().sequence(), condition);
     }
 
     /** Like the other method, without building a response that is not yet final. */
@@ -25,11 +24,11 @@ final class TransferResults {
         }
         return condition.test(transfer.getState())
                 ? new ApplyResult.Ready(transfer.toResponse())
-                : awaitChange(transfer.getId(), condition);
+                : awaitChange(transfer.getSequence(), condition);
     }
 
-    private static ApplyResult awaitChange(TransferId id, Predicate<TransferState> condition) {
+    private static ApplyResult awaitChange(long sequence, Predicate<TransferState> condition) {
         return new ApplyResult.Pending(
-                id.sequence(), changed -> condition.test(((Response.Transfer) changed).state()) ? changed : null);
+                sequence, changed -> condition.test(((Response.Transfer) changed).state()) ? changed : null);
     }
 }

@@ -136,7 +136,7 @@ public class Level2SagaFormat {
     }
 
     final void skipKeyIndex(ChunkReader chunks) {
-        new RowMap(2, 8).restore(chunks);
+        new RowMap(2).restore(chunks);
     }
 
     final void restoreActiveList(SlotTable rows, ActiveSagaList list) {

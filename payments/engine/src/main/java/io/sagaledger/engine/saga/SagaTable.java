@@ -60,7 +60,7 @@ public final class SagaTable {
     /** The most that {@code detailBytes} has been since the last compaction. Unlike the size of {@code details}, it is replicated. */
     private long allocatedDetailBytes;
 
-    private final Saga reusedSaga = new Saga();
+    private Saga reusedSaga = new Saga();
 
     /** By the payer's participant. */
     private final UsageCounter sagaCounts = new UsageCounter();
@@ -285,6 +285,11 @@ public final class SagaTable {
             }
             details = compacted;
         }
+    }
+
+    /** Keeps the working copy in the young generation, where storing a reference needs no memory fence. */
+    public void renewWorkingCopy() {
+        reusedSaga = new Saga();
     }
 
     public void onNewEpoch() {

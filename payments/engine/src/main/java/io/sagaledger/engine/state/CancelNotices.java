@@ -25,10 +25,9 @@ public final class CancelNotices {
     private static final int AMOUNT = 5;
     private static final int DEADLINE = 6;
     private static final int COLUMN_COUNT = 7;
-    private static final int PAGE_COUNT = 128;
 
     private final MachineContext context;
-    private final RowMap notices = new RowMap(COLUMN_COUNT, PAGE_COUNT);
+    private final RowMap notices = new RowMap(COLUMN_COUNT);
     private final UsageCounter counts = new UsageCounter();
 
     public CancelNotices(MachineContext context) {

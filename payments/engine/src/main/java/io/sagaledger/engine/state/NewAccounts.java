@@ -17,10 +17,9 @@ final class NewAccounts {
     private static final long NOT_RECORDING = Long.MAX_VALUE;
     private static final int GAP_START_MILLIS = 1;
     private static final int COLUMN_COUNT = 2;
-    private static final int PAGE_COUNT = 16;
 
     /** By account, the start of the gap that precedes the generation which created it. */
-    private RowMap accounts = new RowMap(COLUMN_COUNT, PAGE_COUNT);
+    private RowMap accounts = new RowMap(COLUMN_COUNT);
 
     private long firstGapStartMillis = NOT_RECORDING;
     private long lastGapStartMillis;
@@ -50,7 +49,7 @@ final class NewAccounts {
     }
 
     private void stopRecording() {
-        accounts = new RowMap(COLUMN_COUNT, PAGE_COUNT);
+        accounts = new RowMap(COLUMN_COUNT);
         firstGapStartMillis = NOT_RECORDING;
     }
 

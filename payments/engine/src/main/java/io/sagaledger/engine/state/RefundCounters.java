@@ -48,12 +48,11 @@ public final class RefundCounters {
 
     private static final int COLUMN_COUNT = 5;
     private static final int COUNTER_KEY = 0;
-    private static final int PAGE_COUNT = 512;
 
     private final MachineContext context;
     private final Ledger ledger;
     private final UsageCounter counts = new UsageCounter();
-    private final RowMap counters = new RowMap(COLUMN_COUNT, PAGE_COUNT);
+    private final RowMap counters = new RowMap(COLUMN_COUNT);
     private final SlotTable expiringKeys = new SlotTable(1);
     private final DeadlineQueue expiries = new DeadlineQueue();
 

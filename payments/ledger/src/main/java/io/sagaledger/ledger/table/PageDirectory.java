@@ -8,14 +8,9 @@ import org.jspecify.annotations.Nullable;
 final class PageDirectory {
     private static final int LONGS_PER_CACHE_LINE = 8;
 
-    private long[][] pages;
+    private long[][] pages = new long[1][];
     /** Non-null for a page that has not been accessed since the last snapshot. */
-    private @Nullable PageVersion[] versions;
-
-    PageDirectory(int initialLength) {
-        pages = new long[initialLength][];
-        versions = new PageVersion[initialLength];
-    }
+    private @Nullable PageVersion[] versions = new PageVersion[1];
 
     /** Returns a page that the caller may modify. */
     long[] getPage(int index) {
@@ -27,20 +22,14 @@ final class PageDirectory {
         return pages[index];
     }
 
-    /** Reads what {@link #getPage} needs to find a page. */
-    long prefetchEntry(int index) {
-        return (versions[index] == null ? 0L : 1L) + (pages[index] == null ? 0 : 1);
-    }
-
-    /** Reads every cache line that accessing the elements {@code first} to {@code last} needs, five at most. */
-    long prefetchRange(int index, int first, int last) {
+    /** Reads every cache line of the {@code length} elements from {@code first}. */
+    long prefetchRange(int index, int first, int length) {
         long[] page = pages[index];
-        // Unrolled, because a loop with a variable trip count ends in a mispredicted branch.
-        return page[first]
-                + page[Math.min(last, first + LONGS_PER_CACHE_LINE)]
-                + page[Math.min(last, first + 2 * LONGS_PER_CACHE_LINE)]
-                + page[Math.min(last, first + 3 * LONGS_PER_CACHE_LINE)]
-                + page[last];
+        long sum = page[first] + page[first + length - 1];
+        for (int offset = LONGS_PER_CACHE_LINE; offset < length; offset += LONGS_PER_CACHE_LINE) {
+            sum += page[first + offset];
+        }
+        return sum;
     }
 
     /** Replaces a page, or appends one after the last. */
@@ -58,14 +47,14 @@ final class PageDirectory {
         Arrays.fill(versions, firstIndex, versions.length, null);
     }
 
-    TableSnapshot takeSnapshot(int columnCount, int rowCount, boolean sparse) {
+    TableSnapshot takeSnapshot(int columnCount, int rowCount) {
         ArrayDeque<PageVersion> captured = new ArrayDeque<>();
         for (int index = 0; index < pages.length; index++) {
             if (pages[index] != null) {
                 captured.add(capturePage(index));
             }
         }
-        return new TableSnapshot(captured, columnCount, rowCount, sparse);
+        return new TableSnapshot(captured, columnCount, rowCount);
     }
 
     private PageVersion capturePage(int index) {

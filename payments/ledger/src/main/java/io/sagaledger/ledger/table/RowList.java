@@ -14,9 +14,9 @@ public final class RowList {
     /** 256 KiB, below the size from which G1 gives an array regions of its own. */
     private static final int MAX_PAGE_LENGTH = 1 << 15;
 
-    private static final int INITIAL_PAGE_ROWS = 16;
+    static final int INITIAL_PAGE_ROWS = 16;
 
-    private final PageDirectory pages = new PageDirectory(1);
+    private final PageDirectory pages = new PageDirectory();
     private final int columnCount;
     private final int pageShift;
     private int capacity;
@@ -35,13 +35,17 @@ public final class RowList {
         return new Row(pages.getPage(index >>> pageShift), getOffset(index));
     }
 
-    /** See {@link RowMap#prefetchRows}. The indexes are hints, which may be stale, so those beyond the list are ignored. */
-    long prefetchRows(IntArrayList indexes) {
+    int getCapacity() {
+        return capacity;
+    }
+
+    /** See {@link RowMap#prefetchRows}. The first {@code count} indexes are hints, which may be stale, so those beyond the list are ignored. */
+    long prefetchRows(int[] indexes, int count) {
         long sum = 0;
-        for (int position = 0; position < indexes.size(); position++) {
-            int index = indexes.get(position);
+        for (int position = 0; position < count; position++) {
+            int index = indexes[position];
             if (index < size) {
-                sum += pages.prefetchRange(index >>> pageShift, getOffset(index), getOffset(index) + columnCount - 1);
+                sum += pages.prefetchRange(index >>> pageShift, getOffset(index), columnCount);
             }
         }
         return sum;
@@ -102,7 +106,7 @@ public final class RowList {
     }
 
     public TableSnapshot takeSnapshot() {
-        return pages.takeSnapshot(columnCount, size, false);
+        return pages.takeSnapshot(columnCount, size);
     }
 
     /** Loads a snapshot into this empty list. */

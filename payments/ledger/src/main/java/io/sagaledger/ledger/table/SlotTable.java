@@ -41,11 +41,7 @@ public final class SlotTable {
 
     /** See {@link RowMap#prefetchRows}. */
     public long prefetchRows(IntArrayList slots) {
-        return rows.prefetchRows(slots);
-    }
-
-    public long prefetchColumn(IntArrayList slots, int column) {
-        return rows.prefetchColumn(slots, column);
+        return rows.prefetchRows(slots.buffer, slots.size());
     }
 
     /** Returns a slot whose columns are 0. */

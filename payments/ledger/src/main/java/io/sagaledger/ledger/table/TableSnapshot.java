@@ -12,16 +12,13 @@ public final class TableSnapshot implements SnapshotPart {
     private final ArrayDeque<PageVersion> pages;
     private final int columnCount;
     private final int rowCount;
-    /** Whether rows whose first column is 0 are empty buckets. */
-    private final boolean sparse;
 
     private boolean consumed;
 
-    TableSnapshot(ArrayDeque<PageVersion> pages, int columnCount, int rowCount, boolean sparse) {
+    TableSnapshot(ArrayDeque<PageVersion> pages, int columnCount, int rowCount) {
         this.pages = pages;
         this.columnCount = columnCount;
         this.rowCount = rowCount;
-        this.sparse = sparse;
     }
 
     /** Passes each row to {@code action}, which does not retain it. */
@@ -35,10 +32,8 @@ public final class TableSnapshot implements SnapshotPart {
         while (!pages.isEmpty()) {
             page = pages.remove().readOnce(page);
             for (int offset = 0; offset < page.length && remainingCount > 0; offset += columnCount) {
-                if (!sparse || page[offset] != 0) {
-                    action.accept(new Row(page, offset));
-                    remainingCount--;
-                }
+                action.accept(new Row(page, offset));
+                remainingCount--;
             }
         }
     }

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 class RowMapTest {
     @Property(tries = 100)
     void matchesHashMapInOverlappingSnapshots(@ForAll Random random) {
-        RowMap table = new RowMap(2, 4);
+        RowMap table = new RowMap(2);
         Map<Long, Long> model = new HashMap<>();
         List<Runnable> snapshotChecks = new ArrayList<>();
         for (int operation = 0; operation < 2_000; operation++) {
@@ -50,7 +50,7 @@ class RowMapTest {
     @Test
     void snapshotIsStableWhileAnotherThreadModifiesTheTable() {
         int rowCount = 20_000;
-        RowMap table = new RowMap(2, 64);
+        RowMap table = new RowMap(2);
         for (int round = 0; round < 100; round++) {
             TableSnapshot snapshot = table.captureRows();
             CompletableFuture<Long> sum = CompletableFuture.supplyAsync(() -> {
@@ -67,7 +67,7 @@ class RowMapTest {
 
     @Test
     void shrinksAsRowsAreRemoved() {
-        RowMap table = new RowMap(2, 4);
+        RowMap table = new RowMap(2);
         IntStream.rangeClosed(1, 10_000).forEach(table::findOrInsert);
         IntStream.rangeClosed(101, 10_000).forEach(table::remove);
 
@@ -76,17 +76,22 @@ class RowMapTest {
     }
 
     @Test
-    void restoresWithAnotherPageCount() {
-        RowMap table = new RowMap(2, 16);
-        IntStream.rangeClosed(1, 5_000).forEach(key -> table.findOrInsert(key).set(1, -key));
-
-        for (int pageCount : new int[] {2, 128}) {
-            RowMap restored = new RowMap(2, pageCount);
-            restored.restore(serializeSnapshot(table.takeSnapshot()));
-
-            assertThat(restored.size()).isEqualTo(table.size());
-            assertThat(IntStream.rangeClosed(1, 5_000))
-                    .allMatch(key -> restored.findRow(key).get(1) == -key);
+    void distinguishesKeysWithEqualTags() {
+        // About 30 pairs of these keys have the same 32-bit tag.
+        int rowCount = 500_000;
+        RowMap table = new RowMap(2);
+        IntStream.rangeClosed(1, rowCount)
+                .forEach(key -> table.findOrInsert(key).set(1, -key));
+        IntStream.rangeClosed(1, rowCount / 2).forEach(key -> table.remove(2L * key));
+        RowMap restored = new RowMap(2);
+        restored.restore(serializeSnapshot(table.takeSnapshot()));
+        for (RowMap actual : List.of(table, restored)) {
+            assertThat(actual.size()).isEqualTo(rowCount / 2);
+            assertThat(IntStream.rangeClosed(1, rowCount)
+                            .allMatch(key -> key % 2 == 0
+                                    ? actual.findRow(key) == null
+                                    : actual.findRow(key).get(1) == -key))
+                    .isTrue();
         }
     }
 
@@ -94,7 +99,7 @@ class RowMapTest {
         SnapshotPart snapshot = table.takeSnapshot();
         Map<Long, Long> expected = Map.copyOf(model);
         return () -> {
-            RowMap restored = new RowMap(2, 4);
+            RowMap restored = new RowMap(2);
             restored.restore(serializeSnapshot(snapshot));
             Map<Long, Long> actual = new HashMap<>();
             restored.forEachRow(row -> actual.put(row.get(RowMap.KEY_COLUMN), row.get(1)));
