@@ -8,7 +8,7 @@ import java.util.Arrays;
  *
  * <p>The column is {@code values[first + row * stride]}.
  */
-final class ColumnCodec {
+public final class ColumnCodec {
     /** One unaligned load of 8 bytes covers a value of this width. A wider column has 64 bits per value. */
     private static final int MAX_PACKED_WIDTH = 56;
 
@@ -27,6 +27,11 @@ final class ColumnCodec {
             min = Math.min(min, value);
             max = Math.max(max, value);
         }
+        writeColumn(values, first, stride, rowCount, min, max, writer);
+    }
+
+    /** Writes a column whose lowest and highest values the caller knows. */
+    public void writeColumn(long[] values, int first, int stride, int rowCount, long min, long max, ByteWriter writer) {
         int maxWidth = getWidth(max - min);
         int width = maxWidth == 0 ? 0 : selectWidth(values, first, stride, rowCount, min, maxWidth);
         if (width > MAX_PACKED_WIDTH) {
@@ -100,13 +105,10 @@ final class ColumnCodec {
         writer.writeByte(0);
     }
 
-    static void readColumn(ByteReader reader, long[] values, int first, int stride, int rowCount) {
+    public static void readColumn(ByteReader reader, long[] values, int first, int stride, int rowCount) {
         long min = reader.readSignedVarLong();
-        int header = rowCount > 1 ? reader.readByte() : 0;
+        int header = readHeader(reader, rowCount);
         int width = header & ~HAS_EXCEPTIONS;
-        if (width > MAX_PACKED_WIDTH && header != Long.SIZE) {
-            throw new MalformedDataException("column header=%d has an invalid width".formatted(header));
-        }
         if (width == 0) {
             for (int row = 0; row < rowCount; row++) {
                 values[first + row * stride] = min;
@@ -117,6 +119,39 @@ final class ColumnCodec {
         if ((header & HAS_EXCEPTIONS) != 0) {
             readExceptions(reader, values, first, stride, rowCount, width);
         }
+    }
+
+    /** Consumes a column, and returns its value in {@code row}. */
+    public static long readValue(ByteReader reader, int rowCount, int row) {
+        long value = reader.readSignedVarLong();
+        int header = readHeader(reader, rowCount);
+        int width = header & ~HAS_EXCEPTIONS;
+        if (width > 0) {
+            int bitIndex = row * width;
+            int position = reader.skipBytes(Math.ceilDiv(rowCount * width, Byte.SIZE)) + (bitIndex >>> 3);
+            byte[] bytes = reader.getArray();
+            long word = position + Long.BYTES <= bytes.length
+                    ? LittleEndian.getLong(bytes, position)
+                    : LittleEndian.getLong(Arrays.copyOfRange(bytes, position, position + Long.BYTES), 0);
+            value += (word >>> (bitIndex & (Byte.SIZE - 1))) & (-1L >>> (Long.SIZE - width));
+        }
+        if ((header & HAS_EXCEPTIONS) != 0) {
+            long exceptionRow = -1;
+            for (int distance = reader.readVarInt(); distance != 0; distance = reader.readVarInt()) {
+                exceptionRow += distance;
+                long highBits = reader.readVarLong();
+                value += exceptionRow == row ? highBits << width : 0;
+            }
+        }
+        return value;
+    }
+
+    private static int readHeader(ByteReader reader, int rowCount) {
+        int header = rowCount > 1 ? reader.readByte() : 0;
+        if ((header & ~HAS_EXCEPTIONS) > MAX_PACKED_WIDTH && header != Long.SIZE) {
+            throw new MalformedDataException("column header=%d has an invalid width".formatted(header));
+        }
+        return header;
     }
 
     private static void unpackBits(

@@ -1,5 +1,9 @@
 package io.sagaledger.codec;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
 /**
  * The numeric fields of one type of record. A type declares each field once, as a constant that an {@code add} method returns. That order
  * defines both the record's own bytes and its columns in a {@link RecordBlock}.
@@ -11,6 +15,7 @@ public final class RowLayout {
     private int columnCount;
     private long fixedWidthMask;
     private long transientMask;
+    private final List<RowField> workingFields = new ArrayList<>();
 
     /** The column that the last {@link #addField} used, and its first free bit. */
     private int sharedColumn;
@@ -45,6 +50,20 @@ public final class RowLayout {
         }
         nextShift += bitCount;
         return new RowField(sharedColumn, nextShift - bitCount, -1L >>> (Long.SIZE - bitCount));
+    }
+
+    /** Like {@link #addField}, for a field that is not kept once its record is final. */
+    public RowField addWorkingField(int bitCount) {
+        workingFields.add(addField(bitCount));
+        return workingFields.getLast();
+    }
+
+    /** Returns, for each column, a mask of the bits that belong to no working field. */
+    public long[] getStoredMasks() {
+        long[] masks = new long[columnCount];
+        Arrays.fill(masks, -1);
+        workingFields.forEach(field -> field.set(masks, 0));
+        return masks;
     }
 
     public int getColumnCount() {

@@ -6,6 +6,7 @@ import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.replica.ShardExport;
 import io.sagaledger.replica.ShardStore;
 import io.sagaledger.replica.machine.HistoryReader;
+import io.sagaledger.replica.machine.HistoryRecord;
 import io.sagaledger.storage.backup.ShardExporter;
 import io.sagaledger.storage.checkpoint.Checkpoint;
 import io.sagaledger.storage.checkpoint.CheckpointFiles;
@@ -37,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Joins the history, key index and checkpoint of one replica, and orders their writes. */
 final class FileShardStore implements ShardStore, Closeable {
+    private static final byte[] NO_CONTENT = {};
+
     private final ShardContext context;
     private final StorageCounters counters;
     private final CheckpointFiles checkpoints;
@@ -115,12 +118,24 @@ final class FileShardStore implements ShardStore, Closeable {
 
     @Override
     public long appendRecord(ByteWriter record) {
-        return history.appendPlain(record);
+        return history.appendContent(false, 0, record);
     }
 
     @Override
     public long appendIndexed(long keyHash, ByteWriter record) {
-        long offset = history.appendIndexed(keyHash, record);
+        long offset = history.appendContent(true, keyHash, record);
+        index.addKey(keyHash, offset);
+        return offset;
+    }
+
+    @Override
+    public long appendRow(int rowType, long[] row, int rowWidth) {
+        return history.appendRow(false, 0, rowType, row, rowWidth, NO_CONTENT, 0);
+    }
+
+    @Override
+    public long appendIndexedRow(long keyHash, int rowType, long[] row, int rowWidth, byte[] content) {
+        long offset = history.appendRow(true, keyHash, rowType, row, rowWidth, content, content.length);
         index.addKey(keyHash, offset);
         return offset;
     }
@@ -131,7 +146,7 @@ final class FileShardStore implements ShardStore, Closeable {
     }
 
     @Override
-    public List<HistoryReader.IndexedRecord> findRecentRecords(long keyHash) {
+    public List<HistoryRecord> findRecentRecords(long keyHash) {
         return createReader(history.createMemoryView()).findRecentRecords(keyHash);
     }
 
@@ -144,7 +159,7 @@ final class FileShardStore implements ShardStore, Closeable {
     public void advanceTime(long timeMillis, long keyCutoffMillis, long historyCutoffMillis) {
         history.advanceTime(timeMillis);
         expiry.setCutoff(historyCutoffMillis);
-        firstKeyOffset = history.createView().findFirstOffsetAt(keyCutoffMillis);
+        firstKeyOffset = history.createLocalView().findFirstOffsetAt(keyCutoffMillis);
         index.setFirstKeyOffset(firstKeyOffset);
     }
 

@@ -1,8 +1,8 @@
 package io.sagaledger.storage;
 
-import io.sagaledger.codec.ByteReader;
 import io.sagaledger.replica.machine.HistoryReader;
-import io.sagaledger.storage.file.Checksums;
+import io.sagaledger.replica.machine.HistoryRecord;
+import io.sagaledger.storage.block.OpenBlock;
 import io.sagaledger.storage.history.HistoryView;
 import io.sagaledger.storage.history.Pages;
 import io.sagaledger.storage.history.RecordCursor;
@@ -12,13 +12,11 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the history and key index as they were when a read was submitted. Used by one task. */
 final class ViewReader implements HistoryReader {
-    /** Includes the log time of at least one record. Issued event cursors depend on this value. */
-    private static final int CHECKSUM_WINDOW_BYTES = 256;
-
     private final HistoryView history;
     private final IndexView index;
     private final RecordCursor cursor;
@@ -40,30 +38,26 @@ final class ViewReader implements HistoryReader {
     }
 
     @Override
-    public @Nullable ByteReader readRecord(long offset) {
-        if (isDropped(offset)) {
-            return null;
-        }
-        moveToRecord(offset);
-        return cursor.readContent();
+    public @Nullable HistoryRecord readRecord(long offset) {
+        return cursor.seekTo(offset) && cursor.moveToNext() ? cursor.readRecord() : null;
     }
 
     @Override
-    public List<IndexedRecord> findByKeyHash(long keyHash) {
+    public List<HistoryRecord> findByKeyHash(long keyHash) {
         return listMatches(keyHash, history.getFirstOffset());
     }
 
     @Override
-    public List<IndexedRecord> findByKeyHash(long keyHash, long minTimeMillis) {
+    public List<HistoryRecord> findByKeyHash(long keyHash, long minTimeMillis) {
         return listMatches(keyHash, Math.max(firstKeyOffset, history.findFirstOffsetAt(minTimeMillis)));
     }
 
     @Override
-    public <T> @Nullable T findNewest(long keyHash, Function<IndexedRecord, @Nullable T> mapper) {
+    public <T> @Nullable T findNewest(long keyHash, Function<HistoryRecord, @Nullable T> mapper) {
         List<T> results = new ArrayList<>(1);
         long minOffset = history.getFirstOffset();
         index.visitCandidateOffsets(keyHash, minOffset, offset -> {
-            IndexedRecord record = readMatch(keyHash, minOffset, offset);
+            HistoryRecord record = readMatch(keyHash, minOffset, offset);
             T result = record == null ? null : mapper.apply(record);
             if (result != null) {
                 results.add(result);
@@ -74,8 +68,8 @@ final class ViewReader implements HistoryReader {
     }
 
     /** Returns the records with {@code keyHash} that the newest table has and whose keys may be unexpired. */
-    List<IndexedRecord> findRecentRecords(long keyHash) {
-        List<IndexedRecord> records = new ArrayList<>(1);
+    List<HistoryRecord> findRecentRecords(long keyHash) {
+        List<HistoryRecord> records = new ArrayList<>(1);
         index.visitRecentOffsets(keyHash, createCollector(keyHash, firstKeyOffset, records));
         return records;
     }
@@ -85,15 +79,15 @@ final class ViewReader implements HistoryReader {
         return lowestScannedOffset == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(lowestScannedOffset);
     }
 
-    private List<IndexedRecord> listMatches(long keyHash, long minOffset) {
-        List<IndexedRecord> records = new ArrayList<>(1);
+    private List<HistoryRecord> listMatches(long keyHash, long minOffset) {
+        List<HistoryRecord> records = new ArrayList<>(1);
         index.visitCandidateOffsets(keyHash, minOffset, createCollector(keyHash, minOffset, records));
         return records;
     }
 
-    private LongPredicate createCollector(long keyHash, long minOffset, List<IndexedRecord> records) {
+    private LongPredicate createCollector(long keyHash, long minOffset, List<HistoryRecord> records) {
         return offset -> {
-            IndexedRecord record = readMatch(keyHash, minOffset, offset);
+            HistoryRecord record = readMatch(keyHash, minOffset, offset);
             if (record != null) {
                 records.add(record);
             }
@@ -102,14 +96,12 @@ final class ViewReader implements HistoryReader {
     }
 
     /** Returns the record at {@code offset} if it is in the view, is not before {@code minOffset} and has {@code keyHash}. */
-    private @Nullable IndexedRecord readMatch(long keyHash, long minOffset, long offset) {
+    private @Nullable HistoryRecord readMatch(long keyHash, long minOffset, long offset) {
         if (offset < minOffset || offset >= history.endOffset()) {
             return null;
         }
-        moveToRecord(offset);
-        return cursor.isIndexed() && cursor.readKeyHash() == keyHash
-                ? new IndexedRecord(keyHash, cursor.readContent())
-                : null;
+        HistoryRecord record = readRecord(offset);
+        return record != null && record.indexed() && record.keyHash() == keyHash ? record : null;
     }
 
     @Override
@@ -117,19 +109,16 @@ final class ViewReader implements HistoryReader {
         if (offset >= history.endOffset()) {
             return new Scan(List.of(), offset);
         }
-        if (isDropped(offset)) {
-            return null;
-        }
         if (offset == 0) {
             cursor.seekToPage(Pages.getPage(firstUnexpiredOffset));
-        } else {
-            cursor.seekTo(offset);
+        } else if (!cursor.seekTo(offset)) {
+            return null;
         }
-        lowestScannedOffset = Math.min(lowestScannedOffset, cursor.getNextOffset());
-        List<IndexedRecord> records = new ArrayList<>();
+        lowestScannedOffset = Math.min(lowestScannedOffset, cursor.getNextFrameOffset());
+        List<HistoryRecord> records = new ArrayList<>();
         while (records.size() < limit && cursor.moveToNext()) {
             if (cursor.isIndexed()) {
-                records.add(new IndexedRecord(cursor.readKeyHash(), cursor.readContent()));
+                records.add(cursor.readRecord());
             }
         }
         return new Scan(records, cursor.getNextOffset());
@@ -137,12 +126,7 @@ final class ViewReader implements HistoryReader {
 
     @Override
     public int computeChecksumBefore(long offset) {
-        long startOffset = Math.max(Pages.FIRST_RECORD_OFFSET, offset - CHECKSUM_WINDOW_BYTES);
-        if (startOffset < history.getFirstOffset() || offset > history.endOffset()) {
-            return UNKNOWN_CHECKSUM;
-        }
-        byte[] window = cursor.copyRange(startOffset, offset);
-        return Checksums.computeChecksum(0, window, 0, window.length) | 1;
+        return cursor.computeChecksumBefore(offset);
     }
 
     @Override
@@ -151,21 +135,11 @@ final class ViewReader implements HistoryReader {
     }
 
     @Override
-    public void visitRecords(long minOffset, RecordVisitor visitor) {
-        cursor.seekToPage(Pages.getPage(Math.max(minOffset, history.getFirstOffset())));
+    public void visitRecords(long minOffset, Predicate<HistoryRecord> visitor) {
+        cursor.seekToPage(Pages.getPage(Math.max(minOffset - OpenBlock.MAX_RECORD_COUNT, history.getFirstOffset())));
         boolean continues = true;
         while (continues && cursor.moveToNext()) {
-            continues = visitor.visitRecord(
-                    cursor.isIndexed(), cursor.isIndexed() ? cursor.readKeyHash() : 0, cursor.readContent());
+            continues = visitor.test(cursor.readRecord());
         }
-    }
-
-    private boolean isDropped(long offset) {
-        return offset > 0 && offset < history.getFirstOffset();
-    }
-
-    private void moveToRecord(long offset) {
-        cursor.seekTo(offset);
-        cursor.moveToNext();
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.replica.ShardStore;
 import io.sagaledger.replica.machine.HistoryReader;
+import io.sagaledger.replica.machine.HistoryRecord;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -47,7 +48,7 @@ class ConcurrencyTest {
     }
 
     private static boolean hasRecord(HistoryReader reader, long keyHash) {
-        List<HistoryReader.IndexedRecord> found = reader.findByKeyHash(keyHash);
+        List<HistoryRecord> found = reader.findByKeyHash(keyHash);
         return found.size() == 1 && found.getFirst().content().readLong() == keyHash;
     }
 }

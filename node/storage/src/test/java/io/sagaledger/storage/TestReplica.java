@@ -7,6 +7,7 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.Snapshot;
 import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.replica.machine.HistoryReader;
+import io.sagaledger.replica.machine.HistoryRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,8 +30,16 @@ final class TestReplica {
     final TestNode node;
     List<Long> offsets;
 
+    /** From this entry on, most records also have a row. */
+    private final int firstRowEntry;
+
     TestReplica(TestNode node) {
+        this(node, Integer.MAX_VALUE);
+    }
+
+    TestReplica(TestNode node, int firstRowEntry) {
         this.node = node;
+        this.firstRowEntry = firstRowEntry;
         loadCheckpoint();
     }
 
@@ -63,9 +72,20 @@ final class TestReplica {
     void applyEntries(int endEntry) {
         for (int entry = offsets.size(); entry < endEntry; entry++) {
             ByteWriter record = createRecord(createContent(entry));
+            long[] row = createRow(entry);
             offsets.add(node.store.appendRecord(record));
-            node.store.appendIndexed(getKeyHash(entry), record);
+            if (row.length == 0) {
+                node.store.appendIndexed(getKeyHash(entry), record);
+            } else {
+                node.store.appendIndexedRow(getKeyHash(entry), 1 + entry % 2, row, row.length, createContent(entry));
+            }
         }
+    }
+
+    private long[] createRow(int entry) {
+        return new SplittableRandom(entry)
+                .longs(entry < firstRowEntry ? 0 : entry % 5, 0, 1000)
+                .toArray();
     }
 
     /** Probes once, as an owner does, and waits until the filters are cached. */
@@ -122,11 +142,14 @@ final class TestReplica {
         }
         return readHistory(reader -> {
                     for (int entry = firstEntry; entry < offsets.size(); entry++) {
-                        List<HistoryReader.IndexedRecord> found = reader.findByKeyHash(getKeyHash(entry));
+                        List<HistoryRecord> found = reader.findByKeyHash(getKeyHash(entry));
                         if (found.size() != 1
+                                || !Arrays.equals(found.getFirst().row(), createRow(entry))
                                 || !Arrays.equals(getBytes(found.getFirst().content()), createContent(entry))
                                 || !Arrays.equals(
-                                        getBytes(reader.readRecord(offsets.get(entry))), createContent(entry))) {
+                                        getBytes(reader.readRecord(offsets.get(entry))
+                                                .content()),
+                                        createContent(entry))) {
                             throw new AssertionError(
                                     "wrong records for entry=%d, foundCount=%d".formatted(entry, found.size()));
                         }

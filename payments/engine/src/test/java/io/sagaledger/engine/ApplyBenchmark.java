@@ -209,6 +209,18 @@ final class ApplyBenchmark implements HistoryWriter {
     }
 
     @Override
+    public long appendRow(int rowType, long[] row, int rowWidth) {
+        return appendIndexedRow(0, rowType, row, rowWidth, new byte[0]);
+    }
+
+    @Override
+    public long appendIndexedRow(long keyHash, int rowType, long[] row, int rowWidth, byte[] content) {
+        long offset = getNextOffset();
+        historyBytes[shard] += 2L * rowWidth + content.length;
+        return offset;
+    }
+
+    @Override
     public long getNextOffset() {
         return 1 + historyBytes[shard];
     }

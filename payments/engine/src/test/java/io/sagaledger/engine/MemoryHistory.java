@@ -4,16 +4,27 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.replica.machine.HistoryReader;
+import io.sagaledger.replica.machine.HistoryRecord;
 import io.sagaledger.replica.machine.HistoryWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** A history in memory. */
 final class MemoryHistory implements HistoryWriter, HistoryReader {
-    private record Stored(Long keyHash, byte[] bytes) {}
+    private record Stored(Long keyHash, int rowType, long[] row, byte[] bytes) {
+        HistoryRecord toRecord() {
+            return new HistoryRecord(
+                    keyHash != null, keyHash == null ? 0 : keyHash, rowType, row.clone(), new ByteReader(bytes));
+        }
+
+        int getLength() {
+            return row.length + bytes.length;
+        }
+    }
 
     private final TreeMap<Long, Stored> records = new TreeMap<>();
     private long firstOffset = 1;
@@ -31,12 +42,22 @@ final class MemoryHistory implements HistoryWriter, HistoryReader {
 
     @Override
     public long appendRecord(ByteWriter record) {
-        return storeRecord(null, record);
+        return storeRecord(null, HistoryRecord.NO_ROW, HistoryRecord.EMPTY_ROW, record.toByteArray());
     }
 
     @Override
     public long appendIndexed(long keyHash, ByteWriter record) {
-        return storeRecord(keyHash, record);
+        return storeRecord(keyHash, HistoryRecord.NO_ROW, HistoryRecord.EMPTY_ROW, record.toByteArray());
+    }
+
+    @Override
+    public long appendRow(int rowType, long[] row, int rowWidth) {
+        return storeRecord(null, rowType, Arrays.copyOf(row, rowWidth), new byte[0]);
+    }
+
+    @Override
+    public long appendIndexedRow(long keyHash, int rowType, long[] row, int rowWidth, byte[] content) {
+        return storeRecord(keyHash, rowType, Arrays.copyOf(row, rowWidth), content.clone());
     }
 
     @Override
@@ -45,18 +66,18 @@ final class MemoryHistory implements HistoryWriter, HistoryReader {
     }
 
     @Override
-    public ByteReader readRecord(long offset) {
+    public HistoryRecord readRecord(long offset) {
         if (offset < firstOffset) {
             return null;
         }
         if (!records.containsKey(offset)) {
             throw new MalformedDataException("no record starts at offset=" + offset);
         }
-        return new ByteReader(records.get(offset).bytes());
+        return records.get(offset).toRecord();
     }
 
     @Override
-    public List<IndexedRecord> findByKeyHash(long keyHash) {
+    public List<HistoryRecord> findByKeyHash(long keyHash) {
         return scanIndexed(0, Integer.MAX_VALUE).records().reversed().stream()
                 .filter(record -> record.keyHash() == keyHash)
                 .toList();
@@ -67,14 +88,14 @@ final class MemoryHistory implements HistoryWriter, HistoryReader {
         if (offset != 0 && offset < nextOffset && readRecord(offset) == null) {
             return null;
         }
-        List<IndexedRecord> found = new ArrayList<>();
+        List<HistoryRecord> found = new ArrayList<>();
         long position = Math.max(offset, firstOffset);
         while (position < nextOffset && found.size() < limit) {
             Stored stored = records.get(position);
             if (stored.keyHash() != null) {
-                found.add(new IndexedRecord(stored.keyHash(), new ByteReader(stored.bytes())));
+                found.add(stored.toRecord());
             }
-            position += stored.bytes().length;
+            position += stored.getLength();
         }
         return new Scan(found, position);
     }
@@ -84,13 +105,15 @@ final class MemoryHistory implements HistoryWriter, HistoryReader {
         Map.Entry<Long, Stored> previous = records.lowerEntry(offset);
         return previous == null
                 ? UNKNOWN_CHECKSUM
-                : Arrays.hashCode(previous.getValue().bytes()) | 1;
+                : (Arrays.hashCode(previous.getValue().row())
+                                + Arrays.hashCode(previous.getValue().bytes()))
+                        | 1;
     }
 
-    private long storeRecord(Long keyHash, ByteWriter record) {
+    private long storeRecord(Long keyHash, int rowType, long[] row, byte[] bytes) {
         long offset = nextOffset;
-        records.put(offset, new Stored(keyHash, record.toByteArray()));
-        nextOffset += record.size();
+        records.put(offset, new Stored(keyHash, rowType, row, bytes));
+        nextOffset += records.get(offset).getLength();
         return offset;
     }
 
@@ -100,10 +123,9 @@ final class MemoryHistory implements HistoryWriter, HistoryReader {
     }
 
     @Override
-    public void visitRecords(long minOffset, RecordVisitor visitor) {
+    public void visitRecords(long minOffset, Predicate<HistoryRecord> visitor) {
         for (Stored stored : records.tailMap(minOffset).values()) {
-            boolean indexed = stored.keyHash() != null;
-            if (!visitor.visitRecord(indexed, indexed ? stored.keyHash() : 0, new ByteReader(stored.bytes()))) {
+            if (!visitor.test(stored.toRecord())) {
                 return;
             }
         }

@@ -1,24 +1,17 @@
 package io.sagaledger.replica.machine;
 
-import io.sagaledger.codec.ByteReader;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Blocking access to a shard's history, for use off the apply thread. */
 public interface HistoryReader {
     int UNKNOWN_CHECKSUM = 0;
 
-    record IndexedRecord(long keyHash, ByteReader content) {}
-
-    /** Receives the records of {@link #visitRecords}. {@code keyHash} is 0 unless the record is {@code indexed}. */
-    interface RecordVisitor {
-        boolean visitRecord(boolean indexed, long keyHash, ByteReader content);
-    }
-
     /** The result of a scan, which continues at {@code nextOffset}. */
-    record Scan(List<IndexedRecord> records, long nextOffset) {}
+    record Scan(List<HistoryRecord> records, long nextOffset) {}
 
     /**
      * Returns the record at {@code offset}, or null if retention dropped it.
@@ -26,18 +19,18 @@ public interface HistoryReader {
      * @throws io.sagaledger.codec.MalformedDataException if no record starts there
      */
     @Nullable
-    ByteReader readRecord(long offset);
+    HistoryRecord readRecord(long offset);
 
     /** Returns every retained record with {@code keyHash}, newest first. */
-    List<IndexedRecord> findByKeyHash(long keyHash);
+    List<HistoryRecord> findByKeyHash(long keyHash);
 
     /** Like {@link #findByKeyHash(long)}, but may omit records older than {@code minTimeMillis} or the key cutoff, and is faster for it. */
-    default List<IndexedRecord> findByKeyHash(long keyHash, long minTimeMillis) {
+    default List<HistoryRecord> findByKeyHash(long keyHash, long minTimeMillis) {
         return findByKeyHash(keyHash);
     }
 
     /** Returns the first non-null result of {@code mapper} for the records of {@link #findByKeyHash(long)}, without reading older ones. */
-    default <T> @Nullable T findNewest(long keyHash, Function<IndexedRecord, @Nullable T> mapper) {
+    default <T> @Nullable T findNewest(long keyHash, Function<HistoryRecord, @Nullable T> mapper) {
         return findByKeyHash(keyHash).stream()
                 .map(mapper)
                 .filter(Objects::nonNull)
@@ -55,7 +48,7 @@ public interface HistoryReader {
     Scan scanIndexed(long offset, int limit);
 
     /**
-     * Returns a checksum of the last bytes before the record boundary {@code offset}, or {@link #UNKNOWN_CHECKSUM} if they are
+     * Returns a checksum of the last records before the record boundary {@code offset}, or {@link #UNKNOWN_CHECKSUM} if they are
      * deleted. It tells this history from one that reached the same offset with other records.
      */
     int computeChecksumBefore(long offset);
@@ -65,7 +58,7 @@ public interface HistoryReader {
 
     /**
      * Passes the retained records to {@code visitor}, in order, until it returns false. {@code minOffset} need not be that of a record, and
-     * a few records before it may be included.
+     * some records before it may be included.
      */
-    void visitRecords(long minOffset, RecordVisitor visitor);
+    void visitRecords(long minOffset, Predicate<HistoryRecord> visitor);
 }

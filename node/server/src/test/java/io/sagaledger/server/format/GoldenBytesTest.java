@@ -28,9 +28,11 @@ import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.api.Operations;
+import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.HistoryWriter;
 import io.sagaledger.replica.machine.Sharding;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -100,15 +102,23 @@ class GoldenBytesTest {
 
     @Test
     void pinsEveryHistoryRecord() throws IOException {
-        GoldenFile golden = new GoldenFile("history-records");
+        checkHistoryRecords(new GoldenFile("history-records"), FeatureLevel.LEVEL_2);
+    }
+
+    @Test
+    void pinsEveryHistoryRow() throws IOException {
+        checkHistoryRecords(new GoldenFile("history-rows"), FeatureLevel.LATEST);
+    }
+
+    private static void checkHistoryRecords(GoldenFile golden, int featureLevel) throws IOException {
         for (SampleGenerator generator : SampleGenerator.values()) {
             for (TransferKind kind : TransferKind.values()) {
-                createAppender(golden, generator.formatName("Transfer." + kind))
+                createAppender(golden, featureLevel, generator.formatName("Transfer." + kind))
                         .appendTransfer(createTransfer(generator, kind));
             }
         }
         for (AccountEntry.Type type : AccountEntry.Type.values()) {
-            HistoryAppender appender = createAppender(golden, "Entry." + type);
+            HistoryAppender appender = createAppender(golden, featureLevel, "Entry." + type);
             switch (type) {
                 case SETTLE -> appender.appendSettleEntry(createAccount(), 25, HISTORY_OFFSET - 60);
                 case OPENING -> appender.appendEntry(createAccount(), type, 25, null);
@@ -159,8 +169,9 @@ class GoldenBytesTest {
         return account;
     }
 
-    private static HistoryAppender createAppender(GoldenFile golden, String name) {
+    private static HistoryAppender createAppender(GoldenFile golden, int featureLevel, String name) {
         var context = new MachineContext(new SagaConfig(1, new Sharding(3), 0), _ -> {}, KeyHasher.createSeeded(0));
+        context.setFeatureLevel(featureLevel);
         context.beginEntry(1_700_000_000_000L, 2, 3);
         return new HistoryAppender(context, new GoldenHistoryWriter(golden, name));
     }
@@ -174,6 +185,20 @@ class GoldenBytesTest {
 
         @Override
         public long appendIndexed(long keyHash, ByteWriter record) {
+            return appendRecord(record);
+        }
+
+        @Override
+        public long appendRow(int rowType, long[] row, int rowWidth) {
+            return appendIndexedRow(0, rowType, row, rowWidth, new byte[0]);
+        }
+
+        @Override
+        public long appendIndexedRow(long keyHash, int rowType, long[] row, int rowWidth, byte[] content) {
+            ByteWriter record = new ByteWriter();
+            record.writeVarLong(rowType);
+            record.writeVarLongs(Arrays.copyOf(row, rowWidth));
+            record.writeBytes(content);
             return appendRecord(record);
         }
 

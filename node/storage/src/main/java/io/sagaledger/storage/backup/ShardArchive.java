@@ -67,7 +67,7 @@ public final class ShardArchive implements Closeable {
     }
 
     public long getHistoryEndOffset() {
-        return checkpoint.metadata().history().endOffset();
+        return checkpoint.metadata().history().getEndOffset();
     }
 
     /** Returns the time from the end of the oldest complete history file to the cut, or 0 if there is no such file. */

@@ -13,7 +13,10 @@ import io.sagaledger.storage.history.HistoryState;
 public record CheckpointMetadata(LogPosition position, HistoryState history, long stateBytes) {
     public static CheckpointMetadata readFrom(ByteReader reader) {
         LogPosition position = new LogPosition(reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
-        return new CheckpointMetadata(position, HistoryState.readFrom(reader), reader.readVarLong());
+        HistoryState history = HistoryState.readFrom(reader);
+        long stateBytes = reader.readVarLong();
+        return new CheckpointMetadata(
+                position, reader.hasRemaining() ? history.withOpenBlock(reader.readBytes()) : history, stateBytes);
     }
 
     public void writeTo(ByteWriter writer) {
@@ -22,5 +25,8 @@ public record CheckpointMetadata(LogPosition position, HistoryState history, lon
         writer.writeVarLong(position.timeMillis());
         history.writeTo(writer);
         writer.writeVarLong(stateBytes);
+        if (history.openBlock().length > 0) {
+            writer.writeBytes(history.openBlock());
+        }
     }
 }

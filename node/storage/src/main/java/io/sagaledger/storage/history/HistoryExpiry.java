@@ -27,7 +27,7 @@ public final class HistoryExpiry {
     }
 
     public long findFirstUnexpiredPage() {
-        return Math.max(checkpointFirstPage, history.createView().findFirstPageAt(cutoffMillis));
+        return Math.max(checkpointFirstPage, history.createLocalView().findFirstPageAt(cutoffMillis));
     }
 
     /** Returns the first page that the checkpoint includes. With {@code keepsExpired} it omits no further pages. */
@@ -40,13 +40,7 @@ public final class HistoryExpiry {
 
     /** Returns the history that a checkpoint may still include, without the pages that only scans keep. */
     public HistoryView createCheckpointView() {
-        HistoryView view = history.createView();
-        return new HistoryView(
-                view.files(),
-                Math.max(view.firstPage(), checkpointFirstPage),
-                view.endOffset(),
-                view.segmentEnds(),
-                view.buffers());
+        return history.createView().dropPagesBefore(checkpointFirstPage);
     }
 
     /** Reports a written or installed checkpoint. */
@@ -67,7 +61,7 @@ public final class HistoryExpiry {
     }
 
     private void dropExpiredPages() {
-        long firstKeptPage = leases.findFirstKeptPage(history.createView(), durableFirstPage);
+        long firstKeptPage = leases.findFirstKeptPage(history.createLocalView(), durableFirstPage);
         if (firstKeptPage > history.getFirstPage()) {
             history.dropPagesBefore(firstKeptPage);
             onDropped.run();

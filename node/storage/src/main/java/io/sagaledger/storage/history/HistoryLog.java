@@ -1,24 +1,26 @@
 package io.sagaledger.storage.history;
 
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.replica.machine.HistoryRecord;
+import io.sagaledger.storage.block.BlockEncoder;
+import io.sagaledger.storage.block.OpenBlock;
 import io.sagaledger.storage.task.ShardContext;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The appending end of a shard's history. A record is a varint of {@code contentLength * 2 + indexedFlag}, the key hash if it
- * is indexed, and the content; it may span pages. Belongs to the worker thread.
+ * The appending end of a shard's history, which is a stream of {@link Frame}s that may span pages. Rows collect in the open block, and so
+ * does every record that follows one of them. Belongs to the worker thread.
  */
 public final class HistoryLog {
     private static final int MAX_UNWRITTEN_BUFFERS = 64;
-    private static final int PREFETCHED_PAGE_COUNT = 2;
-    private static final int CACHE_LINE_BYTES = 64;
 
     private final ShardContext context;
     private final SegmentFiles files;
     private final int bufferBytes;
-    private final ByteWriter recordHeader = new ByteWriter();
+    private final ByteWriter frameHeader = new ByteWriter();
+    private final BlockEncoder encoder = new BlockEncoder();
 
     /** Immutable, because views share it. */
     private List<HistoryState.SegmentEnd> segmentEnds = List.of();
@@ -29,6 +31,11 @@ public final class HistoryLog {
      */
     private List<PageBuffer> buffers = List.of();
 
+    private OpenBlock openBlock;
+
+    /** Whether another thread may read {@code openBlock}, whose memory then cannot be reused. */
+    private boolean openBlockShared;
+
     private PageBuffer buffer;
     private long firstPage;
     private long writtenEndPage;
@@ -36,10 +43,6 @@ public final class HistoryLog {
     private long currentPage;
     private int payloadIndex;
     private long timeMillis;
-
-    /** Keeps the compiler from eliminating the reads of {@link #prefetchPages}. */
-    @SuppressWarnings("unused")
-    private int prefetchSink;
 
     public HistoryLog(ShardContext context, SegmentFiles files, HistoryState state) {
         this.context = context;
@@ -62,9 +65,10 @@ public final class HistoryLog {
         currentPage = state.getEndPage();
         writtenEndPage = currentPage;
         submittedEndPage = currentPage;
-        payloadIndex = (int) (state.endOffset() % Pages.PAYLOAD_BYTES);
+        payloadIndex = (int) (state.streamEndOffset() % Pages.PAYLOAD_BYTES);
         buffer = new PageBuffer(currentPage, Arrays.copyOf(state.tailPage(), bufferBytes));
         buffers = List.of(buffer);
+        openBlock = OpenBlock.fromByteArray(state.openBlock());
         segmentEnds = List.copyOf(state.segmentEnds());
     }
 
@@ -82,6 +86,10 @@ public final class HistoryLog {
     }
 
     public long getNextOffset() {
+        return getStreamEndOffset() + openBlock.size();
+    }
+
+    private long getStreamEndOffset() {
         return currentPage * Pages.PAYLOAD_BYTES + payloadIndex;
     }
 
@@ -89,40 +97,77 @@ public final class HistoryLog {
         return buffers.size() > MAX_UNWRITTEN_BUFFERS;
     }
 
+    /** Returns a view that any thread may keep. */
     public HistoryView createView() {
-        return new HistoryView(files, firstPage, getNextOffset(), segmentEnds, buffers);
+        openBlockShared = true;
+        return createLocalView();
     }
 
-    /** Returns a view of the buffered pages, which reads no file. */
+    /** Returns a view that is valid until the next append. */
+    public HistoryView createLocalView() {
+        return new HistoryView(files, firstPage, getNextOffset(), segmentEnds, buffers, openBlock.getPrefix());
+    }
+
+    /** Returns a local view of the buffered pages, which reads no file. */
     public HistoryView createMemoryView() {
-        return new HistoryView(
-                files, Math.max(firstPage, buffers.getFirst().firstPage()), getNextOffset(), segmentEnds, buffers);
+        return createLocalView().dropPagesBefore(buffers.getFirst().firstPage());
     }
 
     public void advanceTime(long logTimeMillis) {
         timeMillis = Math.max(timeMillis, logTimeMillis);
     }
 
-    public long appendPlain(ByteWriter content) {
-        recordHeader.clear();
-        recordHeader.writeVarLong(2L * content.size());
-        return appendRecord(content);
+    /** Appends a record without a row. {@code keyHash} is 0 unless it is {@code indexed}. */
+    public long appendContent(boolean indexed, long keyHash, ByteWriter content) {
+        if (openBlock.size() > 0) {
+            return appendRow(
+                    indexed,
+                    keyHash,
+                    HistoryRecord.NO_ROW,
+                    HistoryRecord.EMPTY_ROW,
+                    0,
+                    content.getArray(),
+                    content.size());
+        }
+        frameHeader.clear();
+        frameHeader.writeVarLong(2L * content.size() + (indexed ? 1 : 0));
+        if (indexed) {
+            frameHeader.writeLong(keyHash);
+        }
+        return appendFrame(content);
     }
 
-    public long appendIndexed(long keyHash, ByteWriter content) {
-        recordHeader.clear();
-        recordHeader.writeVarLong(2L * content.size() + 1);
-        recordHeader.writeLong(keyHash);
-        return appendRecord(content);
-    }
-
-    private long appendRecord(ByteWriter content) {
+    public long appendRow(
+            boolean indexed, long keyHash, int rowType, long[] row, int rowWidth, byte[] content, int contentLength) {
         long offset = getNextOffset();
+        openBlock.addRecord(indexed, keyHash, rowType, row, rowWidth, content, contentLength);
+        if (openBlock.isFull()) {
+            storeOpenBlock();
+        }
+        return offset;
+    }
+
+    private void storeOpenBlock() {
+        ByteWriter block = encoder.encodeBlock(openBlock.getPrefix());
+        if (openBlockShared) {
+            openBlock = openBlock.createSuccessor();
+            openBlockShared = false;
+        } else {
+            openBlock.clear();
+        }
+        frameHeader.clear();
+        frameHeader.writeRaw(Frame.BLOCK_MARKER, 0, Frame.BLOCK_MARKER.length);
+        frameHeader.writeVarLong(block.size());
+        appendFrame(block);
+    }
+
+    private long appendFrame(ByteWriter content) {
+        long offset = getStreamEndOffset();
         int pageStart = buffer.getPageStart(currentPage);
         if (Pages.getFirstRecordIndex(buffer.bytes(), pageStart) < 0) {
             Pages.setFirstRecordIndex(buffer.bytes(), pageStart, payloadIndex);
         }
-        appendBytes(recordHeader);
+        appendBytes(frameHeader);
         appendBytes(content);
         return offset;
     }
@@ -158,21 +203,7 @@ public final class HistoryLog {
             submitCompletePages();
             buffer = new PageBuffer(currentPage, new byte[bufferBytes]);
             buffers = Stream.concat(buffers.stream(), Stream.of(buffer)).toList();
-        } else if (currentPage % PREFETCHED_PAGE_COUNT == 0) {
-            prefetchPages();
         }
-    }
-
-    /** Loads the next pages into the CPU cache with overlapping misses, so that appends do not wait for each line. */
-    private void prefetchPages() {
-        byte[] bytes = buffer.bytes();
-        int start = buffer.getPageStart(currentPage);
-        int end = Math.min(bytes.length, start + PREFETCHED_PAGE_COUNT * Pages.PAGE_BYTES);
-        int sum = 0;
-        for (int index = start; index < end; index += CACHE_LINE_BYTES) {
-            sum += bytes[index];
-        }
-        prefetchSink = sum;
     }
 
     /** Queues the write of all complete pages, ahead of any later task of the history queue. */
@@ -201,7 +232,8 @@ public final class HistoryLog {
     public HistoryState captureState(long firstIncludedPage) {
         int pageStart = buffer.getPageStart(currentPage);
         byte[] tailPage = Arrays.copyOfRange(buffer.bytes(), pageStart, pageStart + Pages.PAGE_BYTES);
-        return new HistoryState(firstPage, getNextOffset(), tailPage, segmentEnds).dropPagesBefore(firstIncludedPage);
+        return new HistoryState(firstPage, getStreamEndOffset(), tailPage, segmentEnds, openBlock.toByteArray(encoder))
+                .dropPagesBefore(firstIncludedPage);
     }
 
     /** Deletes expired segments. The durable checkpoint must not include them. */

@@ -3,42 +3,48 @@ package io.sagaledger.storage.history;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.storage.block.OpenBlock;
+import io.sagaledger.storage.block.StoredBlock;
 import java.util.List;
 
 /**
  * The part of a checkpoint that describes history.
  *
  * @param firstPage the oldest retained page
- * @param tailPage the incomplete page at {@code endOffset}. Keeping it here means that no segment page is written twice.
+ * @param tailPage the incomplete page at {@code streamEndOffset}. Keeping it here means that no segment page is written twice.
  * @param segmentEnds the retained complete segments, oldest first
+ * @param openBlock the records after the pages, in the form of {@link OpenBlock#toByteArray}
  */
-public record HistoryState(long firstPage, long endOffset, byte[] tailPage, List<SegmentEnd> segmentEnds) {
+public record HistoryState(
+        long firstPage, long streamEndOffset, byte[] tailPage, List<SegmentEnd> segmentEnds, byte[] openBlock) {
     /** States that no record before {@code endPage} has a log time after {@code timeMillis}. */
     public record SegmentEnd(long endPage, long timeMillis) {}
 
     public static HistoryState createEmpty() {
-        return new HistoryState(0, Pages.FIRST_RECORD_OFFSET, new byte[Pages.PAGE_BYTES], List.of());
+        return new HistoryState(0, Pages.FIRST_RECORD_OFFSET, new byte[Pages.PAGE_BYTES], List.of(), new byte[0]);
     }
 
+    /** Reads what {@link #writeTo} wrote, which lacks the open block. */
     public static HistoryState readFrom(ByteReader reader) {
         HistoryState state = new HistoryState(
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readBytes(),
-                reader.readList(element -> new SegmentEnd(element.readVarLong(), element.readVarLong())));
+                reader.readList(element -> new SegmentEnd(element.readVarLong(), element.readVarLong())),
+                new byte[0]);
         if (state.firstPage < 0
-                || state.endOffset < Pages.FIRST_RECORD_OFFSET
+                || state.streamEndOffset < Pages.FIRST_RECORD_OFFSET
                 || state.firstPage > state.getEndPage()
                 || state.tailPage.length != Pages.PAGE_BYTES) {
-            throw new MalformedDataException("invalid history state with firstPage=%d, endOffset=%d, tailBytes=%d"
-                    .formatted(state.firstPage, state.endOffset, state.tailPage.length));
+            throw new MalformedDataException("invalid history state with firstPage=%d, streamEndOffset=%d, tailBytes=%d"
+                    .formatted(state.firstPage, state.streamEndOffset, state.tailPage.length));
         }
         return state;
     }
 
     public void writeTo(ByteWriter writer) {
         writer.writeVarLong(firstPage);
-        writer.writeVarLong(endOffset);
+        writer.writeVarLong(streamEndOffset);
         writer.writeBytes(tailPage);
         writer.writeList(segmentEnds, (segmentEnd, element) -> {
             element.writeVarLong(segmentEnd.endPage());
@@ -46,19 +52,34 @@ public record HistoryState(long firstPage, long endOffset, byte[] tailPage, List
         });
     }
 
+    public HistoryState withOpenBlock(byte[] block) {
+        return new HistoryState(firstPage, streamEndOffset, tailPage, segmentEnds, block);
+    }
+
+    /** Returns the offset after the last record. */
+    public long getEndOffset() {
+        return streamEndOffset
+                + (openBlock.length == 0 ? 0 : StoredBlock.open(openBlock).size());
+    }
+
     /** Returns the number of the tail page, before which all pages are in segment files. */
     public long getEndPage() {
-        return Pages.getPage(endOffset);
+        return Pages.getPage(streamEndOffset);
     }
 
     public HistoryState dropPagesBefore(long page) {
         List<SegmentEnd> retained =
                 segmentEnds.stream().filter(end -> end.endPage() > page).toList();
-        return new HistoryState(Math.max(firstPage, page), endOffset, tailPage, retained);
+        return new HistoryState(Math.max(firstPage, page), streamEndOffset, tailPage, retained, openBlock);
     }
 
     public HistoryView createView(SegmentFiles files) {
         return new HistoryView(
-                files, firstPage, endOffset, segmentEnds, List.of(new PageBuffer(getEndPage(), tailPage)));
+                files,
+                firstPage,
+                getEndOffset(),
+                segmentEnds,
+                List.of(new PageBuffer(getEndPage(), tailPage)),
+                OpenBlock.fromByteArray(openBlock).getPrefix());
     }
 }

@@ -1,14 +1,25 @@
 package io.sagaledger.storage.history;
 
+import io.sagaledger.storage.block.BlockRecords;
 import java.util.List;
 
-/** The history at one moment, readable from any thread. Pages that are not in {@code buffers} are in {@code files}. */
+/** The history at one moment, readable from any thread. Pages that are not in {@code buffers} are in {@code files}, and {@code openRecords} follow the pages. */
 public record HistoryView(
         SegmentFiles files,
         long firstPage,
         long endOffset,
         List<HistoryState.SegmentEnd> segmentEnds,
-        List<PageBuffer> buffers) {
+        List<PageBuffer> buffers,
+        BlockRecords openRecords) {
+    /** Returns the offset after the last frame in the pages, which is that of the open block. */
+    public long getStreamEndOffset() {
+        return endOffset - openRecords.size();
+    }
+
+    HistoryView dropPagesBefore(long page) {
+        return new HistoryView(files, Math.max(firstPage, page), endOffset, segmentEnds, buffers, openRecords);
+    }
+
     /** Returns the offset below which retention has dropped the records. */
     public long getFirstOffset() {
         return Pages.getStartOffset(firstPage);

@@ -23,31 +23,32 @@ final class PageLoader {
         this.view = view;
     }
 
-    /** Returns a buffer in which {@code page} is valid, or throws {@link DamagedPageException}. */
-    PageBuffer loadPage(long page) {
+    /** Returns a buffer in which {@code page} is valid, or throws {@link DamagedPageException}. The pages up to {@code lastPage} follow. */
+    PageBuffer loadPage(long page, long lastPage) {
         for (PageBuffer buffer : view.buffers()) {
             if (buffer.containsPage(page)) {
                 return buffer;
             }
         }
         if (!window.containsPage(page) && !previousWindow.containsPage(page)) {
-            moveWindow(page);
+            moveWindow(page, Math.min(MAX_WINDOW_PAGES, (int) (lastPage - page + 1)));
         }
         PageBuffer buffer = window.containsPage(page) ? window : previousWindow;
         view.files().verifyPage(buffer, page);
         return buffer;
     }
 
-    private void moveWindow(long page) {
+    private void moveWindow(long page, int neededPages) {
         PageBuffer nearest = getGapPages(window, page) <= getGapPages(previousWindow, page) ? window : previousWindow;
         boolean backward = page < nearest.firstPage();
         long gapPages = getGapPages(nearest, page);
         windowPages =
                 gapPages <= MAX_SEQUENTIAL_GAP_PAGES ? Math.min(2 * windowPages, MAX_WINDOW_PAGES) : MIN_WINDOW_PAGES;
-        // A backward window includes the next page too, into which the record may extend.
+        // Every window includes the next page too, into which a header may extend.
+        long endPage = page + Math.max(neededPages, backward ? MIN_WINDOW_PAGES : windowPages);
         long firstPage = backward ? Math.max(view.firstPage(), page + MIN_WINDOW_PAGES - windowPages) : page;
         previousWindow = window;
-        window = view.files().readPages(firstPage, windowPages);
+        window = view.files().readPages(firstPage, (int) (endPage - firstPage));
     }
 
     private static long getGapPages(PageBuffer buffer, long page) {

@@ -1,62 +1,85 @@
 package io.sagaledger.storage.history;
 
 import io.sagaledger.codec.ByteReader;
-import io.sagaledger.codec.LittleEndian;
+import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.replica.machine.HistoryReader;
+import io.sagaledger.replica.machine.HistoryRecord;
+import io.sagaledger.storage.block.BlockRecords;
+import io.sagaledger.storage.block.OpenBlock;
+import io.sagaledger.storage.file.Checksums;
+import org.jspecify.annotations.Nullable;
 
-/** Iterates over the records of a view. Any method may throw {@link DamagedPageException}. */
+/**
+ * Iterates over the records of a view. Record {@code n} of a frame has the frame's offset plus {@code n}, and the open block is the last
+ * frame. Any method may throw {@link DamagedPageException}.
+ */
 public final class RecordCursor {
-    private static final int VARINT_PAYLOAD_BITS = 7;
-    private static final int VARINT_PAYLOAD_MASK = 0x7F;
+    /** Each includes the log time of at least one record. Issued event cursors depend on these values. */
+    private static final int CHECKSUM_WINDOW_BYTES = 256;
+
+    private static final int CHECKSUM_WINDOW_RECORDS = 8;
 
     private final HistoryView view;
-    private final PageLoader loader;
+    private final FrameReader frames;
 
-    // The loaded page: its array, its start in the array, and the offset of its first payload byte.
-    private byte[] bytes = {};
-    private int pageStart;
-    private long pageOffset = -Pages.PAYLOAD_BYTES;
+    /** The frame that was read last. It has the current record. */
+    private Frame frame;
 
-    // The current record.
-    private long recordOffset;
-    private long bodyOffset;
+    private int recordIndex;
     private long nextOffset;
-    private boolean indexed;
 
     public RecordCursor(HistoryView view) {
         this.view = view;
-        this.loader = new PageLoader(view);
+        frames = new FrameReader(view);
+        frame = frames.readFrame(view.getStreamEndOffset());
     }
 
-    /** Positions the cursor before the first record that starts in or after {@code firstPage}, which must be retained. */
+    /** Positions the cursor before the first frame that starts in or after {@code firstPage}, which must be retained. */
     public void seekToPage(long firstPage) {
-        nextOffset = view.endOffset();
-        for (long page = firstPage; Pages.getStartOffset(page) < view.endOffset(); page++) {
-            long firstRecordOffset = findFirstRecordOffset(Pages.getStartOffset(page));
-            if (firstRecordOffset < nextOffset) {
-                nextOffset = firstRecordOffset;
-                return;
-            }
+        nextOffset = view.getStreamEndOffset();
+        for (long page = firstPage; Pages.getStartOffset(page) < nextOffset; page++) {
+            nextOffset = Math.min(nextOffset, frames.findFirstFrameOffset(page));
         }
     }
 
     /**
-     * Positions the cursor before the record at {@code offset}. Offsets can come from clients' cursors, so the record
-     * boundaries of the page are checked.
+     * Positions the cursor before the record at {@code offset}, or returns false if retention dropped it. Offsets can come from clients'
+     * cursors, so the frame boundaries of the page are checked.
      *
-     * @throws MalformedDataException if no record starts there
+     * @throws MalformedDataException if no record has that offset
      */
-    public void seekTo(long offset) {
-        if (offset >= view.getFirstOffset() && offset < view.endOffset()) {
-            nextOffset = findFirstRecordOffset(offset);
-            while (nextOffset < offset) {
-                readHeader();
+    public boolean seekTo(long offset) {
+        if (offset > 0 && offset < view.endOffset()) {
+            if (offset < view.getFirstOffset() || !(frame.containsOffset(offset) || loadFrameAround(offset))) {
+                return false;
             }
-            if (nextOffset == offset) {
-                return;
+            if (frame.containsOffset(offset)) {
+                nextOffset = offset;
+                return true;
             }
         }
         throw new MalformedDataException("no history record starts at offset=" + offset);
+    }
+
+    /** Loads the frame that has {@code offset}, if any does. Returns false if that frame can have started in a dropped page. */
+    private boolean loadFrameAround(long offset) {
+        long frameOffset = view.getStreamEndOffset();
+        if (offset < frameOffset) {
+            long page = Pages.getPage(offset);
+            frameOffset = frames.findFirstFrameOffset(page);
+            if (frameOffset > offset && Pages.getPage(Math.max(0, offset - OpenBlock.MAX_RECORD_COUNT)) < page) {
+                if (page == view.firstPage()) {
+                    return false;
+                }
+                frameOffset = frames.findFirstFrameOffset(page - 1);
+            }
+        }
+        while (frameOffset <= offset) {
+            frame = frames.readFrame(frameOffset);
+            frameOffset = frame.endOffset();
+        }
+        return true;
     }
 
     /** Moves to the next record, or returns false at the end of the view. */
@@ -64,83 +87,67 @@ public final class RecordCursor {
         if (nextOffset >= view.endOffset()) {
             return false;
         }
-        readHeader();
+        if (!frame.containsOffset(nextOffset)) {
+            frame = frames.readFrame(nextOffset);
+        }
+        recordIndex = (int) (nextOffset - frame.offset());
+        nextOffset = frame.containsOffset(nextOffset + 1) ? nextOffset + 1 : frame.endOffset();
         return true;
     }
 
     public long getOffset() {
-        return recordOffset;
+        return frame.offset() + recordIndex;
     }
 
     public long getNextOffset() {
         return nextOffset;
     }
 
+    /** Returns the offset from which the history must be retained for {@link #moveToNext}. */
+    public long getNextFrameOffset() {
+        return frame.containsOffset(nextOffset) ? frame.offset() : nextOffset;
+    }
+
     public boolean isIndexed() {
-        return indexed;
+        return frame.records().isIndexed(recordIndex);
     }
 
-    /** Returns the key hash of the current record, which must be indexed. */
-    public long readKeyHash() {
-        int payloadIndex = loadOffset(bodyOffset);
-        return payloadIndex + Long.BYTES <= Pages.PAYLOAD_BYTES
-                ? LittleEndian.getLong(bytes, pageStart + payloadIndex)
-                : LittleEndian.getLong(copyRange(bodyOffset, bodyOffset + Long.BYTES), 0);
+    public HistoryRecord readRecord() {
+        return frame.records().readRecord(recordIndex);
     }
 
-    public ByteReader readContent() {
-        return new ByteReader(copyRange(indexed ? bodyOffset + Long.BYTES : bodyOffset, nextOffset));
-    }
-
-    /** Returns the offset of the first record that starts in the page of {@code offset}, or Long.MAX_VALUE. */
-    private long findFirstRecordOffset(long offset) {
-        loadOffset(offset);
-        int payloadIndex = Pages.getFirstRecordIndex(bytes, pageStart);
-        return payloadIndex < 0 ? Long.MAX_VALUE : pageOffset + payloadIndex;
-    }
-
-    private void readHeader() {
-        recordOffset = nextOffset;
-        bodyOffset = nextOffset;
-        long header = 0;
-        int shift = 0;
-        byte next;
-        do {
-            int payloadIndex = loadOffset(bodyOffset++);
-            next = bytes[pageStart + payloadIndex];
-            header |= (long) (next & VARINT_PAYLOAD_MASK) << shift;
-            shift += VARINT_PAYLOAD_BITS;
-        } while (next < 0);
-        indexed = (header & 1) != 0;
-        nextOffset = bodyOffset + (indexed ? Long.BYTES : 0) + (header >>> 1);
-        if (nextOffset < bodyOffset || nextOffset > view.endOffset()) {
-            throw new MalformedDataException(
-                    "history record at offset=%d extends past endOffset=%d".formatted(recordOffset, view.endOffset()));
+    /** Implements {@link HistoryReader#computeChecksumBefore}. The result does not change when the open block is stored. */
+    public int computeChecksumBefore(long offset) {
+        if (offset > view.endOffset() || offset < view.getFirstOffset()) {
+            return HistoryReader.UNKNOWN_CHECKSUM;
         }
+        if (offset == view.endOffset()) {
+            frame = frames.readFrame(view.getStreamEndOffset());
+        } else if (!seekTo(offset)) {
+            return HistoryReader.UNKNOWN_CHECKSUM;
+        }
+        byte[] window = offset == frame.offset()
+                ? copyBytesBefore(offset)
+                : copyRecordsBefore(frame.records(), (int) (offset - frame.offset()));
+        return window == null
+                ? HistoryReader.UNKNOWN_CHECKSUM
+                : Checksums.computeChecksum(0, window, 0, window.length) | 1;
     }
 
-    /** Returns retained bytes of the record stream, without moving the cursor. */
-    public byte[] copyRange(long startOffset, long endOffset) {
-        byte[] copy = new byte[Math.toIntExact(endOffset - startOffset)];
-        int copiedBytes = 0;
-        while (copiedBytes < copy.length) {
-            int payloadIndex = loadOffset(startOffset + copiedBytes);
-            int length = Math.min(copy.length - copiedBytes, Pages.PAYLOAD_BYTES - payloadIndex);
-            System.arraycopy(bytes, pageStart + payloadIndex, copy, copiedBytes, length);
-            copiedBytes += length;
-        }
-        return copy;
+    private byte @Nullable [] copyBytesBefore(long offset) {
+        long startOffset = Math.max(Pages.FIRST_RECORD_OFFSET, offset - CHECKSUM_WINDOW_BYTES);
+        return startOffset < view.getFirstOffset() ? null : frames.copyBytes(startOffset, (int) (offset - startOffset));
     }
 
-    /** Loads the page that holds {@code offset}, and returns the index of {@code offset} in its payload. */
-    private int loadOffset(long offset) {
-        if (offset < pageOffset || offset >= pageOffset + Pages.PAYLOAD_BYTES) {
-            long page = Pages.getPage(offset);
-            PageBuffer buffer = loader.loadPage(page);
-            bytes = buffer.bytes();
-            pageStart = buffer.getPageStart(page);
-            pageOffset = page * Pages.PAYLOAD_BYTES;
+    private static byte[] copyRecordsBefore(BlockRecords records, int endIndex) {
+        ByteWriter window = new ByteWriter();
+        for (int index = Math.max(0, endIndex - CHECKSUM_WINDOW_RECORDS); index < endIndex; index++) {
+            HistoryRecord record = records.readRecord(index);
+            ByteReader content = record.content();
+            window.writeLong(record.keyHash());
+            window.writeVarLongs(record.row());
+            window.writeBytes(content.getArray(), content.getPosition(), content.getRemaining());
         }
-        return (int) (offset - pageOffset);
+        return window.toByteArray();
     }
 }

@@ -41,7 +41,7 @@ final class ScanLeases {
 
     /** Returns the page before which {@code history} may be deleted now, if the pages before {@code expiredEndPage} have expired. */
     long findFirstKeptPage(HistoryView history, long expiredEndPage) {
-        long endPage = Pages.getPage(history.endOffset());
+        long endPage = Pages.getPage(history.getStreamEndOffset());
         long pageLimit = maxPageCount != NOT_DELAYING
                 ? maxPageCount
                 : endPage - history.firstPage() + (long) MAX_GROWTH_SEGMENTS * files.getPagesPerSegment();

@@ -138,10 +138,8 @@ public final class RunFiles {
     /** Indexes as long a prefix of {@code range} as fits in a bounded amount of memory. */
     private Run buildRun(HistoryView history, OffsetRange range) throws IOException {
         RecordCursor cursor = new RecordCursor(history);
-        if (range.start() == history.getFirstOffset()) {
+        if (range.start() == history.getFirstOffset() || !cursor.seekTo(range.start())) {
             cursor.seekToPage(history.firstPage());
-        } else {
-            cursor.seekTo(range.start());
         }
         List<RecentKeys> tables = new ArrayList<>();
         long indexedEnd = range.start();
@@ -149,7 +147,8 @@ public final class RunFiles {
             RecentKeys table = new RecentKeys(context.sizes().recentKeyCount(), indexedEnd);
             while (!table.isFull() && cursor.getNextOffset() < range.end() && cursor.moveToNext()) {
                 if (cursor.isIndexed()) {
-                    table.addEntry(Fingerprints.computeFingerprint(cursor.readKeyHash()), cursor.getOffset());
+                    table.addEntry(
+                            Fingerprints.computeFingerprint(cursor.readRecord().keyHash()), cursor.getOffset());
                 }
             }
             tables.add(table);

@@ -91,7 +91,7 @@ public final class SnapshotInstaller {
 
         private boolean isAhead(CheckpointMetadata offered) {
             return offered.position().index() > parameters.appliedIndex()
-                    && offered.history().endOffset()
+                    && offered.history().getEndOffset()
                             >= parameters.localHistory().endOffset();
         }
 
@@ -137,7 +137,7 @@ public final class SnapshotInstaller {
         private void copyHistory(int sourceNode, Checkpoint checkpoint) {
             HistoryState history = checkpoint.metadata().history();
             long firstMissingPage = Math.max(
-                    history.firstPage(), Pages.getPage(parameters.localHistory().endOffset()));
+                    history.firstPage(), Pages.getPage(parameters.localHistory().getStreamEndOffset()));
             if (firstMissingPage < copiedStartPage || firstMissingPage > copiedEndPage) {
                 copiedStartPage = firstMissingPage;
                 copiedEndPage = firstMissingPage;

@@ -43,8 +43,12 @@ final class TransferQueries {
         Principal principal = caller.principal();
         Saga saga = state.sagas.findById(request.id());
         if (saga == null) {
-            return new ApplyResult.Deferred(
-                    reader -> showIfVisible(TransferRecords.findById(reader, request.id()), principal));
+            TransferRecord recent = history.findRecentTransfer(
+                    request.id().keyHash(), transfer -> transfer.getId().equals(request.id()));
+            return recent != null
+                    ? showIfVisible(recent, principal)
+                    : new ApplyResult.Deferred(
+                            reader -> showIfVisible(TransferRecords.findById(reader, request.id()), principal));
         }
         if (saga.isResolvingPayee() && !saga.isVisibleTo(principal)) {
             // The caller may have seen the credit already. The reply of the payee's shard tells whether it is the

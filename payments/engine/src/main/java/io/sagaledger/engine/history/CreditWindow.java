@@ -42,8 +42,8 @@ public final class CreditWindow {
     /** Reads the credit entries of transfers from {@code payerShard}. */
     public static CreditWindow readReceivedCredits(HistoryReader history, int payerShard, long startMillis) {
         var window = new CreditWindow(history, startMillis, ChannelReconciler.END_OF_TIME);
-        history.visitRecords(window.findOffsetBefore(startMillis), (indexed, _, content) -> {
-            EntryRecord record = indexed ? null : EntryRecord.readUnlessSettle(content);
+        history.visitRecords(window.findOffsetBefore(startMillis), stored -> {
+            EntryRecord record = EntryRecord.readUnlessSettle(stored);
             if (record == null) {
                 return true;
             }
@@ -62,10 +62,9 @@ public final class CreditWindow {
     public static CreditWindow readSettledCredits(
             HistoryReader history, Sharding sharding, int shard, int payeeShard, long startMillis, long endMillis) {
         var window = new CreditWindow(history, startMillis, endMillis);
-        history.visitRecords(window.findOffsetBefore(startMillis - TIME_MARGIN_MILLIS), (indexed, keyHash, content) -> {
-            if (indexed && TransferRecords.isTransfer(content)) {
-                TransferRecord transfer =
-                        TransferRecords.readTransfer(shard, new HistoryReader.IndexedRecord(keyHash, content));
+        history.visitRecords(window.findOffsetBefore(startMillis - TIME_MARGIN_MILLIS), stored -> {
+            if (TransferRecords.isTransfer(stored)) {
+                TransferRecord transfer = TransferRecords.readTransfer(shard, stored);
                 Stamp credit = transfer.findStep(Step.Name.CREDIT);
                 if (credit != null
                         && transfer.getReason() == null

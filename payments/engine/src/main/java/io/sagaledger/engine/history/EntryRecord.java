@@ -1,14 +1,12 @@
 package io.sagaledger.engine.history;
 
-import io.sagaledger.codec.ByteReader;
-import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.engine.state.Stamp;
-import io.sagaledger.ledger.Account;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.replica.machine.HistoryReader;
+import io.sagaledger.replica.machine.HistoryRecord;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -21,63 +19,64 @@ import org.jspecify.annotations.Nullable;
  */
 public record EntryRecord(long account, long previousOffset, AccountEntry entry) {
 
-    /** Writes the fields that every entry has, for a change that {@code account} already reflects. */
-    public static void writeChange(
-            Account account, AccountEntry.Type type, long amount, long offset, ByteWriter writer) {
-        writer.writeCode(type);
-        writer.writeVarLong(account.getLastEntryOffset() == 0 ? 0 : offset - account.getLastEntryOffset());
-        writer.writeVarLong(account.getSequence() + 1);
-        writer.writeVarLong(amount);
-        writer.writeVarLong(account.getBalance());
-        writer.writeVarLong(account.getHeld());
+    static TransferId getTransferId(long[] row) {
+        return new TransferId((int) row[EntryRow.ID_SHARD], row[EntryRow.ID_SEQUENCE], row[EntryRow.ID_KEY_HASH]);
     }
 
-    /** Completes any entry but a settle entry. */
-    public static void writeOrigin(long account, @Nullable TransferId id, long timeMillis, ByteWriter writer) {
-        writer.writeVarLong(account);
-        if (id != null) {
-            id.writeTo(writer);
-        }
-        writer.writeVarLong(timeMillis);
+    static void setTransferId(long[] row, @Nullable TransferId id) {
+        row[EntryRow.ID_SHARD] = id == null ? 0 : id.shard();
+        row[EntryRow.ID_SEQUENCE] = id == null ? 0 : id.sequence();
+        row[EntryRow.ID_KEY_HASH] = id == null ? 0 : id.keyHash();
     }
 
     /** Returns the entry at {@code offset}, or null if retention dropped it. */
     public static @Nullable EntryRecord readFrom(HistoryReader history, int shard, long offset) {
-        ByteReader reader = history.readRecord(offset);
-        return reader == null
+        HistoryRecord record = history.readRecord(offset);
+        if (record != null && record.indexed()) {
+            throw new MalformedDataException("the record at offset=%d is no entry".formatted(offset));
+        }
+        return record == null
                 ? null
-                : decodeEntry(reader, offset, distance -> readTransferOrigin(history, shard, offset - distance));
+                : decodeEntry(record, offset, distance -> readTransferOrigin(history, shard, offset - distance));
     }
 
-    /** Decodes an entry that needs no other record, and returns null for a settle entry. {@code previousOffset} is meaningless. */
-    static @Nullable EntryRecord readUnlessSettle(ByteReader reader) {
-        return decodeEntry(reader, 0, _ -> null);
+    /** Decodes an entry that needs no other record, and returns null for a settle entry or another record. {@code previousOffset} is meaningless. */
+    static @Nullable EntryRecord readUnlessSettle(HistoryRecord record) {
+        return record.indexed() ? null : decodeEntry(record, 0, _ -> null);
     }
 
     private static @Nullable EntryRecord decodeEntry(
-            ByteReader reader, long offset, LongFunction<@Nullable Origin> settleOrigins) {
-        AccountEntry.Type type = reader.readCode(AccountEntry.Type.CODES);
-        long previousDistance = reader.readVarLong();
-        long sequence = reader.readVarLong();
-        long amount = reader.readVarLong();
-        long balance = reader.readVarLong();
-        long held = reader.readVarLong();
-        Origin origin =
-                type == AccountEntry.Type.SETTLE ? settleOrigins.apply(reader.readVarLong()) : readOrigin(reader, type);
+            HistoryRecord stored, long offset, LongFunction<@Nullable Origin> settleOrigins) {
+        HistoryRecord record = stored.hasRow() ? stored : Level2HistoryFormat.readEntry(stored.content());
+        AccountEntry.Type type = EntryRow.fromRowType(record.rowType());
+        long[] row = record.row();
+        Origin origin = type == AccountEntry.Type.SETTLE
+                ? settleOrigins.apply(row[EntryRow.TRANSFER_DISTANCE])
+                : new Origin(
+                        row[EntryRow.ACCOUNT],
+                        type == AccountEntry.Type.OPENING ? null : getTransferId(row),
+                        row[EntryRow.TIME_MILLIS]);
         if (origin == null) {
             return null;
         }
         return new EntryRecord(
                 origin.account(),
-                previousDistance == 0 ? 0 : offset - previousDistance,
-                new AccountEntry(sequence, origin.id(), type, amount, balance, held, origin.timeMillis()));
+                row[EntryRow.PREVIOUS_DISTANCE] == 0 ? 0 : offset - row[EntryRow.PREVIOUS_DISTANCE],
+                new AccountEntry(
+                        row[EntryRow.SEQUENCE],
+                        origin.id(),
+                        type,
+                        row[EntryRow.AMOUNT],
+                        row[EntryRow.BALANCE],
+                        row[EntryRow.HELD],
+                        origin.timeMillis()));
     }
 
     /** Returns the time of the first retained entry from about {@code minOffset} that has its own time, or {@link Long#MAX_VALUE}. */
     public static long readFirstEntryMillis(HistoryReader history, long minOffset) {
         long[] timeMillis = {Long.MAX_VALUE};
-        history.visitRecords(minOffset, (indexed, _, content) -> {
-            EntryRecord record = indexed ? null : readUnlessSettle(content);
+        history.visitRecords(minOffset, stored -> {
+            EntryRecord record = readUnlessSettle(stored);
             if (record != null) {
                 timeMillis[0] = record.entry().timeMillis();
             }
@@ -86,20 +85,12 @@ public record EntryRecord(long account, long previousOffset, AccountEntry entry)
         return timeMillis[0];
     }
 
-    private static Origin readOrigin(ByteReader reader, AccountEntry.Type type) {
-        return new Origin(
-                reader.readVarLong(),
-                type == AccountEntry.Type.OPENING ? null : TransferId.readFrom(reader),
-                reader.readVarLong());
-    }
-
     private static @Nullable Origin readTransferOrigin(HistoryReader history, int shard, long transferOffset) {
-        HistoryReader.Scan scan = history.scanIndexed(transferOffset, 1);
-        if (scan == null || scan.records().isEmpty()) {
+        HistoryRecord record = history.readRecord(transferOffset);
+        if (record == null) {
             return null;
         }
-        TransferRecord transfer =
-                TransferRecords.readTransfer(shard, scan.records().getFirst());
+        TransferRecord transfer = TransferRecords.readTransfer(shard, record);
         Stamp settled = transfer.findStep(Step.Name.SETTLE);
         if (settled == null) {
             throw new MalformedDataException(

@@ -4,16 +4,22 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.state.MachineContext;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.model.AccountEntry;
+import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.replica.machine.HistoryWriter;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Appends entries and transfer records to the history, and adds their bytes to the state hash. */
+/** Appends entries and transfer records to the history, and adds them to the state hash. */
 public final class HistoryAppender {
+    private static final byte[] NO_DETAILS = {};
+
     private final MachineContext context;
     private final HistoryWriter history;
     private final ByteWriter record = new ByteWriter();
+    private final long[] entryRow = new long[EntryRow.WIDTH];
+    private final long[] transferRow = new long[TransferRow.getColumnCount(Step.Name.values().length)];
 
     public HistoryAppender(MachineContext context, HistoryWriter history) {
         this.context = context;
@@ -31,48 +37,70 @@ public final class HistoryAppender {
 
     /** Records a change that {@code account} already reflects. Only an opening entry has no {@code id}. */
     public void appendEntry(Account account, AccountEntry.Type type, long amount, @Nullable TransferId id) {
-        beginEntry(account, type, amount);
-        EntryRecord.writeOrigin(account.getId(), id, context.getTimeMillis(), record);
-        finishEntry(account);
+        entryRow[EntryRow.ACCOUNT] = account.getId();
+        entryRow[EntryRow.TIME_MILLIS] = context.getTimeMillis();
+        EntryRecord.setTransferId(entryRow, id);
+        finishEntry(account, type, amount, EntryRow.WIDTH);
     }
 
     /** Records a terminal transfer and returns its offset. */
     public long appendTransfer(TransferRecord transfer) {
-        record.clear();
-        TransferRecords.writeTransfer(transfer, record);
-        long offset = history.appendIndexed(transfer.getKeyHash(), record);
-        context.getStateHash().add(offset, record);
+        if (!context.getRules().storesHistoryRows()) {
+            record.clear();
+            Level2HistoryFormat.writeTransfer(transfer, record);
+            return appendIndexedRecord(transfer.getKeyHash());
+        }
+        int rowType = TransferRecords.copyToStoredRow(transfer, transferRow);
+        int width = TransferRow.getColumnCount((int) TransferRow.STAMP_COUNT.get(transferRow));
+        byte[] details = Objects.requireNonNullElse(transfer.details, NO_DETAILS);
+        long offset = history.appendIndexedRow(transfer.getKeyHash(), rowType, transferRow, width, details);
+        context.getStateHash().add(offset + transfer.getKeyHash(), transferRow, width);
+        if (details.length > 0) {
+            context.getStateHash().add(offset, details, details.length);
+        }
         return offset;
     }
 
     public void appendRefundTotal(RefundTotalRecord total) {
         record.clear();
         total.writeTo(record);
-        context.getStateHash()
-                .add(history.appendIndexed(RefundTotalRecord.hashKey(context, total.key()), record), record);
+        appendIndexedRecord(RefundTotalRecord.hashKey(context, total.key()));
     }
 
     public void appendUpdateKey(long keyHash, UpdateKeyRecord update) {
         record.clear();
         update.writeTo(record);
-        context.getStateHash().add(history.appendIndexed(keyHash, record), record);
+        appendIndexedRecord(keyHash);
     }
 
     /** Records the settlement, which {@code account} already reflects, of the transfer at {@code transferOffset}. */
     public void appendSettleEntry(Account account, long amount, long transferOffset) {
-        beginEntry(account, AccountEntry.Type.SETTLE, amount);
-        record.writeVarLong(history.getNextOffset() - transferOffset);
-        finishEntry(account);
+        entryRow[EntryRow.TRANSFER_DISTANCE] = history.getNextOffset() - transferOffset;
+        finishEntry(account, AccountEntry.Type.SETTLE, amount, EntryRow.SETTLE_WIDTH);
     }
 
-    private void beginEntry(Account account, AccountEntry.Type type, long amount) {
-        record.clear();
-        EntryRecord.writeChange(account, type, amount, history.getNextOffset(), record);
-    }
-
-    private void finishEntry(Account account) {
-        long offset = history.appendRecord(record);
+    private void finishEntry(Account account, AccountEntry.Type type, long amount, int width) {
+        long offset = history.getNextOffset();
+        long previousOffset = account.getLastEntryOffset();
+        entryRow[EntryRow.PREVIOUS_DISTANCE] = previousOffset == 0 ? 0 : offset - previousOffset;
+        entryRow[EntryRow.SEQUENCE] = account.getSequence() + 1;
+        entryRow[EntryRow.AMOUNT] = amount;
+        entryRow[EntryRow.BALANCE] = account.getBalance();
+        entryRow[EntryRow.HELD] = account.getHeld();
+        if (context.getRules().storesHistoryRows()) {
+            history.appendRow(EntryRow.toRowType(type), entryRow, width);
+            context.getStateHash().add(offset + type.getCode(), entryRow, width);
+        } else {
+            record.clear();
+            Level2HistoryFormat.writeEntry(type, entryRow, record);
+            context.getStateHash().add(history.appendRecord(record), record);
+        }
         account.linkEntry(offset);
+    }
+
+    private long appendIndexedRecord(long keyHash) {
+        long offset = history.appendIndexed(keyHash, record);
         context.getStateHash().add(offset, record);
+        return offset;
     }
 }

@@ -24,7 +24,7 @@ public record RefundTotalRecord(long key, long payer, long amount) {
     public static @Nullable RefundTotalRecord findNewest(HistoryReader history, long keyHash, long key) {
         return history.findNewest(keyHash, record -> {
             ByteReader reader = record.content();
-            return reader.readByte() == TYPE_CODE && reader.readVarLong() == key
+            return !record.hasRow() && reader.readByte() == TYPE_CODE && reader.readVarLong() == key
                     ? new RefundTotalRecord(key, reader.readVarLong(), reader.readVarLong())
                     : null;
         });

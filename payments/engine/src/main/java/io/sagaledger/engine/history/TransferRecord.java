@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** A transfer of any kind, as the typed view of a private {@link TransferRow}. */
 public class TransferRecord {
     private static final Step.Name[] STEP_NAMES = Step.Name.values();
-    private static final int STAMP_NUMBER_BITS = 4;
-    private static final long STAMP_NUMBER_MASK = (1 << STAMP_NUMBER_BITS) - 1;
+    static final int STAMP_NUMBER_BITS = 4;
+    static final long STAMP_NUMBER_MASK = (1 << STAMP_NUMBER_BITS) - 1;
 
     /** The length of encoded {@link SagaDetails} that have only a UUID. */
     private static final int PLAIN_DETAILS_BYTES = 19;

@@ -1,84 +1,99 @@
 package io.sagaledger.engine.history;
 
 import io.sagaledger.codec.ByteReader;
-import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
-import io.sagaledger.engine.state.Stamp;
 import io.sagaledger.model.Problems;
-import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
-import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
-import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.replica.machine.HistoryReader;
+import io.sagaledger.replica.machine.HistoryRecord;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes terminal transfers as indexed history records, and looks them up. Safe on any thread. */
+/** Converts terminal transfers to indexed history records and back, and looks them up. Safe on any thread. */
 public final class TransferRecords {
-    /** Set in the type code of a transfer record, whose other bits are the kind, and clear in that of an entry. */
-    private static final int TRANSFER_FLAG = 0x80;
+    /** Set in the row type of a transfer. The lower bits are a mask of its steps, so that similar transfers are compressed together. */
+    private static final int TRANSFER_ROW_FLAG = 1 << 16;
 
     /** Bounds the work of one page within a long run of other indexed records. */
     private static final int MAX_SCANS_PER_PAGE = 256;
 
-    private static final Step.Name[] STEP_NAMES = Step.Name.values();
-
     private TransferRecords() {}
 
-    /** Writes {@code transfer} without its shard and key hash, which the history already knows. */
-    static void writeTransfer(TransferRecord transfer, ByteWriter writer) {
-        writer.writeByte(TRANSFER_FLAG | transfer.getKind().getCode());
-        writer.writeVarLong(transfer.getSequence());
-        writer.writeString(transfer.getCurrency());
-        writer.writeVarLong(transfer.getAmount());
-        writer.writeBytes(transfer.getDetails().encode());
-        writer.writeVarLong(transfer.getPayer());
-        writer.writeVarLong(transfer.getPayee());
-        writer.writeSignedVarLong(transfer.getPayerParticipantId());
-        writer.writeSignedVarLong(transfer.getPayeeParticipantId());
-        writer.writeNullableCode(transfer.getReason());
-        writer.writeVarLong(transfer.getAmount() - transfer.getCapturedAmount());
-        writer.writeVarLong(transfer.getFee());
-        writeSteps(transfer, writer);
-        writer.writeVarLong(
-                transfer.getDeadlineMillis() - transfer.getFirstStep().timeMillis());
+    /**
+     * Copies the stored fields and the stamps of {@code transfer} to {@code row}, and returns the row's type. The stamps are put in the
+     * order of the steps' codes, because a replica that restored the saga from an earlier level may have them in another.
+     */
+    static int copyToStoredRow(TransferRecord transfer, long[] row) {
+        long[] values = transfer.values;
+        TransferRow.copyStoredFields(values, row);
+        int rowType = TRANSFER_ROW_FLAG;
+        int stampCount = 0;
+        long storedNumbers = 0;
+        for (long numbers = TransferRow.STAMP_NUMBERS.get(values); numbers != 0; ) {
+            int shift = Long.numberOfTrailingZeros(numbers) & -TransferRecord.STAMP_NUMBER_BITS;
+            long number = (numbers >>> shift) & TransferRecord.STAMP_NUMBER_MASK;
+            numbers ^= number << shift;
+            int source = TransferRow.getColumnCount((int) number - 1);
+            int end = TransferRow.getColumnCount(stampCount);
+            if (stampCount == 0 || row[end - 2] != values[source] || row[end - 1] != values[source + 1]) {
+                row[end] = values[source];
+                row[end + 1] = values[source + 1];
+                stampCount++;
+            }
+            storedNumbers |= (long) stampCount << shift;
+            rowType |= 1 << (shift / TransferRecord.STAMP_NUMBER_BITS);
+        }
+        TransferRow.STAMP_COUNT.set(row, stampCount);
+        TransferRow.STAMP_NUMBERS.set(row, storedNumbers);
+        TransferRow.KEY_HASH.set(row, 0);
+        return rowType;
     }
 
-    /** Returns whether the indexed {@code record} is a transfer. Does not advance the reader. */
-    static boolean isTransfer(ByteReader record) {
-        return (record.duplicate().readByte() & TRANSFER_FLAG) != 0;
+    /** Returns whether {@code record} is a transfer. Does not advance its content. */
+    static boolean isTransfer(HistoryRecord record) {
+        return record.hasRow()
+                ? (record.rowType() & TRANSFER_ROW_FLAG) != 0
+                : record.indexed() && Level2HistoryFormat.isTransfer(record.content());
     }
 
-    static TransferRecord readTransfer(int shard, HistoryReader.IndexedRecord record) {
-        ByteReader reader = record.content();
-        TransferKind kind = TransferKind.CODES.get(reader.readByte() ^ TRANSFER_FLAG);
-        TransferId id = new TransferId(shard, reader.readVarLong(), record.keyHash());
-        var transfer = new TransferRecord(id, kind, reader.readString(), reader.readVarLong());
-        transfer.setDetails(SagaDetails.decode(reader.readBytes()));
-        transfer.setPayer(reader.readVarLong());
-        transfer.setPayee(reader.readVarLong());
-        transfer.setPayerParticipantId((int) reader.readSignedVarLong());
-        transfer.setPayeeParticipantId((int) reader.readSignedVarLong());
-        transfer.setReason(reader.readNullableCode(Reason.CODES));
+    static TransferRecord readTransfer(int shard, HistoryRecord record) {
+        if (!isTransfer(record)) {
+            throw new MalformedDataException("the record with rowType=%d is no transfer".formatted(record.rowType()));
+        }
+        TransferRecord transfer =
+                record.hasRow() ? readStoredRow(shard, record) : Level2HistoryFormat.readTransfer(shard, record);
         transfer.setState(transfer.getReason() == null ? TransferState.COMPLETED : TransferState.COMPENSATED);
-        transfer.setCapturedAmount(transfer.getAmount() - reader.readVarLong());
-        transfer.setFee(reader.readVarLong());
-        readSteps(transfer, reader);
-        transfer.setDeadlineMillis(transfer.getFirstStep().timeMillis() + reader.readVarLong());
+        return transfer;
+    }
+
+    /** The fields that were appended to the layout after {@code record} was written are 0. */
+    private static TransferRecord readStoredRow(int shard, HistoryRecord record) {
+        long[] row = record.row();
+        int stampWidth = TransferRow.COLUMNS_PER_STAMP * (int) TransferRow.STAMP_COUNT.get(row);
+        var transfer = new TransferRecord();
+        System.arraycopy(row, 0, transfer.values, 0, row.length - stampWidth);
+        System.arraycopy(row, row.length - stampWidth, transfer.values, TransferRow.getColumnCount(0), stampWidth);
+        TransferRow.KEY_HASH.set(transfer.values, record.keyHash());
+        transfer.shard = shard;
+        ByteReader content = record.content();
+        if (content.hasRemaining()) {
+            transfer.details = Arrays.copyOfRange(
+                    content.getArray(), content.getPosition(), content.getPosition() + content.getRemaining());
+        }
         return transfer;
     }
 
     /** Returns the first transfer that satisfies {@code filter}, which resolves hash collisions. */
     public static @Nullable TransferRecord findFirstMatch(
-            List<HistoryReader.IndexedRecord> records, int shard, Predicate<TransferRecord> filter) {
-        for (HistoryReader.IndexedRecord record : records) {
-            TransferRecord transfer = isTransfer(record.content()) ? readTransfer(shard, record) : null;
+            List<HistoryRecord> records, int shard, Predicate<TransferRecord> filter) {
+        for (HistoryRecord record : records) {
+            TransferRecord transfer = isTransfer(record) ? readTransfer(shard, record) : null;
             if (transfer != null && filter.test(transfer)) {
                 return transfer;
             }
@@ -107,7 +122,7 @@ public final class TransferRecords {
                     return Problems.createCursorExpired(request.offset());
                 }
                 scan.records().stream()
-                        .filter(record -> isTransfer(record.content()))
+                        .filter(TransferRecords::isTransfer)
                         .forEach(record -> transfers.add(
                                 readTransfer(request.shard(), record).toResponse()));
                 offset = scan.nextOffset();
@@ -119,33 +134,5 @@ public final class TransferRecords {
         } catch (MalformedDataException exception) {
             return Problems.createInvalidCursor(request.offset());
         }
-    }
-
-    /** Writes a mask of the steps' codes, and then their stamps in the order of the codes. */
-    private static void writeSteps(TransferRecord transfer, ByteWriter writer) {
-        long codeMask = 0;
-        for (Step.Name name : STEP_NAMES) {
-            codeMask |= transfer.findStep(name) == null ? 0 : 1L << name.getCode();
-        }
-        writer.writeVarLong(codeMask);
-        long previousTimeMillis = 0;
-        for (long mask = codeMask; mask != 0; mask &= mask - 1) {
-            Stamp stamp = Objects.requireNonNull(transfer.findStep(getLowestStep(mask)));
-            stamp.writeTo(writer, previousTimeMillis);
-            previousTimeMillis = stamp.timeMillis();
-        }
-    }
-
-    private static void readSteps(TransferRecord transfer, ByteReader reader) {
-        long previousTimeMillis = 0;
-        for (long mask = reader.readVarLong(); mask != 0; mask &= mask - 1) {
-            Stamp stamp = Stamp.readFrom(reader, previousTimeMillis);
-            transfer.setStep(getLowestStep(mask), stamp);
-            previousTimeMillis = stamp.timeMillis();
-        }
-    }
-
-    private static Step.Name getLowestStep(long codeMask) {
-        return Step.Name.CODES.get(Long.numberOfTrailingZeros(codeMask));
     }
 }

@@ -5,8 +5,8 @@ import io.sagaledger.codec.RowLayout;
 import io.sagaledger.model.CurrencyCodes;
 
 /**
- * The one layout of a transfer: in its working copy, in the table of sagas in flight and in a checkpoint. The stamps of its steps follow
- * these fields, as pairs of a packed owner and a time.
+ * The one layout of a transfer: in its working copy, in the table of sagas in flight, in a checkpoint and, without the working
+ * fields, in the history. The stamps of its steps follow these fields, as pairs of a packed owner and a time. A new field goes last.
  */
 public final class TransferRow {
     private static final RowLayout LAYOUT = new RowLayout();
@@ -21,22 +21,22 @@ public final class TransferRow {
     public static final RowField PAYEE_PARTICIPANT_ID = LAYOUT.addField(Integer.SIZE);
 
     /** The code of the saga's definition. It is 0 in a free row, and for a transfer that is no saga. */
-    public static final RowField DEFINITION = LAYOUT.addField(8);
+    public static final RowField DEFINITION = LAYOUT.addWorkingField(8);
 
-    public static final RowField STEP_INDEX = LAYOUT.addField(5);
+    public static final RowField STEP_INDEX = LAYOUT.addWorkingField(5);
     public static final RowField KIND = LAYOUT.addField(4);
-    public static final RowField STATE = LAYOUT.addField(3);
+    public static final RowField STATE = LAYOUT.addWorkingField(3);
 
     /** The code plus 1, or 0. */
     public static final RowField REASON = LAYOUT.addField(8);
 
     public static final RowField STAMP_COUNT = LAYOUT.addField(4);
-    public static final RowField APPROVAL_REQUESTED = LAYOUT.addField(1);
-    public static final RowField FEE_BASIS_POINTS = LAYOUT.addField(14);
-    public static final RowField PENDING_REPLY_COUNT = LAYOUT.addField(17);
+    public static final RowField APPROVAL_REQUESTED = LAYOUT.addWorkingField(1);
+    public static final RowField FEE_BASIS_POINTS = LAYOUT.addWorkingField(14);
+    public static final RowField PENDING_REPLY_COUNT = LAYOUT.addWorkingField(17);
     public static final RowField AMOUNT = LAYOUT.addField(Long.SIZE);
     public static final RowField FEE = LAYOUT.addField(Long.SIZE);
-    public static final RowField FIXED_FEE = LAYOUT.addField(Long.SIZE);
+    public static final RowField FIXED_FEE = LAYOUT.addWorkingField(Long.SIZE);
     public static final RowField CAPTURED_AMOUNT = LAYOUT.addField(Long.SIZE);
     public static final RowField DEADLINE_MILLIS = LAYOUT.addField(Long.SIZE);
 
@@ -49,9 +49,9 @@ public final class TransferRow {
     public static final RowField KEY_LOW_BITS = LAYOUT.addField(Long.SIZE);
 
     /** These two belong to the table, and may differ between replicas. */
-    public static final RowField DETAILS_HANDLE = LAYOUT.addField(Integer.SIZE);
+    public static final RowField DETAILS_HANDLE = LAYOUT.addWorkingField(Integer.SIZE);
 
-    public static final RowField ACTIVE_POSITION = LAYOUT.addField(Integer.SIZE);
+    public static final RowField ACTIVE_POSITION = LAYOUT.addWorkingField(Integer.SIZE);
 
     /** Four bits per step code: 0 if the step is not recorded, and otherwise the number of its stamp, from 1. */
     public static final RowField STAMP_NUMBERS = LAYOUT.addField(Long.SIZE);
@@ -59,7 +59,16 @@ public final class TransferRow {
     static final int COLUMNS_PER_STAMP = 2;
     private static final int FIRST_STAMP_COLUMN = LAYOUT.getColumnCount();
 
+    private static final long[] STORED_MASKS = LAYOUT.getStoredMasks();
+
     private TransferRow() {}
+
+    /** Copies the columns before the stamps, with 0 in the working fields. */
+    static void copyStoredFields(long[] source, long[] target) {
+        for (int column = 0; column < FIRST_STAMP_COLUMN; column++) {
+            target[column] = source[column] & STORED_MASKS[column];
+        }
+    }
 
     /** Returns the width of a row with {@code stampCount} stamps. */
     public static int getColumnCount(int stampCount) {

@@ -4,6 +4,7 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.KeyCodec;
 import io.sagaledger.replica.machine.HistoryReader;
+import io.sagaledger.replica.machine.HistoryRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +20,9 @@ public record UpdateKeyRecord(long account, String key, long requestHash, long t
     /** Returns the newest record of {@code key} that is not older than {@code cutoffMillis}, or null. */
     public static @Nullable UpdateKeyRecord findNewest(
             HistoryReader history, long keyHash, long account, String key, long cutoffMillis) {
-        for (HistoryReader.IndexedRecord indexed : history.findByKeyHash(keyHash, cutoffMillis)) {
+        for (HistoryRecord indexed : history.findByKeyHash(keyHash, cutoffMillis)) {
             ByteReader reader = indexed.content();
-            if (reader.readByte() == TYPE_CODE) {
+            if (!indexed.hasRow() && reader.readByte() == TYPE_CODE) {
                 var record = new UpdateKeyRecord(
                         reader.readVarLong(),
                         KeyCodec.readKey(reader),

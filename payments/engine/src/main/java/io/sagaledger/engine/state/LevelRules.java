@@ -66,6 +66,13 @@ public enum LevelRules {
 
     // Refunds
 
+    // History
+
+    /** Returns whether transfers and entries are stored as rows. Otherwise they are records of bytes. */
+    public boolean storesHistoryRows() {
+        return isAtLeast(LEVEL_3);
+    }
+
     // Recovery
 
     /** Returns whether a lost credit is repeated, and every loss is remembered, without a limit of count or age, until it is repaired. */

@@ -3,10 +3,15 @@ package io.sagaledger.engine.state;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.RowBatch;
+import java.util.stream.LongStream;
 
 /** A running, order-sensitive hash of a shard's state changes. */
 public final class StateHash {
     private static final Hasher64 HASHER = Hashing.komihash5_0();
+    private static final long[] COLUMN_FACTORS = LongStream.range(0, RowBatch.MAX_COLUMN_COUNT)
+            .map(column -> HASHER.hashLongLongToLong(column, column) | 1)
+            .toArray();
 
     private long value;
 
@@ -23,6 +28,19 @@ public final class StateHash {
     }
 
     public void add(long position, ByteWriter bytes) {
-        add(position, HASHER.hashBytesToLong(bytes.getArray(), 0, bytes.size()));
+        add(position, bytes.getArray(), bytes.size());
+    }
+
+    public void add(long position, byte[] bytes, int length) {
+        add(position, HASHER.hashBytesToLong(bytes, 0, length));
+    }
+
+    /** Adds the first {@code width} values of {@code row}. Their products are independent, so each takes about one cycle. */
+    public void add(long position, long[] row, int width) {
+        long sum = 0;
+        for (int column = 0; column < width; column++) {
+            sum += row[column] * COLUMN_FACTORS[column];
+        }
+        add(position, sum);
     }
 }

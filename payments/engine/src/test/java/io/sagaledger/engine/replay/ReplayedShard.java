@@ -171,6 +171,19 @@ final class ReplayedShard implements ApplyObserver, HistoryWriter {
     }
 
     @Override
+    public long appendRow(int rowType, long[] row, int rowWidth) {
+        return appendIndexedRow(0, rowType, row, rowWidth, new byte[0]);
+    }
+
+    @Override
+    public long appendIndexedRow(long keyHash, int rowType, long[] row, int rowWidth, byte[] content) {
+        outputs.records()
+                .add("row " + nextOffset + " " + keyHash + " " + rowType + " "
+                        + Arrays.toString(Arrays.copyOf(row, rowWidth)) + " " + HEX.formatHex(content));
+        return nextOffset++;
+    }
+
+    @Override
     public long getNextOffset() {
         return nextOffset;
     }

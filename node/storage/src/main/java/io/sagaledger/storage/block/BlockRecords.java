@@ -1,0 +1,12 @@
+package io.sagaledger.storage.block;
+
+import io.sagaledger.replica.machine.HistoryRecord;
+
+/** The records of one block, by their index in it. */
+public interface BlockRecords {
+    int size();
+
+    boolean isIndexed(int index);
+
+    HistoryRecord readRecord(int index);
+}

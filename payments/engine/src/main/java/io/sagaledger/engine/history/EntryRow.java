@@ -1,0 +1,41 @@
+package io.sagaledger.engine.history;
+
+import io.sagaledger.codec.RowLayout;
+import io.sagaledger.model.AccountEntry;
+
+/** The layout of an account entry in the history. */
+final class EntryRow {
+    private static final RowLayout LAYOUT = new RowLayout();
+
+    /** The distance to the account's previous entry, or 0 in its first entry. */
+    static final int PREVIOUS_DISTANCE = LAYOUT.addColumn();
+
+    static final int SEQUENCE = LAYOUT.addColumn();
+    static final int AMOUNT = LAYOUT.addColumn();
+    static final int BALANCE = LAYOUT.addColumn();
+    static final int HELD = LAYOUT.addColumn();
+
+    /** A settle entry ends with the distance to the record of its transfer, which has the account, the id and the time. */
+    static final int TRANSFER_DISTANCE = LAYOUT.addColumn();
+
+    static final int SETTLE_WIDTH = LAYOUT.getColumnCount();
+
+    /** Any other entry has these instead. The id is 0 in an opening entry. */
+    static final int ACCOUNT = TRANSFER_DISTANCE;
+
+    static final int TIME_MILLIS = LAYOUT.addColumn();
+    static final int ID_SHARD = LAYOUT.addColumn();
+    static final int ID_SEQUENCE = LAYOUT.addColumn();
+    static final int ID_KEY_HASH = LAYOUT.addColumn();
+    static final int WIDTH = LAYOUT.getColumnCount();
+
+    private EntryRow() {}
+
+    static int toRowType(AccountEntry.Type type) {
+        return type.getCode() + 1;
+    }
+
+    static AccountEntry.Type fromRowType(int rowType) {
+        return AccountEntry.Type.CODES.get(rowType - 1);
+    }
+}
