@@ -8,5 +8,5 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>sagaledger-memory</artifactId>
-  <description>The memory budget of a node</description>
+  <description>The memory plan and the request budget of a node</description>
 </project>

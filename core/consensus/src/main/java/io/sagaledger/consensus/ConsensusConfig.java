@@ -15,7 +15,7 @@ public record ConsensusConfig(
 
     /** Has no limit on the sum of the logs. */
     public ConsensusConfig(int nodeId, long bootNonce, long retainedLogBytes, long unappliedBytes, long windowBytes) {
-        this(nodeId, bootNonce, retainedLogBytes, unappliedBytes, windowBytes, new LogMemory(() -> Long.MAX_VALUE));
+        this(nodeId, bootNonce, retainedLogBytes, unappliedBytes, windowBytes, new LogMemory(_ -> Long.MAX_VALUE));
     }
 
     public static ConsensusConfig createDefault(int nodeId, long bootNonce) {

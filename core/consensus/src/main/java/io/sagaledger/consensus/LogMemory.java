@@ -1,21 +1,21 @@
 package io.sagaledger.consensus;
 
-import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 
 /** The heap that the logs of all of a node's groups take, and its limit. The consensus thread updates it, and any thread reads it. */
 public final class LogMemory {
-    private final LongSupplier maxBytes;
+    private final LongUnaryOperator maxBytes;
     private volatile long usedBytes;
     private volatile long limitBytes = Long.MAX_VALUE;
 
-    /** {@code maxBytes} may change at any time, and must not block. */
-    public LogMemory(LongSupplier maxBytes) {
+    /** {@code maxBytes} receives the usage and returns the present limit. It must not block. */
+    public LogMemory(LongUnaryOperator maxBytes) {
         this.maxBytes = maxBytes;
     }
 
     public void recordUsage(long newUsedBytes) {
         usedBytes = newUsedBytes;
-        limitBytes = maxBytes.getAsLong();
+        limitBytes = maxBytes.applyAsLong(newUsedBytes);
     }
 
     public boolean isFull() {

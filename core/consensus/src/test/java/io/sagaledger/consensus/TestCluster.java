@@ -70,7 +70,7 @@ final class TestCluster {
         long bootNonce = random.nextLong();
         return usesDefaultConfig
                 ? ConsensusConfig.createDefault(id, bootNonce)
-                : new ConsensusConfig(id, bootNonce, 8_000, 4_000, 8_000, new LogMemory(() -> maxLogBytes));
+                : new ConsensusConfig(id, bootNonce, 8_000, 4_000, 8_000, new LogMemory(_ -> maxLogBytes));
     }
 
     TestNode getNode(int id) {

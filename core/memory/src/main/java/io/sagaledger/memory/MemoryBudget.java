@@ -1,7 +1,5 @@
 package io.sagaledger.memory;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
-import java.lang.management.ManagementFactory;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -14,10 +12,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * participant therefore gets at most half of the capacity, and one reservation at most a third.
  */
 public final class MemoryBudget {
-    /** The rest is for the replicas' state, the peer connections and the garbage collector. */
-    private static final int MEMORY_TO_CAPACITY_RATIO = 4;
-
-    private final long capacityBytes;
+    private final long maxCapacityBytes;
+    private volatile long capacityBytes;
     private final AtomicLong reservedBytes = new AtomicLong();
     private final Map<Integer, AtomicLong> bytesByParticipant = new ConcurrentHashMap<>();
 
@@ -26,17 +22,16 @@ public final class MemoryBudget {
             throw new IllegalArgumentException("capacityBytes=%d must be positive".formatted(capacityBytes));
         }
         this.capacityBytes = capacityBytes;
+        maxCapacityBytes = capacityBytes;
     }
 
-    /** Derives the capacity from the smaller of the heap and the direct memory, because reserved bytes may be in either. */
-    public static MemoryBudget createFromJvmLimits() {
-        long heapBytes = Runtime.getRuntime().maxMemory();
-        long directBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-                .getVMOption("MaxDirectMemorySize")
-                .getValue());
-        // MaxDirectMemorySize=0, the default, stands for the size of the heap.
-        return new MemoryBudget(
-                (directBytes == 0 ? heapBytes : Math.min(heapBytes, directBytes)) / MEMORY_TO_CAPACITY_RATIO);
+    /** Sets the capacity, up to the initial one. Reservations beyond it stay valid. */
+    void limitCapacity(long limitBytes) {
+        capacityBytes = Math.min(maxCapacityBytes, limitBytes);
+    }
+
+    public long getMaxCapacityBytes() {
+        return maxCapacityBytes;
     }
 
     public long getCapacityBytes() {

@@ -47,7 +47,7 @@ class MemoryBudgetTest {
 
     @Test
     void takesAQuarterOfTheHeap() {
-        assertThat(MemoryBudget.createFromJvmLimits().getCapacityBytes())
+        assertThat(MemoryPlan.createFromJvmLimits(1).getRequestBudget().getMaxCapacityBytes())
                 .isEqualTo(Runtime.getRuntime().maxMemory() / 4);
     }
 

@@ -2,6 +2,8 @@ package io.sagaledger.replica;
 
 import io.sagaledger.consensus.LogMemory;
 import io.sagaledger.memory.MemoryBudget;
+import io.sagaledger.memory.MemoryPlan;
+import io.sagaledger.memory.MemoryPlan.Part;
 import io.sagaledger.replica.machine.ShardCapacity;
 import java.util.HashMap;
 import java.util.Map;
@@ -9,15 +11,9 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
-/** Divides the heap and the disk of a node among its replicas. All of its workers share one instance. Thread-safe. */
+/** Divides the state limit and the disk of a node among its replicas. All of its workers share one instance. Thread-safe. */
 public final class NodeCapacity {
-    /** The rest is for the log in memory, snapshots and work in progress. */
-    private static final double TABLE_FRACTION = 0.7;
-
     private static final double RESERVED_FRACTION = 0.2;
-
-    /** For the entries in flight. It comes from the part of the heap that is not the replicas'. */
-    private static final long EXTRA_LOG_BYTES = 48 << 20;
 
     /** About 1,000 sagas. It keeps the shares of nearly idle shards steady. */
     private static final long MIN_WEIGHT_BYTES = 256 << 10;
@@ -29,10 +25,9 @@ public final class NodeCapacity {
         }
     }
 
-    private final long heapBytes;
+    private final MemoryPlan memory;
     private final LongSupplier freeDiskBytes;
-    private final MemoryBudget memoryBudget;
-    private final LogMemory logMemory = new LogMemory(this::getMaxTotalLogBytes);
+    private final LogMemory logMemory = new LogMemory(this::exchangeLogUsage);
     private final Map<Integer, Usage> usageByShard = new HashMap<>();
     private long totalTableBytes;
     private long totalInFlightBytes;
@@ -42,18 +37,16 @@ public final class NodeCapacity {
     /**
      * Creates the capacity of a node without replicas.
      *
-     * @param heapBytes the heap that remains for the replicas' tables and logs
      * @param freeDiskBytes how much more history the node may write; must not block
      */
-    public NodeCapacity(long heapBytes, LongSupplier freeDiskBytes, MemoryBudget memoryBudget) {
-        this.memoryBudget = memoryBudget;
-        this.heapBytes = heapBytes;
+    public NodeCapacity(MemoryPlan memory, LongSupplier freeDiskBytes) {
+        this.memory = memory;
         this.freeDiskBytes = freeDiskBytes;
     }
 
     /** Returns the budget for work in progress, which the replicas share with the gateway. */
     public MemoryBudget getMemoryBudget() {
-        return memoryBudget;
+        return memory.getRequestBudget();
     }
 
     public LogMemory getLogMemory() {
@@ -61,7 +54,7 @@ public final class NodeCapacity {
     }
 
     public long getMaxTableBytes() {
-        return (long) (TABLE_FRACTION * heapBytes);
+        return memory.getLimitBytes(Part.STATE);
     }
 
     public synchronized long getTableBytes() {
@@ -69,13 +62,19 @@ public final class NodeCapacity {
     }
 
     public synchronized void recordUsage(int shard, long tableBytes, long inFlightBytes) {
-        removeShard(shard);
+        subtractUsage(shard);
         usageByShard.put(shard, new Usage(tableBytes, inFlightBytes));
         totalTableBytes += tableBytes;
         totalInFlightBytes += inFlightBytes;
+        memory.recordUsage(Part.STATE, totalTableBytes);
     }
 
     public synchronized void removeShard(int shard) {
+        subtractUsage(shard);
+        memory.recordUsage(Part.STATE, totalTableBytes);
+    }
+
+    private void subtractUsage(int shard) {
         Usage usage = usageByShard.remove(shard);
         if (usage != null) {
             totalTableBytes -= usage.tableBytes();
@@ -107,7 +106,7 @@ public final class NodeCapacity {
 
     /** Returns how much log a replica may keep in memory before it writes a checkpoint: its share of half of what the tables leave. */
     public synchronized long getMaxLogBytes() {
-        return getUnusedBytes() / 2 / Math.max(1, usageByShard.size());
+        return memory.getUnusedPoolBytes() / 2 / Math.max(1, usageByShard.size());
     }
 
     /** Sets the part of the volume that history may not use. */
@@ -128,11 +127,8 @@ public final class NodeCapacity {
         return appliedLogBytes.get() - offset > (diskReserveBytes + freeDiskBytes.getAsLong()) / 8;
     }
 
-    private synchronized long getMaxTotalLogBytes() {
-        return getUnusedBytes() + Math.min(EXTRA_LOG_BYTES, heapBytes / 3);
-    }
-
-    private long getUnusedBytes() {
-        return heapBytes - Math.min(totalTableBytes, getMaxTableBytes());
+    private long exchangeLogUsage(long usedBytes) {
+        memory.recordUsage(Part.LOGS, usedBytes);
+        return memory.getLimitBytes(Part.LOGS);
     }
 }

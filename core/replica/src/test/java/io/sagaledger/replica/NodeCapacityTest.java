@@ -2,7 +2,7 @@ package io.sagaledger.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sagaledger.memory.MemoryBudget;
+import io.sagaledger.memory.MemoryPlan;
 import io.sagaledger.replica.machine.ShardCapacity;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -11,12 +11,12 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class NodeCapacityTest {
-    private final NodeCapacity capacity = new NodeCapacity(1_000_000_000, () -> 4_000, new MemoryBudget(1));
+    private final NodeCapacity capacity = new NodeCapacity(new MemoryPlan(1_000_000_000, 1), () -> 4_000);
 
     @Property
     void neverGivesTheShardsTogetherMoreThanTheNodeHas(@ForAll Random random) {
         int shardCount = 1 + random.nextInt(60);
-        NodeCapacity node = new NodeCapacity(1_000_000_000, () -> 0, new MemoryBudget(1));
+        NodeCapacity node = new NodeCapacity(new MemoryPlan(1_000_000_000, 1), () -> 0);
         for (int shard = 0; shard < shardCount; shard++) {
             node.recordUsage(shard, random.nextInt(10_000_000), random.nextInt(1 << random.nextInt(28)));
         }

@@ -3,7 +3,7 @@ package io.sagaledger.replica;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.Snapshot;
 import io.sagaledger.consensus.ConsensusCommands;
-import io.sagaledger.memory.MemoryBudget;
+import io.sagaledger.memory.MemoryPlan;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.MachineProtocol;
@@ -91,9 +91,8 @@ public final class Stubs {
             return null;
         });
         NodeCapacity capacity = new NodeCapacity(
-                ShardCapacity.UNLIMITED_BYTES,
-                () -> ShardCapacity.UNLIMITED_BYTES,
-                new MemoryBudget(MEMORY_BUDGET_BYTES));
+                new MemoryPlan(ShardCapacity.UNLIMITED_BYTES, MEMORY_BUDGET_BYTES),
+                () -> ShardCapacity.UNLIMITED_BYTES);
         return createStub(HostEnvironment.class, (method, arguments) -> switch (method) {
             case "sendFrame" -> {
                 onFrame.accept((byte[]) arguments[2]);

@@ -6,7 +6,7 @@ import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.sagaledger.gateway.operation.GatewayContext;
 import io.sagaledger.gateway.operation.GatewayMetrics;
-import io.sagaledger.memory.MemoryBudget;
+import io.sagaledger.memory.MemoryPlan;
 import io.sagaledger.model.Tokens;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -39,7 +39,7 @@ final class WarmUp {
                 Tokens.hashToken(token),
                 null,
                 GatewayLimits.DEFAULT,
-                MemoryBudget.createFromJvmLimits());
+                MemoryPlan.createFromJvmLimits(1).getRequestBudget());
         var channel = new EmbeddedChannel();
         ChannelGroup connections = new DefaultChannelGroup(channel.eventLoop());
         GatewayContext context = GatewayContext.create(config, new WarmUpBackend(), connections::size);

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;
-import io.sagaledger.memory.MemoryBudget;
+import io.sagaledger.memory.MemoryPlan;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Tokens;
@@ -59,7 +59,7 @@ final class GatewayBenchmark {
                 Tokens.hashToken(FakeBackend.OPERATOR_TOKEN),
                 null,
                 limits,
-                MemoryBudget.createFromJvmLimits());
+                MemoryPlan.createFromJvmLimits(1).getRequestBudget());
         EventLoopGroup eventLoop = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
         try (ScheduledExecutorService worker = Executors.newSingleThreadScheduledExecutor();
                 Gateway gateway = Gateway.start(config, new DelayingBackend(worker), eventLoop)) {

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
-import io.sagaledger.memory.MemoryBudget;
+import io.sagaledger.memory.MemoryPlan;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -76,7 +76,7 @@ final class GatewayProcess implements AutoCloseable {
                 Tokens.hashToken(FakeBackend.OPERATOR_TOKEN),
                 null,
                 GatewayLimits.DEFAULT,
-                MemoryBudget.createFromJvmLimits());
+                MemoryPlan.createFromJvmLimits(1).getRequestBudget());
         var backend = new LargePageBackend();
         Gateway gateway = Gateway.start(config, backend, new MultiThreadIoEventLoopGroup(2, NioIoHandler.newFactory()));
         System.out.println(gateway.getAddress().getPort());

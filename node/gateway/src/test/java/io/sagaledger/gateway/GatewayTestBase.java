@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.ThreadAwareExecutor;
 import io.sagaledger.memory.MemoryBudget;
+import io.sagaledger.memory.MemoryPlan;
 import io.sagaledger.model.Tokens;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -41,7 +42,7 @@ abstract class GatewayTestBase {
     final HttpClient client =
             HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build();
     HistoryOrigin historyOrigin = FakeBackend.HISTORY_ORIGIN;
-    MemoryBudget memoryBudget = MemoryBudget.createFromJvmLimits();
+    MemoryBudget memoryBudget = MemoryPlan.createFromJvmLimits(1).getRequestBudget();
     Gateway gateway;
 
     record Reply(int status, JsonNode body, HttpHeaders headers) {

@@ -15,7 +15,8 @@ import io.sagaledger.gateway.Gateway;
 import io.sagaledger.gateway.GatewayConfig;
 import io.sagaledger.gateway.HistoryOrigin;
 import io.sagaledger.gateway.Release;
-import io.sagaledger.memory.MemoryBudget;
+import io.sagaledger.memory.MemoryPlan;
+import io.sagaledger.memory.MemoryPlan.Part;
 import io.sagaledger.model.Retention;
 import io.sagaledger.model.Settings;
 import io.sagaledger.placement.PlacementAgent;
@@ -95,17 +96,20 @@ public final class Node implements AutoCloseable {
     /** Lets responses reach their sockets, and peers' calls to this node finish: two WAN round trips and some slack. */
     private static final Duration LINGER_DURATION = Duration.ofMillis(500);
 
+    /** For the checkpointed log that replicas keep for peers that lag. */
+    private static final int POOL_TO_RETAINED_LOG_RATIO = 10;
+
     private static final Duration SHUTDOWN_POLL_INTERVAL = Duration.ofMillis(20);
 
     private final NodeConfig config;
-    private final MemoryBudget memoryBudget = MemoryBudget.createFromJvmLimits();
     private final int node;
     private final long bootNonce = new SecureRandom().nextLong();
     private final Consumer<Throwable> onFatalError;
     private final DivergenceMarkers divergenceMarkers;
     private final ActiveFeatureLevel featureLevel;
     private final Topology topology;
-    private final HeapPlan heapPlan;
+    private final int replicaCount;
+    private final MemoryPlan memory;
     private final DiskSpace diskSpace;
     private final NodeCapacity capacity;
     private final NodeThreads threads;
@@ -135,10 +139,10 @@ public final class Node implements AutoCloseable {
         onFatalError = recordError.andThen(featureLevel::recordError).andThen(fatalErrorHandler);
         topology = config.cluster().createInitialTopology();
         long maxHeapBytes = Runtime.getRuntime().maxMemory();
-        heapPlan = new HeapPlan(
-                maxHeapBytes, Math.ceilDiv(topology.sharding().getGroupCount(), topology.initialNodesPerSite()));
+        replicaCount = Math.ceilDiv(topology.sharding().getGroupCount(), topology.initialNodesPerSite());
+        memory = MemoryPlan.createFromJvmLimits(replicaCount);
         diskSpace = new DiskSpace(config.dataDirectory(), maxHeapBytes);
-        capacity = new NodeCapacity(heapPlan.getReplicaBytes(), diskSpace::getFreeBytes, memoryBudget);
+        capacity = new NodeCapacity(memory, diskSpace::getFreeBytes);
         capacity.setDiskReserveBytes(diskSpace.getReserveBytes());
         threads = new NodeThreads(topology.workerCount(), config.tuning().batchIntervalNanos(), onFatalError);
         transport = new PeerTransport(createTransportConfig(), threads.getPeerEventLoop());
@@ -151,7 +155,7 @@ public final class Node implements AutoCloseable {
                 ApprovalPoster.DEFAULT_TIMEOUT,
                 config.approvalHosts()::includesHost,
                 BackgroundResolver.INSTANCE,
-                memoryBudget);
+                memory.getRequestBudget());
         admission = new AdmissionController(node, topology.workerCount(), System.nanoTime());
         requests = new RequestDispatcher(topology, threads.workers);
         apiLoops = EventLoops.createGroup("api", config.tuning().apiThreadCount(), requests::getApiPollIntervalNanos);
@@ -267,7 +271,9 @@ public final class Node implements AutoCloseable {
                         clusterId,
                         node,
                         bootNonce,
-                        StorageSizes.createDefault(heapPlan.getRecentKeyCount(), heapPlan.getIndexCacheBytes())),
+                        StorageSizes.createForHeap(
+                                Runtime.getRuntime().maxMemory() / replicaCount,
+                                memory.getLimitBytes(Part.KEY_FILTERS))),
                 ports);
         new FixedSettingsFile(ports.fileSystem()).checkSettings(config.cluster());
         featureLevel.loadLevel(ports.fileSystem());
@@ -278,7 +284,9 @@ public final class Node implements AutoCloseable {
     private void startReplicas(NodeStorage storage) throws IOException {
         ConsensusNode consensus = new ConsensusNode(
                 ConsensusConfig.createDefault(node, bootNonce)
-                        .limitLogs(heapPlan.getRetainedLogBytes(), capacity.getLogMemory()),
+                        .limitLogs(
+                                memory.getPoolBytes() / POOL_TO_RETAINED_LOG_RATIO / replicaCount,
+                                capacity.getLogMemory()),
                 new ConsensusPorts(
                         new SystemClock(),
                         createSender(Lane.CONSENSUS),
@@ -290,7 +298,7 @@ public final class Node implements AutoCloseable {
 
         FrameDispatcher frames = new FrameDispatcher(threads, storage, latencies, admission);
         NodePlacement placement = new NodePlacement(
-                config.dataDirectory(), heapPlan.getReplicaBytes(), threads, transport, membership, onFatalError);
+                config.dataDirectory(), memory.getPoolBytes(), threads, transport, membership, onFatalError);
         PlacementAgent agent = new PlacementAgent(
                 new PlacementAgent.Config(
                         config.cluster().id(), node, membership.getMap(), config.rereplicationDelay()),
@@ -324,10 +332,19 @@ public final class Node implements AutoCloseable {
         diskSpace.pollVolume();
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, diskSpace::pollVolume);
         metrics.registerCycleInterval(threads::getBatchIntervalNanos);
+        threads.scheduleTask(HealthMonitor.POLL_INTERVAL, () -> updateMemoryLimits(storage, frames));
         metrics.registerCapacity(capacity);
         metrics.registerStorage(storage::getMetrics);
         metrics.registerVolume(config.dataDirectory().toFile());
         metrics.registerPeerTraffic(transport, frames);
+    }
+
+    private void updateMemoryLimits(NodeStorage storage, FrameDispatcher frames) {
+        memory.recordUsage(Part.KEY_FILTERS, storage.getMetrics().indexMemoryBytes());
+        memory.recordUsage(Part.PEER_FRAMES, transport.getQueuedBytes() + frames.getQueuedBytes());
+        memory.updateRequestBudget();
+        transport.limitQueues(memory.getPeerQueueLimitBytes());
+        frames.limitQueues(memory.getPeerQueueLimitBytes());
     }
 
     private void startWorkers(FrameDispatcher frames) {
@@ -431,7 +448,7 @@ public final class Node implements AutoCloseable {
                         config.operatorTokenHash(),
                         sslContext,
                         config.limits(),
-                        memoryBudget),
+                        memory.getRequestBudget()),
                 backend,
                 apiLoops);
         latencies.setLocalMetrics(gateway.getMetrics());

@@ -45,6 +45,13 @@ public record StorageSizes(
             64, 4 * KIB, 16 * KIB, 4 * KIB, 2 * KIB, 2 * KIB, 8, 128, 512, 8 * KIB, KIB, 64 * KIB, 4L * MIB, 8 * KIB,
             5);
 
+    /** Shrinks each replica's table of recent keys, whose 24 bytes per key take at most a sixteenth of {@code heapBytesPerReplica}. */
+    public static StorageSizes createForHeap(long heapBytesPerReplica, long indexCacheBytes) {
+        return createDefault(
+                Integer.highestOneBit(Math.clamp(heapBytesPerReplica / 16 / 24, 1 << 12, DEFAULT.recentKeyCount())),
+                indexCacheBytes);
+    }
+
     public static StorageSizes createDefault(int recentKeyCount, long indexCacheBytes) {
         return new StorageSizes(
                 4 * KIB,

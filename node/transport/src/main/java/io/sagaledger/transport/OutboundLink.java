@@ -41,6 +41,7 @@ final class OutboundLink implements OutboundConnection.Listener {
     private final AtomicLong timeoutCount = new AtomicLong();
     private final DrainTask immediateDrain;
     private final DrainTask shardDrain;
+    private volatile long maxQueuedBytes = MAX_QUEUED_BYTES;
     private volatile long sessionQueuedBytes;
     private volatile byte @Nullable [] peerDescription;
     private volatile SessionStatus status = SessionStatus.NONE;
@@ -67,12 +68,22 @@ final class OutboundLink implements OutboundConnection.Listener {
 
     /** Returns false, dropping {@code frame}, if the queue is full or the transport is closed. Thread-safe. */
     boolean enqueueFrame(OutboundFrame frame) {
-        if (queuedBytes.get() + sessionQueuedBytes >= MAX_QUEUED_BYTES) {
+        if (getQueuedBytes() >= maxQueuedBytes) {
             return false;
         }
         queuedBytes.addAndGet(frame.payload().length);
         queue.add(frame);
         return (frame.lane() == Lane.SHARD ? shardDrain : immediateDrain).trySchedule();
+    }
+
+    /** Thread-safe. */
+    long getQueuedBytes() {
+        return queuedBytes.get() + sessionQueuedBytes;
+    }
+
+    /** A copy of files has its own window, and would restart after a dropped frame. Thread-safe. */
+    void limitQueue(long limitBytes) {
+        maxQueuedBytes = type == ConnectionType.BULK ? MAX_QUEUED_BYTES : Math.min(MAX_QUEUED_BYTES, limitBytes);
     }
 
     boolean trySendDatagram(OutboundFrame frame) {

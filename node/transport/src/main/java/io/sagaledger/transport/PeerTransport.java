@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 
 /**
  * Exchanges frames with the other nodes of a cluster, on one event loop. A frame arrives intact and, except on
@@ -146,6 +147,21 @@ public final class PeerTransport implements AutoCloseable {
     public Optional<byte[]> findPeerDescription(int node) {
         return Optional.ofNullable(peers.get(node))
                 .map(peer -> peer.getLink(ConnectionType.INTERACTIVE).getPeerDescription());
+    }
+
+    /** Returns the bytes in all send queues. */
+    public long getQueuedBytes() {
+        return streamLinks().mapToLong(OutboundLink::getQueuedBytes).sum();
+    }
+
+    /** Makes each present send queue drop further frames while it holds {@code limitBytes}. */
+    public void limitQueues(long limitBytes) {
+        streamLinks().forEach(link -> link.limitQueue(limitBytes));
+    }
+
+    private Stream<OutboundLink> streamLinks() {
+        return peers.values().stream()
+                .flatMap(peer -> Stream.of(ConnectionType.values()).map(peer::getLink));
     }
 
     public Metrics getMetrics() {

@@ -8,6 +8,7 @@ import io.sagaledger.gateway.http.RequestHead;
 import io.sagaledger.gateway.http.RequestMemory;
 import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.json.Fields;
+import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.model.api.Field;
 
 /**
@@ -38,9 +39,10 @@ final class BatchOpener implements ExchangeListener {
         this.exchange = request.exchange();
         this.memory = exchange.getMemory();
         this.includeSteps = fields.getBooleanOrDefault(Field.STEPS, false);
+        MemoryBudget budget = context.gateway().config().memoryBudget();
         this.maxBufferedBytes = Math.min(
                 MAX_BUFFERED_BYTES,
-                context.gateway().config().memoryBudget().getCapacityBytes() / BUDGET_TO_BUFFER_RATIO);
+                Math.min(budget.getMaxCapacityBytes(), 2 * budget.getCapacityBytes()) / BUDGET_TO_BUFFER_RATIO);
         this.memoryWaiter = new MemoryWaiter(context.eventLoop(), this::startBuffering);
     }
 

@@ -16,7 +16,8 @@ public final class AnonymousMemory {
     private static final long SIZE_CLASS_BYTES = 128 << 10;
 
     private final MemoryBudget.Reservation reservation;
-    private final long limitBytes;
+    private final MemoryBudget budget;
+    private final int eventLoopCount;
     private final TreeSet<Holder> evictionOrder =
             new TreeSet<>(Comparator.<Holder>comparingLong(holder -> -(holder.byteCount / SIZE_CLASS_BYTES))
                     .thenComparingLong(holder -> holder.sequence));
@@ -28,7 +29,8 @@ public final class AnonymousMemory {
 
     public AnonymousMemory(MemoryBudget budget, int eventLoopCount) {
         reservation = budget.createReservation(PARTICIPANT_ID);
-        limitBytes = budget.getCapacityBytes() / BUDGET_TO_LIMIT_RATIO / eventLoopCount;
+        this.budget = budget;
+        this.eventLoopCount = eventLoopCount;
     }
 
     Holder createHolder(Runnable closeAction) {
@@ -53,6 +55,7 @@ public final class AnonymousMemory {
             }
             reservation.forceReserve(addedBytes);
             changeByteCount(addedBytes);
+            long limitBytes = budget.getCapacityBytes() / BUDGET_TO_LIMIT_RATIO / eventLoopCount;
             while (liveBytes > limitBytes) {
                 boolean evictOthers = evicted || evictedBytes <= limitBytes;
                 (evictOthers ? evictionOrder.first() : this).evictConnection();

@@ -9,20 +9,24 @@ import io.sagaledger.server.thread.NodeThreads;
 import io.sagaledger.storage.NodeStorage;
 import io.sagaledger.transport.FrameReceiver;
 import io.sagaledger.transport.Lane;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /** Queues each received frame for the thread that handles it. A full queue drops frames, as a congested network would. */
 public final class FrameDispatcher implements FrameReceiver {
-    /** Far above the limit for client requests, so a worker refuses new work long before it loses admitted work. */
-    private static final long MAX_QUEUED_BYTES = 128L << 20;
-
     private static final int FRAME_OVERHEAD_BYTES = 64;
 
     private final NodeThreads threads;
     private final NodeStorage storage;
     private final LatencyCollector latencies;
     private final AdmissionController admission;
+    /** Client requests share the actors' queues, but take none of the frames' memory. */
+    private final Map<Actor<?>, AtomicLong> queuedBytesByActor = new ConcurrentHashMap<>();
+
+    private volatile long maxQueuedBytes = Long.MAX_VALUE;
     private final LongAdder droppedFrameCount = new LongAdder();
 
     public FrameDispatcher(
@@ -56,16 +60,35 @@ public final class FrameDispatcher implements FrameReceiver {
         }
     }
 
+    public long getQueuedBytes() {
+        return queuedBytesByActor.values().stream().mapToLong(AtomicLong::get).sum();
+    }
+
+    /** Drops further frames for a thread while {@code limitBytes} of them wait for it. */
+    public void limitQueues(long limitBytes) {
+        maxQueuedBytes = limitBytes;
+    }
+
     public long getDroppedFrameCount() {
         return droppedFrameCount.sum();
     }
 
     // A frame that has a valid checksum and protocol version but cannot be decoded is a defect, and stops the node.
     private <T> void queueFrame(Actor<T> actor, byte[] payload, Consumer<T> handler) {
-        if (actor.offerTask(handler, payload.length + FRAME_OVERHEAD_BYTES, MAX_QUEUED_BYTES)) {
-            actor.wakeThread();
-        } else {
+        AtomicLong queuedBytes = queuedBytesByActor.computeIfAbsent(actor, _ -> new AtomicLong());
+        if (queuedBytes.get() >= maxQueuedBytes) {
             droppedFrameCount.increment();
+            return;
         }
+        int sizeBytes = payload.length + FRAME_OVERHEAD_BYTES;
+        queuedBytes.addAndGet(sizeBytes);
+        actor.offerTask(
+                state -> {
+                    queuedBytes.addAndGet(-sizeBytes);
+                    handler.accept(state);
+                },
+                sizeBytes,
+                Long.MAX_VALUE);
+        actor.wakeThread();
     }
 }

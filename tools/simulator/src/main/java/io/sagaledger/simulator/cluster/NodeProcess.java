@@ -13,7 +13,7 @@ import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.engine.runtime.PaymentEnvironment;
 import io.sagaledger.engine.runtime.PaymentProtocol;
 import io.sagaledger.engine.runtime.PaymentRequests;
-import io.sagaledger.memory.MemoryBudget;
+import io.sagaledger.memory.MemoryPlan;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
@@ -71,9 +71,8 @@ public final class NodeProcess {
     NodeProcess(ClusterContext context, SimulatedNode node, TaskGroup tasks, long bootNonce) throws IOException {
         this.context = context;
         capacity = new NodeCapacity(
-                ShardCapacity.UNLIMITED_BYTES,
-                node::getFreeHistoryBytes,
-                new MemoryBudget(ShardCapacity.UNLIMITED_BYTES));
+                new MemoryPlan(ShardCapacity.UNLIMITED_BYTES, ShardCapacity.UNLIMITED_BYTES),
+                node::getFreeHistoryBytes);
         this.node = node;
         this.tasks = tasks;
         walThread = createThread("wal");
