@@ -18,7 +18,7 @@ These four were made by reasoning; the alternatives were not built.
   `finished_ms` comes from `/v1/status`. One inherited saga in 50 is awaited, as a client-side cross-check.
 - **A saga that the lost owner never asked about counts as inherited.** It reaches the endpoint for the first time from
   the new owner. If it waited the usual 21 s, that one saga would decide `finished_ms`. It is recognized by its age.
-- **Libraries stay on the hot path.** Jackson's streaming parser reads the results, and Commons RNG samples the Zipf
+- **Libraries stay on the hot path.** Jackson's streaming parser read the results until it was the largest cost, and Commons RNG samples the Zipf
   distribution by rejection-inversion.
 
 ## CPU per transfer
@@ -42,6 +42,26 @@ In the second run, p50 was 256 ms and p99 260 ms at 500,000/s, of which the stub
 on a busier host, p99 was 258 ms at 60,000/s but 694 ms at 500,000/s; the cause was not investigated. Four threads are
 then more than 70% busy, so use `--participants 8` near that rate and watch `send_lag`. JSON parsing is the largest
 remaining item in the profile.
+
+## Halving the cost
+
+The generator took 10 to 13 us per saga of `peak` beside a real cluster, and 600,000/s leaves it 4. These are single windows of 2 s
+against a throwaway stub of 15 listeners, with 1 M accounts, on 16 cores of a host whose other cores were busy. They count the load threads.
+
+| Version, cumulative | us at 300,000/s | us at 600,000/s |
+|---|---|---|
+| Before | 12.6 | 7.0 (with Shenandoah) |
+| `JsonLineReader` instead of Jackson's tokenizer; three threads instead of eight; finished plans kept for the reads (with Shenandoah) | 7.3 | |
+| One sleep per thread and 2 ms; prefetching each operation, its plan, request, key and outcome | 8.4 with ZGC, 8.0 with Shenandoah | |
+| Plans recomputed again; an operation holds all that its answer needs | | 3.9 with ZGC, 3.6 with Shenandoah |
+
+- **The parser** fell from about 33% of the profile to 9%, yet by itself it moved the total only from 2.7 to 2.3 cores at 200,000/s. It still
+  validates every byte, and a test compares it with Jackson on 20,000 mutated lines. It also replaced a separate filter for 429 lines.
+- **Threads.** Two instead of eight took 1.3 instead of 2.3 cores at 200,000/s: fewer wake-ups, and warmer caches.
+- **Keeping a finished saga's plan failed.** A cache miss cost about 450 ns, and a plan is four objects. Recomputing it costs 170 ns.
+  Prefetching the whole graph did not help either; it only moved the time into the prefetch loop.
+- **Shenandoah** gained 5 to 8%, which is within the noise, and some JDK builds lack it. ZGC stays.
+- About a fifth of the rest is the kernel's socket code. That part depends on the number of reads and writes, not on the rate.
 
 ## Garbage collector
 

@@ -3,6 +3,7 @@ package io.sagaledger.bench;
 import io.sagaledger.bench.check.AccountRange;
 import io.sagaledger.bench.client.Protocol;
 import io.sagaledger.bench.cluster.Fault;
+import io.sagaledger.bench.load.Bursts;
 import io.sagaledger.bench.load.Flood;
 import io.sagaledger.bench.trace.TraceScenario;
 import io.sagaledger.bench.workload.Workload;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ITypeConverter;
@@ -28,6 +30,8 @@ final class BenchOptions {
     private static final int MAX_ACCOUNT_COUNT = 2_000_000_000;
     private static final int MAX_PARTICIPANT_COUNT = 64;
     private static final int MAX_RATE = 100_000_000;
+    private static final int MAX_BURST_FACTOR = 1000;
+    private static final int MAX_PAYER_SKEW = 10;
     private static final int MAX_SECONDS = 86_400;
     /** The generator keeps four bytes per key, so this needs 4.6 GB of its heap. */
     private static final int MAX_PRELOAD_KEY_COUNT = 1_000_000_000;
@@ -38,9 +42,23 @@ final class BenchOptions {
     /** One host refuses load above about this rate, so more heap would stay unused. */
     private static final int MAX_SIZED_RATE = 330_000;
 
+    /** About a third of what one thread can send and check. */
+    private static final int SAGAS_PER_SECOND_PER_THREAD = 100_000;
+
+    private static final int MIN_THREAD_COUNT = 2;
+
     private static final int MAX_PORT = 65_535;
     private static final List<String> WORKLOAD_ONLY_OPTIONS = List.of(
-            "--workload", "--rate", "--duration-s", "--warmup-s", "--accounts", "--first-account", "--retry-storm");
+            "--workload",
+            "--rate",
+            "--duration-s",
+            "--warmup-s",
+            "--accounts",
+            "--first-account",
+            "--retry-storm",
+            "--burst-factor",
+            "--burst-period-ms",
+            "--payer-skew");
     private static final List<String> LOCAL_CLUSTER_OPTIONS = List.of("--nodes-per-site", "--shards", "--tls");
 
     @Option(names = "--workload", paramLabel = "NAME", description = "One of ${COMPLETION-CANDIDATES}.")
@@ -88,6 +106,25 @@ final class BenchOptions {
             description = "Unmeasured seconds before each rate (default: 30, or 52 with an approval endpoint).")
     @Nullable
     Integer warmupSeconds;
+
+    @Option(
+            names = "--burst-factor",
+            paramLabel = "F",
+            description =
+                    "Sends each burst period's sagas at F times the rate, and then none (default: 1, an even rate).")
+    double burstFactor = 1;
+
+    @Option(
+            names = "--burst-period-ms",
+            paramLabel = "MS",
+            description = "Time from one burst to the next (default: ${DEFAULT-VALUE}).")
+    long burstPeriodMillis = 5000;
+
+    @Option(
+            names = "--payer-skew",
+            paramLabel = "EXPONENT",
+            description = "Zipf exponent of each participant's payers (default: 0, uniform).")
+    double payerSkew;
 
     @Option(names = "--accounts", paramLabel = "N", description = "Number of accounts (default: ${DEFAULT-VALUE}).")
     int accountCount = 40_000_000;
@@ -156,7 +193,7 @@ final class BenchOptions {
     @Option(
             names = "--participants",
             paramLabel = "N",
-            description = "Member banks, each with its own generator thread (default: ${DEFAULT-VALUE}).")
+            description = "Member banks, and the most generator threads (default: ${DEFAULT-VALUE}).")
     int participantCount = 8;
 
     @Option(
@@ -255,6 +292,7 @@ final class BenchOptions {
                 currency,
                 participantCount,
                 seed,
+                payerSkew,
                 protocol,
                 overloadRetryCount,
                 InetSocketAddress.createUnresolved(approvalHost, approvalPort),
@@ -262,7 +300,11 @@ final class BenchOptions {
                         ? new Flood(floodKind, getFloodRate(), participantCount - 1)
                         : null);
         return new WorkloadScenario(
-                config, rates.isEmpty() ? List.of(workload.getDefaultRate()) : rates, warmupSeconds, durationSeconds);
+                config,
+                rates.isEmpty() ? List.of(workload.getDefaultRate()) : rates,
+                warmupSeconds,
+                durationSeconds,
+                new Bursts(burstFactor, TimeUnit.MILLISECONDS.toNanos(burstPeriodMillis)));
     }
 
     private double getFloodRate() {
@@ -295,6 +337,9 @@ final class BenchOptions {
     private void validateRanges() {
         rates.forEach(rate -> checkRange("--rate", rate, 1, MAX_RATE));
         checkRange("--flood-rate", getFloodRate(), 1, MAX_RATE);
+        checkRange("--burst-factor", burstFactor, 1, MAX_BURST_FACTOR);
+        checkRange("--burst-period-ms", burstPeriodMillis, 1, TimeUnit.SECONDS.toMillis(MAX_SECONDS));
+        checkRange("--payer-skew", payerSkew, 0, MAX_PAYER_SKEW);
         checkRange("--duration-s", durationSeconds, 1, MAX_SECONDS);
         checkRange("--warmup-s", Objects.requireNonNullElse(warmupSeconds, 0), 0, MAX_SECONDS);
         checkRange("--participants", participantCount, 2, MAX_PARTICIPANT_COUNT);
@@ -337,10 +382,25 @@ final class BenchOptions {
         if (workload == null) {
             return 0;
         }
-        double maxRate = rates.stream().max(Double::compare).orElse(workload.getDefaultRate());
         long siteBytes = accountCount * HEAP_BYTES_PER_ACCOUNT
-                + ((long) Math.min(maxRate, MAX_SIZED_RATE)) * HEAP_BYTES_PER_SAGA_PER_SECOND;
+                + ((long) Math.min(getMaxRate(workload), MAX_SIZED_RATE)) * HEAP_BYTES_PER_SAGA_PER_SECOND;
         return BASE_HEAP_MEBIBYTES + ((siteBytes / nodesPerSite) >> 20);
+    }
+
+    /** Each thread wakes up at every tick, so a load whose cost follows from its rate gets only the threads that it needs. */
+    int computeThreadCount() {
+        if ((workload != Workload.PEAK && workload != Workload.TRANSFERS)
+                || protocol != Protocol.BATCH
+                || overloadRetryCount > 0
+                || preloadKeyCount > 0) {
+            return participantCount;
+        }
+        long threadCount = (long) Math.ceil(getMaxRate(workload) * burstFactor / SAGAS_PER_SECOND_PER_THREAD);
+        return Math.clamp(threadCount, MIN_THREAD_COUNT, participantCount);
+    }
+
+    private double getMaxRate(Workload selectedWorkload) {
+        return rates.stream().max(Double::compare).orElse(selectedWorkload.getDefaultRate());
     }
 
     List<Fault> getFaults(Scenario scenario) {

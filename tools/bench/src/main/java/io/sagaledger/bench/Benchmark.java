@@ -72,6 +72,7 @@ final class Benchmark {
                 var health = new NodeHealth(access, admin);
                 var workers = new WorkerPool(
                         options.participantCount,
+                        options.computeThreadCount(),
                         new ClientContext(
                                 access,
                                 health,

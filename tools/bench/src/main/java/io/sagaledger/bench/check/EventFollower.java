@@ -2,13 +2,14 @@ package io.sagaledger.bench.check;
 
 import com.carrotsearch.hppc.LongHashSet;
 import com.dynatrace.hash4j.hashing.Hashing;
-import com.fasterxml.jackson.core.JsonParser;
+import io.netty.buffer.Unpooled;
+import io.sagaledger.bench.client.JsonLineReader;
+import io.sagaledger.bench.client.NameTable;
 import io.sagaledger.bench.client.Result;
 import io.sagaledger.bench.client.ResultParser;
 import io.sagaledger.bench.cluster.ClusterAccess;
 import io.sagaledger.bench.cluster.Node;
 import io.sagaledger.bench.cluster.NodeHealth;
-import io.sagaledger.bench.cluster.OperatorApi;
 import io.sagaledger.bench.metrics.LatencyKind;
 import io.sagaledger.bench.metrics.LatencySummary;
 import io.sagaledger.bench.metrics.Metrics;
@@ -26,6 +27,14 @@ import javax.net.ssl.HttpsURLConnection;
 
 /** Follows {@code /v1/events} during the run, resuming at another site after a failure, and finds gaps in it. */
 public final class EventFollower implements AutoCloseable {
+    private enum Field {
+        OTHER,
+        TRANSFER,
+        CURSOR
+    }
+
+    private static final NameTable<Field> FIELDS = new NameTable<>(Field.OTHER);
+    private static final int READ_BUFFER_BYTES = 64 << 10;
     private static final int READ_TIMEOUT_MILLIS = 2000;
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
     /** After the load, a stream that has had no new event for this long has caught up. */
@@ -127,23 +136,31 @@ public final class EventFollower implements AutoCloseable {
     }
 
     void readEvents(InputStream input) throws IOException {
-        try (JsonParser parser = OperatorApi.JSON.createParser(input)) {
-            while (!Thread.currentThread().isInterrupted() && parser.nextToken() != null) {
-                for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
-                    parser.nextToken();
-                    switch (field) {
-                        case "transfer" -> readTransfer(parser);
-                        case "cursor" -> cursor = parser.getText();
-                        default -> parser.skipChildren();
-                    }
-                }
+        var reader = new JsonLineReader();
+        byte[] bytes = new byte[READ_BUFFER_BYTES];
+        for (int byteCount = input.read(bytes);
+                byteCount >= 0 && !Thread.currentThread().isInterrupted();
+                byteCount = input.read(bytes)) {
+            reader.appendBytes(Unpooled.wrappedBuffer(bytes, 0, byteCount));
+            while (reader.hasNextLine()) {
+                readEvent(reader);
             }
         }
     }
 
-    private void readTransfer(JsonParser parser) throws IOException {
+    private void readEvent(JsonLineReader reader) throws IOException {
+        for (boolean hasField = reader.startObject(); hasField; hasField = reader.continueObject()) {
+            switch (reader.readFieldName(FIELDS)) {
+                case TRANSFER -> readTransfer(reader);
+                case CURSOR -> cursor = reader.readString();
+                case OTHER -> reader.skipValue();
+            }
+        }
+    }
+
+    private void readTransfer(JsonLineReader reader) throws IOException {
         var transfer = new Result();
-        ResultParser.readBody(parser, transfer);
+        ResultParser.readBody(reader, transfer);
         if (!transfer.state.isTerminal()) {
             violationLog.addViolation("the event stream contains the non-terminal transfer " + transfer);
         }

@@ -20,8 +20,8 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.sagaledger.bench.cluster.Node;
 import java.io.IOException;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Keeps one chunked {@code POST /v1/batch} open, and streams request and result lines over it. */
 final class BatchConnection extends Connection {
@@ -31,13 +31,8 @@ final class BatchConnection extends Connection {
     private final boolean keepRawBody;
     private final JsonBuffer output = new JsonBuffer();
     private final BatchLineEncoder encoder = new BatchLineEncoder(output);
-    /** Between reads, holds the start of a line whose end has not arrived. */
-    private byte[] input = new byte[MAX_CHUNK_BYTES];
-
-    private int inputLength;
-
-    /** Stands for all later refusals. Until there is one, lines are not filtered. */
-    private @Nullable Result firstRefusal;
+    private final JsonLineReader input = new JsonLineReader();
+    private final List<Result> results = new ArrayList<>();
 
     BatchConnection(Node node, ClientConfig config, boolean keepRawBody, Listener listener) {
         super(node, listener);
@@ -75,36 +70,16 @@ final class BatchConnection extends Connection {
     }
 
     private void readContent(ByteBuf content) throws IOException {
-        int byteCount = content.readableBytes();
-        if (inputLength + byteCount > input.length) {
-            input = Arrays.copyOf(input, 2 * (inputLength + byteCount));
+        input.appendBytes(content);
+        long nowNanos = System.nanoTime();
+        results.clear();
+        while (input.hasNextLine()) {
+            results.add(ResultParser.readBatchLine(input, keepRawBody));
         }
-        content.readBytes(input, inputLength, byteCount);
-        inputLength += byteCount;
-        int completeLength = inputLength;
-        while (completeLength > 0 && input[completeLength - 1] != '\n') {
-            completeLength--;
-        }
-        if (completeLength > 0) {
-            deliverLines(completeLength, System.nanoTime());
-            inputLength -= completeLength;
-            System.arraycopy(input, completeLength, input, 0, inputLength);
-        }
-    }
-
-    private void deliverLines(int length, long nowNanos) throws IOException {
-        int remainingLength = length;
-        Result refusal = firstRefusal;
-        if (refusal != null && !keepRawBody) {
-            remainingLength =
-                    RefusalFilter.removeRefusals(input, length, index -> deliverResult(index, refusal, nowNanos));
-        }
-        ResultParser.parseBatchLines(input, remainingLength, keepRawBody, result -> {
-            if (firstRefusal == null && result.code.equals("overloaded")) {
-                firstRefusal = result;
-            }
+        prefetchOperations(results);
+        for (Result result : results) {
             deliverResult(result.batchIndex, result, nowNanos);
-        });
+        }
     }
 
     private final class ResponseHandler extends SimpleChannelInboundHandler<HttpObject> {

@@ -16,12 +16,12 @@ final class BatchLineEncoder implements RequestEncoder {
 
     @Override
     public void startGet(String batchOperation, String collectionPath) {
-        output.addField("op", batchOperation);
+        output.addConstantField("op", batchOperation);
     }
 
     @Override
     public JsonBuffer startPost(String batchOperation, String collectionPath) {
-        return output.addField("op", batchOperation);
+        return output.addConstantField("op", batchOperation);
     }
 
     @Override

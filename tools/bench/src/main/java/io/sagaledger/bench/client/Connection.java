@@ -14,6 +14,7 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.sagaledger.bench.cluster.Node;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,10 @@ abstract class Connection {
     private final Listener listener;
     private final OutstandingTable outstanding = new OutstandingTable();
     private @Nullable Channel channel;
+    /** Keeps the compiler from removing the loads of {@link #prefetchOperations}. */
+    @SuppressWarnings("unused")
+    private long prefetchChecksum;
+
     private boolean connected;
     private boolean closed;
     private long lastResultNanos = System.nanoTime();
@@ -109,6 +114,16 @@ abstract class Connection {
                 operation = outstanding.removeOldest()) {
             listener.onAttemptResult(node, operation, noResponse, nowNanos);
         }
+    }
+
+    /** An operation has left the CPU caches when its result arrives. In a short loop, the cache misses overlap. */
+    final void prefetchOperations(List<Result> results) {
+        long checksum = 0;
+        for (int index = 0; index < results.size(); index++) {
+            Operation operation = outstanding.findOperation(results.get(index).batchIndex);
+            checksum += operation == null ? 0 : operation.prefetchState();
+        }
+        prefetchChecksum = checksum;
     }
 
     final void deliverResult(long index, Result result, long nowNanos) {

@@ -47,6 +47,11 @@ public final class JsonBuffer {
         return appendName(name).appendByte('"').appendText(value).appendByte('"');
     }
 
+    /** Skips the escaping, so {@code value} must be printable ASCII without a quote or backslash. */
+    JsonBuffer addConstantField(String name, String value) {
+        return appendName(name).appendByte('"').appendAscii(value).appendByte('"');
+    }
+
     JsonBuffer addRawField(String name, byte[] json) {
         return appendName(name).appendBytes(json);
     }
@@ -55,7 +60,7 @@ public final class JsonBuffer {
         if (bytes[length - 1] != '{') {
             appendByte(',');
         }
-        return appendByte('"').appendText(name).appendByte('"').appendByte(':');
+        return appendByte('"').appendAscii(name).appendByte('"').appendByte(':');
     }
 
     int getLength() {
@@ -77,6 +82,14 @@ public final class JsonBuffer {
     @Override
     public String toString() {
         return new String(bytes, 0, length, StandardCharsets.UTF_8);
+    }
+
+    @SuppressWarnings("deprecation") // This getBytes is exact for ASCII, and is the only one that does not allocate.
+    private JsonBuffer appendAscii(String text) {
+        ensureCapacity(text.length());
+        text.getBytes(0, text.length(), bytes, length);
+        length += text.length();
+        return this;
     }
 
     private JsonBuffer appendText(String text) {

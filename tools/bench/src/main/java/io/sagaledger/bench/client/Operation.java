@@ -30,6 +30,11 @@ public abstract class Operation {
         return ANY_SITE;
     }
 
+    /** Reads a field of each object that {@link #onResult} needs, and returns a value that depends on all of them. */
+    protected long prefetchState() {
+        return scheduledNanos;
+    }
+
     protected final ApiRequest getRequest() {
         return request;
     }

@@ -26,11 +26,17 @@ final class OutstandingTable {
 
     /** Returns null if {@code index} was never added or is already removed. */
     @Nullable
+    Operation findOperation(long index) {
+        return index < oldestIndex || index >= nextIndex ? null : slots[getSlot(index)];
+    }
+
+    /** Returns null if {@code index} was never added or is already removed. */
+    @Nullable
     Operation removeOperation(long index) {
-        if (index < oldestIndex || index >= nextIndex) {
+        Operation operation = findOperation(index);
+        if (operation == null) {
             return null;
         }
-        Operation operation = slots[getSlot(index)];
         slots[getSlot(index)] = null;
         while (oldestIndex < nextIndex && slots[getSlot(oldestIndex)] == null) {
             oldestIndex++;

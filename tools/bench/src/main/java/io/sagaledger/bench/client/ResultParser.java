@@ -1,94 +1,118 @@
 package io.sagaledger.bench.client;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonToken;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.util.Arrays;
-import java.util.function.Consumer;
 
-/** Reads responses in one streaming pass. Values that no check uses are skipped without being decoded. */
+/** Reads responses in one streaming pass. Values that no check uses are validated without being decoded. */
 public final class ResultParser {
-    private static final JsonFactory JSON = new JsonFactory();
+    private enum Field {
+        OTHER,
+        INDEX,
+        STATUS,
+        BODY,
+        ID,
+        STATE,
+        REASON,
+        PAYER,
+        PAYEE,
+        AMOUNT,
+        FEE,
+        CAPTURED_AMOUNT,
+        STEPS,
+        NAME,
+        TIME,
+        BALANCE,
+        HELD,
+        SEQUENCE,
+        ENTRIES,
+        NEXT_CURSOR,
+        CODE,
+        DETAIL
+    }
+
+    private static final NameTable<Field> FIELDS = new NameTable<>(Field.OTHER);
+    private static final NameTable<SagaState> STATES = new NameTable<>(SagaState.NONE);
+    private static final byte[] LINE_END = {'\n'};
 
     private ResultParser() {}
 
-    /** Parses the complete batch result lines in {@code bytes[0, length)}. */
-    static void parseBatchLines(byte[] bytes, int length, boolean keepRawBody, Consumer<Result> consumer)
-            throws IOException {
-        try (JsonParser parser = JSON.createParser(bytes, 0, length)) {
-            while (parser.nextToken() != null) {
-                var result = new Result();
-                for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
-                    parser.nextToken();
-                    switch (field) {
-                        case "index" -> result.batchIndex = parser.getLongValue();
-                        case "status" -> result.status = parser.getIntValue();
-                        case "body" -> {
-                            int start = keepRawBody ? getTokenOffset(parser) : 0;
-                            readBody(parser, result);
-                            result.rawBody =
-                                    keepRawBody ? Arrays.copyOfRange(bytes, start, getTokenOffset(parser) + 1) : null;
-                        }
-                        default -> parser.skipChildren();
-                    }
-                }
-                consumer.accept(result);
-            }
-        }
-    }
-
-    static Result parseResponse(int status, byte[] body) throws IOException {
+    static Result readBatchLine(JsonLineReader reader, boolean keepRawBody) throws IOException {
         var result = new Result();
-        result.status = status;
-        try (JsonParser parser = JSON.createParser(body)) {
-            if (parser.nextToken() == JsonToken.START_OBJECT) {
-                readBody(parser, result);
-                int length = getTokenOffset(parser) + 1;
-                result.rawBody = length == body.length ? body : Arrays.copyOf(body, length);
+        for (boolean hasField = reader.startObject(); hasField; hasField = reader.continueObject()) {
+            switch (reader.readFieldName(FIELDS)) {
+                case INDEX -> result.batchIndex = reader.readLong();
+                case STATUS -> result.status = Math.clamp(reader.readLong(), Integer.MIN_VALUE, Integer.MAX_VALUE);
+                case BODY -> {
+                    int mark = reader.markToken();
+                    readBody(reader, result);
+                    result.rawBody = keepRawBody ? reader.copyBytesFrom(mark) : null;
+                }
+                default -> reader.skipValue();
             }
         }
         return result;
     }
 
-    /** Reads the object that starts at the parser's current token into {@code result}. */
-    public static void readBody(JsonParser parser, Result result) throws IOException {
-        for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
-            JsonToken token = parser.nextToken();
-            if (token == JsonToken.VALUE_NULL) {
+    static Result parseResponse(int status, byte[] body) throws IOException {
+        var result = new Result();
+        result.status = status;
+        var reader = new JsonLineReader();
+        reader.appendBytes(Unpooled.wrappedBuffer(body));
+        reader.appendBytes(Unpooled.wrappedBuffer(LINE_END));
+        if (reader.hasNextLine()) {
+            int mark = reader.markToken();
+            readBody(reader, result);
+            result.rawBody = reader.copyBytesFrom(mark);
+        }
+        return result;
+    }
+
+    /** Reads the reader's next value, which must be an object, into {@code result}. */
+    public static void readBody(JsonLineReader reader, Result result) throws IOException {
+        for (boolean hasField = reader.startObject(); hasField; hasField = reader.continueObject()) {
+            Field field = reader.readFieldName(FIELDS);
+            if (reader.skipNull()) {
                 continue;
             }
             switch (field) {
-                case "id" -> result.transferId = token == JsonToken.VALUE_STRING ? parser.getText() : "";
-                case "state" -> result.state = SagaState.parseState(parser.getText());
-                case "reason" -> result.reason = parser.getText();
-                case "payer" -> result.payer = parser.getLongValue();
-                case "payee" -> result.payee = parser.getLongValue();
-                case "amount" -> result.amount = parser.getLongValue();
-                case "fee" -> result.fee = parser.getLongValue();
-                case "captured_amount" -> result.capturedAmount = parser.getLongValue();
-                case "steps" -> readSteps(parser, result);
-                case "balance" -> result.balance = parser.getLongValue();
-                case "held" -> result.held = parser.getLongValue();
-                case "sequence" -> result.sequence = parser.getLongValue();
-                case "entries" -> readEntries(parser, result);
-                case "next_cursor" -> result.nextCursor = parser.getText();
-                case "code" -> result.code = parser.getText();
-                case "detail" -> result.detail = parser.getText();
-                default -> parser.skipChildren();
+                case ID -> readId(reader, result);
+                case STATE -> result.state = reader.readConstant(STATES);
+                case REASON -> result.reason = reader.readString();
+                case PAYER -> result.payer = reader.readLong();
+                case PAYEE -> result.payee = reader.readLong();
+                case AMOUNT -> result.amount = reader.readLong();
+                case FEE -> result.fee = reader.readLong();
+                case CAPTURED_AMOUNT -> result.capturedAmount = reader.readLong();
+                case STEPS -> readSteps(reader, result);
+                case BALANCE -> result.balance = reader.readLong();
+                case HELD -> result.held = reader.readLong();
+                case SEQUENCE -> result.sequence = reader.readLong();
+                case ENTRIES -> readEntries(reader, result);
+                case NEXT_CURSOR -> result.nextCursor = reader.readString();
+                case CODE -> result.code = reader.readString();
+                case DETAIL -> result.detail = reader.readString();
+                default -> reader.skipValue();
             }
         }
     }
 
-    private static void readSteps(JsonParser parser, Result result) throws IOException {
-        while (parser.nextToken() == JsonToken.START_OBJECT) {
+    /** An account's id is a number. */
+    private static void readId(JsonLineReader reader, Result result) throws IOException {
+        if (reader.peekToken() == '"') {
+            result.transferId = reader.readString();
+        } else {
+            reader.skipValue();
+        }
+    }
+
+    private static void readSteps(JsonLineReader reader, Result result) throws IOException {
+        for (boolean hasStep = reader.startArray(); hasStep; hasStep = reader.continueArray()) {
             boolean accept = false;
-            for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
-                parser.nextToken();
-                switch (field) {
-                    case "name" -> accept = parser.getText().equals("accept");
-                    case "time" -> result.lastStepTime = parser.getText();
-                    default -> parser.skipChildren();
+            for (boolean hasField = reader.startObject(); hasField; hasField = reader.continueObject()) {
+                switch (reader.readFieldName(FIELDS)) {
+                    case NAME -> accept = reader.readString().equals("accept");
+                    case TIME -> result.lastStepTime = reader.readString();
+                    default -> reader.skipValue();
                 }
             }
             if (result.firstStepTime.isEmpty()) {
@@ -100,31 +124,23 @@ public final class ResultParser {
         }
     }
 
-    private static void readEntries(JsonParser parser, Result result) throws IOException {
-        while (parser.nextToken() == JsonToken.START_OBJECT) {
-            while (advanceToField(parser, "sequence")) {
-                if (result.entryCount == 0) {
-                    result.newestEntrySequence = parser.getLongValue();
+    private static void readEntries(JsonLineReader reader, Result result) throws IOException {
+        for (boolean hasEntry = reader.startArray(); hasEntry; hasEntry = reader.continueArray()) {
+            for (boolean hasField = reader.startObject(); hasField; hasField = reader.continueObject()) {
+                if (reader.readFieldName(FIELDS) == Field.SEQUENCE) {
+                    addEntry(reader.readLong(), result);
+                } else {
+                    reader.skipValue();
                 }
-                result.hasEntryGap |= parser.getLongValue() != result.newestEntrySequence - result.entryCount;
-                result.entryCount++;
             }
         }
     }
 
-    private static int getTokenOffset(JsonParser parser) {
-        return (int) parser.currentTokenLocation().getByteOffset();
-    }
-
-    /** Stops at the value of the field {@code name}, or returns false at the end of the current object. */
-    private static boolean advanceToField(JsonParser parser, String name) throws IOException {
-        for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
-            parser.nextToken();
-            if (field.equals(name)) {
-                return true;
-            }
-            parser.skipChildren();
+    private static void addEntry(long sequence, Result result) {
+        if (result.entryCount == 0) {
+            result.newestEntrySequence = sequence;
         }
-        return false;
+        result.hasEntryGap |= sequence != result.newestEntrySequence - result.entryCount;
+        result.entryCount++;
     }
 }

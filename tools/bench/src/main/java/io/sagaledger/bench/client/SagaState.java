@@ -10,17 +10,6 @@ public enum SagaState {
     COMPLETED,
     COMPENSATED;
 
-    static SagaState parseState(String text) {
-        return switch (text) {
-            case "approving" -> APPROVING;
-            case "held" -> HELD;
-            case "crediting" -> CREDITING;
-            case "completed" -> COMPLETED;
-            case "compensated" -> COMPENSATED;
-            default -> NONE;
-        };
-    }
-
     public boolean isTerminal() {
         return this == COMPLETED || this == COMPENSATED;
     }

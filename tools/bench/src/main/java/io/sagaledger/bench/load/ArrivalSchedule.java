@@ -3,13 +3,14 @@ package io.sagaledger.bench.load;
 import io.sagaledger.bench.metrics.RunClock;
 import java.util.List;
 
-/** Evenly spaced send times that depend on the phases alone, and never on the cluster's answers. */
+/** Send times that depend on the phases alone, and never on the cluster's answers. */
 public final class ArrivalSchedule {
     /** The value of {@link #getNextNanos()} after the last arrival. */
     public static final long END = Long.MAX_VALUE;
 
     private final RunClock clock;
     private final double[] arrivalsBySecond;
+    private final Phase[] phasesBySecond;
     private int secondIndex;
     /** The position of the next arrival among the arrivals of {@code secondIndex}. Fractions carry over. */
     private double position;
@@ -20,9 +21,11 @@ public final class ArrivalSchedule {
     public ArrivalSchedule(List<Phase> phases, double share, RunClock clock) {
         this.clock = clock;
         arrivalsBySecond = new double[phases.getLast().endSecond()];
+        phasesBySecond = new Phase[arrivalsBySecond.length];
         double previousRate = 0;
         for (Phase phase : phases) {
             for (int second = phase.startSecond(); second < phase.endSecond(); second++) {
+                phasesBySecond[second] = phase;
                 double rampFraction = Math.min(1, (second - phase.startSecond() + 1.0) / (phase.rampSeconds() + 1));
                 arrivalsBySecond[second] = share * (previousRate + (phase.rate() - previousRate) * rampFraction);
             }
@@ -47,9 +50,16 @@ public final class ArrivalSchedule {
         while (secondIndex < arrivalsBySecond.length && position >= arrivalsBySecond[secondIndex]) {
             position -= arrivalsBySecond[secondIndex++];
         }
-        nextNanos = secondIndex == arrivalsBySecond.length
-                ? END
-                : clock.getStartOfSecond(secondIndex)
-                        + (long) (position / arrivalsBySecond[secondIndex] * RunClock.NANOS_PER_SECOND);
+        nextNanos = secondIndex == arrivalsBySecond.length ? END : computeNextNanos();
+    }
+
+    private long computeNextNanos() {
+        long evenNanos = clock.getStartOfSecond(secondIndex)
+                + (long) (position / arrivalsBySecond[secondIndex] * RunClock.NANOS_PER_SECOND);
+        Phase phase = phasesBySecond[secondIndex];
+        long measureNanos = clock.getStartOfSecond(phase.measureSecond());
+        return evenNanos < measureNanos
+                ? evenNanos
+                : measureNanos + phase.bursts().compressOffset(evenNanos - measureNanos);
     }
 }

@@ -8,18 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** Advances activities and flushes their clients on one event loop, at intervals. */
+/** Advances activities and flushes their clients on one event loop, at each tick. */
 public final class LoadWorker {
-    /** A longer interval means fewer system calls on both sides. It is added to the mean measured latency. */
-    private static final long TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-
-    /** The interval doubles after an iteration of the event loop that took longer than this. */
-    private static final long BUSY_ITERATION_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
-
     private final EventLoop eventLoop;
     private final ClientContext context;
     private final List<FailoverClient> clients = new CopyOnWriteArrayList<>();
@@ -34,7 +26,6 @@ public final class LoadWorker {
         bulkClient = createClient(BulkJob.createClientConfig(context.cluster().getOperatorToken(), false));
         bulkClientWithSteps =
                 createClient(BulkJob.createClientConfig(context.cluster().getOperatorToken(), true));
-        scheduleTick(TICK_INTERVAL_NANOS);
     }
 
     public EventLoop getEventLoop() {
@@ -74,25 +65,7 @@ public final class LoadWorker {
         return idleFuture;
     }
 
-    /**
-     * Sleeps inside a task instead of in the selector, so that the sockets are read once per tick and the number of
-     * wake-ups does not depend on how the nodes batch their results. Deadlines are multiples of the
-     * interval, so workers that share an event loop share one sleep.
-     */
-    private void scheduleTick(long intervalNanos) {
-        long startNanos = System.nanoTime();
-        long deadlineNanos = (Math.floorDiv(startNanos, intervalNanos) + 1) * intervalNanos;
-        Runnable tick = () -> {
-            long nowNanos = System.nanoTime();
-            LockSupport.parkNanos(deadlineNanos - nowNanos);
-            scheduleTick(nowNanos - startNanos > BUSY_ITERATION_NANOS ? 2 * TICK_INTERVAL_NANOS : TICK_INTERVAL_NANOS);
-            runTick();
-        };
-        // Unlike execute, schedule lets the event loop poll its sockets before it runs the task.
-        var _ = eventLoop.schedule(tick, 0, TimeUnit.NANOSECONDS);
-    }
-
-    private void runTick() {
+    void runTick() {
         try {
             long nowNanos = System.nanoTime();
             activities.removeIf(activity -> activity.advanceTo(nowNanos));

@@ -6,8 +6,13 @@ package io.sagaledger.bench.load;
  * @param rate sagas per second
  * @param rampSeconds the first part of the warm-up, in which the rate rises linearly from the previous phase's
  * @param endSecond exclusive
+ * @param bursts the spacing of the arrivals in the measured interval; those of the warm-up are even
  */
-public record Phase(double rate, int startSecond, int rampSeconds, int measureSecond, int endSecond) {
+public record Phase(double rate, int startSecond, int rampSeconds, int measureSecond, int endSecond, Bursts bursts) {
+    public Phase(double rate, int startSecond, int rampSeconds, int measureSecond, int endSecond) {
+        this(rate, startSecond, rampSeconds, measureSecond, endSecond, Bursts.NONE);
+    }
+
     public int getDurationSeconds() {
         return endSecond - measureSecond;
     }

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -20,13 +21,16 @@ public final class WorkerPool implements AutoCloseable {
     private final EventLoopGroup eventLoops;
     private final List<LoadWorker> workers;
 
-    public WorkerPool(int workerCount, ClientContext context) {
-        int threadCount = Math.min(workerCount, Runtime.getRuntime().availableProcessors());
+    public WorkerPool(int workerCount, int maxThreadCount, ClientContext context) {
+        int threadCount = Math.min(maxThreadCount, Runtime.getRuntime().availableProcessors());
         eventLoops = new MultiThreadIoEventLoopGroup(
                 threadCount, new DefaultThreadFactory("bench-load", true), NioIoHandler.newFactory());
         workers = Stream.generate(() -> new LoadWorker(eventLoops.next(), context))
                 .limit(workerCount)
                 .toList();
+        workers.stream()
+                .collect(Collectors.groupingBy(LoadWorker::getEventLoop))
+                .forEach((eventLoop, loopWorkers) -> new Ticker(eventLoop, loopWorkers).scheduleTick());
     }
 
     public int getWorkerCount() {

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Measurements(RunClock clock, List<Metrics> seconds, StatusMonitor status, ResourceMonitor resources) {
     /** The p99 to which a cluster must return after a fault. */
-    private static final double SLOW_P99_MILLIS = 550;
+    static final double SLOW_P99_MILLIS = 550;
 
     private static final double NANOS_PER_MICROSECOND = 1000;
 

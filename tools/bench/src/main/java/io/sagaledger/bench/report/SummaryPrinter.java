@@ -71,6 +71,9 @@ public final class SummaryPrinter {
         printLine("  %-16s %12s %7s %7s %7s %7s", "latency (ms)", "count", "p50", "p99", "p99.9", "max");
         printLatency("transfer", rate.latencyMs());
         rate.otherLatencyMs().forEach(this::printLatency);
+        if (!rate.slowSeconds().isEmpty()) {
+            printLine("  Seconds with a p99 above %.0f ms: %s", Measurements.SLOW_P99_MILLIS, rate.slowSeconds());
+        }
         printLine(
                 "  CPU: %.1f us per transfer %s, %.1f cores; steal %.1f cores; I/O wait up to %.1f cores",
                 rate.cpuUsPerTransfer(),

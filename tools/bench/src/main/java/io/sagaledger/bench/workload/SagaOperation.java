@@ -26,6 +26,11 @@ abstract class SagaOperation extends MeasuredOperation {
         return plan;
     }
 
+    @Override
+    protected final long prefetchState() {
+        return plan.sequence();
+    }
+
     /** Counts a terminal result. A compensation that the request did not cause is a miss. */
     final void recordTerminal(Result result, long nowNanos) {
         session.recorder().countTerminal(result.state, nowNanos);

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.rng.UniformRandomProvider;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
@@ -50,6 +51,7 @@ final class SagaPlanner {
     private final long initialHoldCount;
     private final CounterRandom random = new CounterRandom();
     private final DiscreteSampler zipfSampler;
+    private final List<DiscreteSampler> payerRankSamplers;
 
     /** {@code keyNonce} makes the keys differ from those of an earlier run with the same seed on the same cluster. */
     SagaPlanner(WorkloadConfig config, long keyNonce) {
@@ -57,6 +59,10 @@ final class SagaPlanner {
         this.keyNonce = keyNonce;
         initialHoldCount = config.getInitialHoldsPerWorker();
         zipfSampler = RejectionInversionZipfSampler.of(random, config.accounts().count() - 1, 1);
+        payerRankSamplers = IntStream.range(0, config.participantCount())
+                .<DiscreteSampler>mapToObj(index ->
+                        RejectionInversionZipfSampler.of(random, config.getPayerCount(index), config.payerSkew()))
+                .toList();
     }
 
     SagaPlan planSaga(int workerIndex, long sequence) {
@@ -102,7 +108,7 @@ final class SagaPlanner {
         return kinds.get(random.nextInt(kinds.size()));
     }
 
-    /** Selects uniformly among the participant's accounts, apart from the hot account. */
+    /** Selects among the participant's accounts, apart from the hot account. */
     private long selectPayer(int participantIndex) {
         if (config.workload() == Workload.HOT_PAYER) {
             return config.getHotAccountId();
@@ -110,9 +116,8 @@ final class SagaPlanner {
         if (config.floodsWith(participantIndex, Flood.Kind.ENTRIES)) {
             return config.getFirstAccountId(participantIndex);
         }
-        int accountCount = Math.ceilDiv(config.accounts().count() - participantIndex, config.participantCount());
-        long position = random.nextInt(participantIndex == 0 ? 1 : 0, accountCount);
-        return config.accounts().firstId() + position * config.participantCount() + participantIndex;
+        return config.getPayerId(
+                participantIndex, payerRankSamplers.get(participantIndex).sample());
     }
 
     private long selectPayee(long payer) {

@@ -131,13 +131,16 @@ final class SagaTraffic implements Activity {
 
     /** A lookup or retry of a terminal transfer, which must return the same transfer in the same state. */
     private final class Repetition extends SagaOperation {
+        private final Outcome expected;
+
         Repetition(SagaPlan plan, ApiRequest request, LatencyKind kind, long scheduledNanos) {
             super(session, plan, request, kind, scheduledNanos);
+            expected = session.sagas().getOutcome(plan);
         }
 
         @Override
         protected void onAnswer(Result result, long nowNanos) {
-            checkConsistent(result);
+            checkConsistent(expected, result);
             recordLatency(nowNanos);
         }
     }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The parameters of a generated workload. Each participant has one worker, which sends the traffic of its payers.
  *
+ * @param payerSkew the Zipf exponent of each participant's payers; 0 is uniform
  * @param overloadRetryCount how often a saga that gets 429 is resent at once, each time with a status poll
  * @param approvalAddress the host at which the nodes reach this process, and the first port or 0 for any
  */
@@ -18,6 +19,7 @@ public record WorkloadConfig(
         String currency,
         int participantCount,
         long seed,
+        double payerSkew,
         Protocol protocol,
         int overloadRetryCount,
         InetSocketAddress approvalAddress,
@@ -32,6 +34,20 @@ public record WorkloadConfig(
 
     int getParticipantIndex(long accountId) {
         return accounts.getOffset(accountId) % participantCount;
+    }
+
+    /** Returns 1 for a participant's most frequent payer under {@code payerSkew}, 2 for the next, and so on. */
+    long getPayerRank(long accountId) {
+        return (accounts.getOffset(accountId) - 1) / participantCount + 1;
+    }
+
+    /** Returns the participant's payer of that rank. The hot account is not a payer. */
+    long getPayerId(int participantIndex, long rank) {
+        return accounts.firstId() + (participantIndex == 0 ? rank : rank - 1) * participantCount + participantIndex;
+    }
+
+    int getPayerCount(int participantIndex) {
+        return Math.ceilDiv(accounts.count() - participantIndex, participantCount) - (participantIndex == 0 ? 1 : 0);
     }
 
     /** In a storm the last participant has no approval endpoint, and sends the plain transfers. */

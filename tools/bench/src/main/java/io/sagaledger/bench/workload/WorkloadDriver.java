@@ -78,9 +78,19 @@ final class WorkloadDriver implements Scenario.Driver {
                 accountId,
                 config.currency(),
                 participants.get(config.getParticipantIndex(accountId)).name(),
-                accountId == config.getHotAccountId() ? HOT_ACCOUNT_OPENING_BALANCE : OPENING_BALANCE,
+                computeOpeningBalance(accountId),
                 SagaPlanner.PER_TRANSFER_LIMIT,
                 DAILY_LIMIT);
+    }
+
+    /** Under any skew, the payer of a rank makes at most {@code 1 / rank} of its participant's payments. */
+    private long computeOpeningBalance(long accountId) {
+        if (accountId == config.getHotAccountId()) {
+            return HOT_ACCOUNT_OPENING_BALANCE;
+        }
+        return config.payerSkew() == 0
+                ? OPENING_BALANCE
+                : Math.max(OPENING_BALANCE, HOT_ACCOUNT_OPENING_BALANCE / config.getPayerRank(accountId));
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.sagaledger.bench.Scenario;
 import io.sagaledger.bench.check.AccountRange;
 import io.sagaledger.bench.check.FeeSchedule;
 import io.sagaledger.bench.cluster.Fault;
+import io.sagaledger.bench.load.Bursts;
 import io.sagaledger.bench.load.Flood;
 import io.sagaledger.bench.load.Phase;
 import java.io.IOException;
@@ -26,7 +27,11 @@ public final class WorkloadScenario implements Scenario {
 
     /** A null {@code warmupSeconds} selects the workload's default. */
     public WorkloadScenario(
-            WorkloadConfig config, List<Double> rates, @Nullable Integer warmupSeconds, int durationSeconds) {
+            WorkloadConfig config,
+            List<Double> rates,
+            @Nullable Integer warmupSeconds,
+            int durationSeconds,
+            Bursts bursts) {
         this.config = config;
         int fillSeconds = config.workload().usesApproval() ? APPROVAL_FILL_SECONDS : 0;
         int warmup = Objects.requireNonNullElse(warmupSeconds, DEFAULT_WARMUP_SECONDS + fillSeconds);
@@ -34,7 +39,12 @@ public final class WorkloadScenario implements Scenario {
         for (double rate : rates) {
             int startSecond = phases.isEmpty() ? 0 : phases.getLast().endSecond();
             phases.add(new Phase(
-                    rate, startSecond, rampSeconds, startSecond + warmup, startSecond + warmup + durationSeconds));
+                    rate,
+                    startSecond,
+                    rampSeconds,
+                    startSecond + warmup,
+                    startSecond + warmup + durationSeconds,
+                    bursts));
         }
     }
 
