@@ -4,6 +4,7 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.AccountControls;
+import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.ResponseCodec;
@@ -41,7 +42,7 @@ final class WarmUpBackend implements Backend {
         return new Response.Transfer(
                 new TransferId(1, nowMillis, nowMillis),
                 TransferKind.TRANSFER,
-                "key",
+                new PackedKey(nowMillis, nowMillis, null),
                 1_234_567,
                 7_654_321,
                 1,

@@ -8,6 +8,7 @@ import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Limits;
+import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -114,7 +115,7 @@ class FakeBackend implements Backend {
         return new Response.Transfer(
                 TRANSFER_ID,
                 kind,
-                key,
+                PackedKey.of(key),
                 kind == TransferKind.DEPOSIT ? 0 : 1,
                 kind == TransferKind.WITHDRAWAL ? 0 : 2,
                 1,

@@ -38,7 +38,7 @@ final class LowerCaseHex {
     }
 
     /** Returns the ASCII digits of the low 32 bits of {@code value}, the first of them in the lowest byte. */
-    private static long formatEightDigits(long value) {
+    static long formatEightDigits(long value) {
         return formatNibbles(Long.reverseBytes(Long.expand(value, LOW_NIBBLES)));
     }
 

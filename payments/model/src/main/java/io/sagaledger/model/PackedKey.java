@@ -21,6 +21,8 @@ public record PackedKey(
     /** Where each four digits of a UUID start. */
     private static final int[] GROUP_STARTS = {0, 4, 9, 14, 19, 24, 28, 32};
 
+    private static final int[] DASH_INDEXES = {8, 13, 18, 23};
+
     public static PackedKey of(String key) {
         PackedKey uuid = parseUuid(key);
         return uuid != null ? uuid : new PackedKey(0, 0, key);
@@ -60,6 +62,20 @@ public record PackedKey(
     /** See {@link IdempotencyKeys#isPortable}. */
     public boolean isPortable() {
         return text == null || IdempotencyKeys.isPortable(text);
+    }
+
+    /** Writes the ASCII characters of a key without {@code text} from {@code start}, and returns their end. */
+    public int formatUuid(byte[] target, int start) {
+        for (int group = 0; group < GROUP_STARTS.length; group += 2) {
+            long half = group < GROUP_STARTS.length / 2 ? highBits : lowBits;
+            long digits = LowerCaseHex.formatEightDigits(Long.rotateLeft(half, Short.SIZE * (group + 2)));
+            LittleEndian.putInt(target, start + GROUP_STARTS[group], (int) digits);
+            LittleEndian.putInt(target, start + GROUP_STARTS[group + 1], (int) (digits >>> Integer.SIZE));
+        }
+        for (int index : DASH_INDEXES) {
+            target[start + index] = '-';
+        }
+        return start + UUID_LENGTH;
     }
 
     /** Returns what {@code hasher} gives for the characters of {@link #toString}, without creating that string. */

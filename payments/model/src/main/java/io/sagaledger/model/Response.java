@@ -62,7 +62,7 @@ public sealed interface Response extends MachineResponse, View {
     record Transfer(
             TransferId id,
             TransferKind kind,
-            String key,
+            PackedKey packedKey,
             long payer,
             long payee,
             int payerParticipantId,
@@ -80,6 +80,10 @@ public sealed interface Response extends MachineResponse, View {
             implements Response {
         public static final int UNKNOWN_PARTICIPANT = -1;
 
+        public String key() {
+            return packedKey.toString();
+        }
+
         /** Only the operator sends deposits, withdrawals and fee sweeps, so their keys are its own. */
         public boolean isKeyVisibleTo(Principal principal) {
             return principal.isOperator() || (payer != 0 && payee != 0 && principal.canAccess(payerParticipantId));
@@ -89,7 +93,7 @@ public sealed interface Response extends MachineResponse, View {
             return new Transfer(
                     newId,
                     kind,
-                    key,
+                    packedKey,
                     payer,
                     payee,
                     payerParticipantId,

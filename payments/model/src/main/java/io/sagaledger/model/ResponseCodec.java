@@ -173,7 +173,7 @@ public final class ResponseCodec {
     private static void writeTransfer(Response.Transfer transfer, ByteWriter writer) {
         transfer.id().writeTo(writer);
         writer.writeCode(transfer.kind());
-        KeyCodec.writeKey(transfer.key(), writer);
+        transfer.packedKey().writeTo(writer);
         writer.writeVarLong(transfer.payer());
         writer.writeVarLong(transfer.payee());
         writer.writeSignedVarLong(transfer.payerParticipantId());
@@ -187,14 +187,14 @@ public final class ResponseCodec {
         writer.writeVarLong(transfer.deadlineMillis());
         writer.writeNullableString(transfer.reference());
         writer.writeNullable(transfer.refundOf(), TransferId::writeTo);
-        writer.writeList(transfer.steps(), ResponseCodec::writeStep);
+        StepList.copyOf(transfer.steps()).writeTo(writer);
     }
 
     private static Response.Transfer readTransfer(ByteReader reader) {
         return new Response.Transfer(
                 TransferId.readFrom(reader),
                 reader.readCode(TransferKind.CODES),
-                KeyCodec.readKey(reader),
+                PackedKey.readFrom(reader),
                 reader.readVarLong(),
                 reader.readVarLong(),
                 (int) reader.readSignedVarLong(),
@@ -208,22 +208,7 @@ public final class ResponseCodec {
                 reader.readVarLong(),
                 reader.readNullableString(),
                 reader.readNullable(TransferId::readFrom),
-                reader.readList(ResponseCodec::readStep));
-    }
-
-    private static void writeStep(Step step, ByteWriter writer) {
-        writer.writeCode(step.name());
-        writer.writeSignedVarLong(step.site());
-        writer.writeVarLong(step.epoch());
-        writer.writeVarLong(step.timeMillis());
-    }
-
-    private static Step readStep(ByteReader reader) {
-        return new Step(
-                reader.readCode(Step.Name.CODES),
-                (int) reader.readSignedVarLong(),
-                reader.readVarLong(),
-                reader.readVarLong());
+                StepList.readFrom(reader));
     }
 
     private static void writeEntry(AccountEntry entry, ByteWriter writer) {

@@ -7,6 +7,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.Random;
 import java.util.UUID;
 import net.jqwik.api.ForAll;
@@ -60,5 +61,13 @@ class KeyCodecTest {
 
         assertThat(PackedKey.of(key)).isEqualTo(new PackedKey(highBits, lowBits, null));
         assertThat(PackedKey.of(key).hashCharacters(hasher)).isEqualTo(hasher.hashCharsToLong(key));
+    }
+
+    @Property
+    void formatsPackedUuidLikeTheJdk(@ForAll long highBits, @ForAll long lowBits) {
+        byte[] bytes = new byte[37];
+        int end = new PackedKey(highBits, lowBits, null).formatUuid(bytes, 1);
+        assertThat(new String(bytes, 1, end - 1, StandardCharsets.US_ASCII))
+                .isEqualTo(new UUID(highBits, lowBits).toString());
     }
 }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.TransferId;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -24,7 +25,7 @@ public final class JsonOutput {
     private static final byte[] LINE_FEED = encodeTemplate("\n");
     private static final int PENDING_CAPACITY_BYTES = 4 << 10;
 
-    /** Bounds a number, a time and a transfer id, with their quotes. */
+    /** Bounds a number, a time, a UUID and a transfer id, with their quotes. */
     private static final int MAX_SCALAR_BYTES = 64;
 
     private static final int MAX_PLAIN_STRING_LENGTH = 256;
@@ -95,6 +96,14 @@ public final class JsonOutput {
             addQuotes(start + 1 + value.length());
         } else {
             writeWithGenerator(json -> json.writeString(value));
+        }
+    }
+
+    void writeKey(byte[] prefix, @Nullable PackedKey key) throws IOException {
+        if (key == null || key.text() != null) {
+            writeString(prefix, key == null ? null : key.text());
+        } else {
+            addQuotes(key.formatUuid(pending, startValue(prefix, MAX_SCALAR_BYTES) + 1));
         }
     }
 

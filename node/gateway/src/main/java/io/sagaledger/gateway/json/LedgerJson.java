@@ -84,7 +84,7 @@ public final class LedgerJson {
             JsonOutput output, Response.Transfer transfer, Principal viewer, boolean includeSteps) throws IOException {
         output.writeTransferId(START_WITH_ID, transfer.id());
         output.writeTemplate(KINDS[transfer.kind().ordinal()]);
-        output.writeString(KEY, transfer.isKeyVisibleTo(viewer) ? transfer.key() : null);
+        output.writeKey(KEY, transfer.isKeyVisibleTo(viewer) ? transfer.packedKey() : null);
         writeAccountId(output, PAYER, transfer.payer());
         writeAccountId(output, PAYEE, transfer.payee());
         output.writeNumber(AMOUNT, transfer.amount());

@@ -10,6 +10,7 @@ import io.sagaledger.model.AccountControls;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.Limits;
+import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
@@ -135,7 +136,7 @@ class LedgerJsonTest {
         return new Response.Transfer(
                 id,
                 TransferKind.TRANSFER,
-                key,
+                PackedKey.of(key),
                 7,
                 0,
                 1,

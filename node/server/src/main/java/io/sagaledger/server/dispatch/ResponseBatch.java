@@ -52,7 +52,7 @@ final class ResponseBatch {
             Object callback = callbacks.get(index);
             sum += callback.getClass() == response.getClass() ? 1 : 0;
             if (response instanceof Response.Transfer transfer) {
-                sum += transfer.id().sequence() + transfer.key().length();
+                sum += transfer.id().sequence() + transfer.packedKey().lowBits();
             }
         }
         prefetchSum = sum;

@@ -6,11 +6,11 @@ import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
+import io.sagaledger.model.StepList;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.replica.machine.Principal;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -243,7 +243,7 @@ public class TransferRecord {
         return new Response.Transfer(
                 getId(),
                 getKind(),
-                decoded.key().toString(),
+                decoded.key(),
                 getPayer(),
                 getPayee(),
                 getPayerParticipantId(),
@@ -271,13 +271,17 @@ public class TransferRecord {
     }
 
     private List<Step> listSteps() {
-        List<Step> steps = new ArrayList<>(STEP_NAMES.length);
+        int stepCount = 0;
         for (Step.Name name : STEP_NAMES) {
-            Stamp stamp = findStep(name);
-            if (stamp != null) {
-                steps.add(new Step(name, stamp.site(), stamp.epoch(), stamp.timeMillis()));
+            stepCount += hasStep(name) ? 1 : 0;
+        }
+        var steps = new StepList.Builder(stepCount);
+        for (Step.Name name : STEP_NAMES) {
+            if (hasStep(name)) {
+                Stamp stamp = getStamp(getStampNumber(name) - 1);
+                steps.addStep(name, stamp.site(), stamp.epoch(), stamp.timeMillis());
             }
         }
-        return steps;
+        return steps.build();
     }
 }

@@ -14,9 +14,11 @@ import java.util.function.IntPredicate;
  */
 final class SagaKeyIndex {
     private static final int MAX_QUEUED_COUNT = 256;
+    /** Low, because insertions, removals and lookups of absent keys scan to the next empty bucket. */
+    private static final int MAX_LOAD_PERCENT = 40;
 
     private final SlotTable sagas;
-    private final SlotIndex index = new SlotIndex(1);
+    private final SlotIndex index = new SlotIndex(1, MAX_LOAD_PERCENT);
     private final int[] queuedTags = new int[MAX_QUEUED_COUNT];
     /** A negative slot is a removal. */
     private final int[] queuedSlots = new int[MAX_QUEUED_COUNT];

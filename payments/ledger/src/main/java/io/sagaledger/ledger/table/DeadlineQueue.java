@@ -15,6 +15,10 @@ public final class DeadlineQueue {
     private final RowList heap = new RowList(2);
     private final RowList heapIndexesBySlot = new RowList(1);
 
+    /** Keeps the compiler from eliminating the prefetches. */
+    @SuppressWarnings("unused")
+    private long prefetchSink;
+
     /** Returns the earliest deadline, or {@link Long#MAX_VALUE} if the queue is empty. */
     public long getFirstDeadline() {
         return heap.size() == 0 ? Long.MAX_VALUE : getDeadline(0);
@@ -91,6 +95,7 @@ public final class DeadlineQueue {
     private int siftDown(int vacantIndex, long deadline) {
         int index = vacantIndex;
         while (2 * index + 1 < heap.size()) {
+            prefetchDescendants(index);
             int child = 2 * index + 1;
             if (child + 1 < heap.size() && getDeadline(child + 1) < getDeadline(child)) {
                 child++;
@@ -102,6 +107,14 @@ public final class DeadlineQueue {
             index = child;
         }
         return index;
+    }
+
+    /** Reads the 8 nodes three levels below {@code index}, so that the misses of consecutive levels overlap. */
+    private void prefetchDescendants(int index) {
+        long first = 8L * index + 7;
+        if (first + 7 < heap.size()) {
+            prefetchSink = getDeadline((int) first) + getDeadline((int) first + 4) + getDeadline((int) first + 7);
+        }
     }
 
     private long getDeadline(int index) {

@@ -16,6 +16,7 @@ public final class RowMap {
     public static final int KEY_COLUMN = 0;
 
     private static final int INDEX_SEGMENT_COUNT = 16;
+    private static final int MAX_INDEX_LOAD_PERCENT = 75;
     /** The rows are freed below this fraction of their capacity, so that the heap follows the row count. */
     private static final int SHRINK_DIVISOR = 4;
     /** Clients choose the keys, so a known hash function would let them choose collisions. */
@@ -24,7 +25,7 @@ public final class RowMap {
     private final int columnCount;
     private final RowList rows;
     /** A slot is the index of its row plus 1. */
-    private final SlotIndex index = new SlotIndex(INDEX_SEGMENT_COUNT);
+    private final SlotIndex index = new SlotIndex(INDEX_SEGMENT_COUNT, MAX_INDEX_LOAD_PERCENT);
 
     private long lastKey;
     private int lastSlot;

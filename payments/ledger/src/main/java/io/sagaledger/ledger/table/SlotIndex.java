@@ -11,10 +11,13 @@ import java.util.Arrays;
 public final class SlotIndex {
     public static final int NO_POSITION = -1;
 
-    private static final int MAX_LOAD_PERCENT = 75;
-    private static final int LOAD_PERCENT_AFTER_RESIZE = 53;
-    private static final int MIN_LOAD_PERCENT = 25;
+    // A segment grows above its maximum load and shrinks below a third of that. It then has this percentage of the
+    // maximum.
+    private static final int RESIZED_PERCENT = 70;
+    private static final int SHRINK_DIVISOR = 3;
     private static final int MIN_CAPACITY = 4;
+
+    private final int maxLoadPercent;
 
     /** A bucket has the tag above the slot. 0 is an empty bucket. */
     private final long[][] segments;
@@ -24,7 +27,8 @@ public final class SlotIndex {
     private final int[] sizes;
 
     /** Creates an empty index; {@code segmentCount} is a power of two. */
-    public SlotIndex(int segmentCount) {
+    public SlotIndex(int segmentCount, int maxLoadPercent) {
+        this.maxLoadPercent = maxLoadPercent;
         segments = new long[segmentCount][MIN_CAPACITY];
         capacities = new int[segmentCount];
         sizes = new int[segmentCount];
@@ -58,7 +62,7 @@ public final class SlotIndex {
     /** Adds a positive {@code slot}. */
     public void add(int tag, int slot) {
         int segment = getSegmentIndex(tag);
-        if (100L * ++sizes[segment] > (long) MAX_LOAD_PERCENT * capacities[segment]) {
+        if (100L * ++sizes[segment] > (long) maxLoadPercent * capacities[segment]) {
             resizeSegment(segment);
         }
         insertBucket(toBucket(tag, slot));
@@ -68,7 +72,7 @@ public final class SlotIndex {
     public void remove(int tag, int slot) {
         int segment = getSegmentIndex(tag);
         deleteBucket(segments[segment], findBucket(tag, toBucket(tag, slot)));
-        if (100L * --sizes[segment] < (long) MIN_LOAD_PERCENT * (capacities[segment] - MIN_CAPACITY)) {
+        if (100L * SHRINK_DIVISOR * --sizes[segment] < (long) maxLoadPercent * (capacities[segment] - MIN_CAPACITY)) {
             resizeSegment(segment);
         }
     }
@@ -121,7 +125,7 @@ public final class SlotIndex {
 
     private void resizeSegment(int segment) {
         long[] buckets = segments[segment];
-        capacities[segment] = MIN_CAPACITY + (int) (100L * sizes[segment] / LOAD_PERCENT_AFTER_RESIZE);
+        capacities[segment] = MIN_CAPACITY + (int) (100L * 100 * sizes[segment] / RESIZED_PERCENT / maxLoadPercent);
         segments[segment] = new long[capacities[segment]];
         for (long bucket : buckets) {
             if (bucket != 0) {

@@ -2,6 +2,7 @@ package io.sagaledger.model.operation.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
@@ -54,7 +55,7 @@ class HoldListCallTest {
                 .mapToObj(slot -> new Response.Transfer(
                         new TransferId(shard, slot, 0),
                         TransferKind.HOLD,
-                        "key",
+                        PackedKey.of("key"),
                         1,
                         2,
                         1,
