@@ -32,6 +32,7 @@ public final class ChannelSender {
     private final long[] reportedSequences;
 
     private final StallTimer[] stallTimers;
+    private final ChannelWindow[] windows;
     private final ResendGuard[] resendGuards;
     private final BitSet unconfirmedDestinations = new BitSet();
 
@@ -45,6 +46,8 @@ public final class ChannelSender {
         reportedSequences = new long[groupCount];
         stallTimers = new StallTimer[groupCount];
         Arrays.setAll(stallTimers, _ -> new StallTimer());
+        windows = new ChannelWindow[groupCount];
+        Arrays.setAll(windows, _ -> new ChannelWindow());
         resendGuards = new ResendGuard[groupCount];
         Arrays.setAll(resendGuards, _ -> new ResendGuard());
     }
@@ -75,9 +78,10 @@ public final class ChannelSender {
                 resumeSequence);
     }
 
-    /** Returns how many messages {@code destination} is not known to have applied. */
-    public long getBacklog(int destination) {
-        return getOutboxes().getLastSequence(destination) - getConfirmedSequence(destination);
+    /** Returns whether {@code destination} keeps up well enough for a new write that will send it a message. */
+    public boolean admitMessage(int destination) {
+        return windows[destination].admitMessage(
+                getOutboxes().getLastSequence(destination) - getConfirmedSequence(destination));
     }
 
     /** Returns whether {@code destination} has left a message unconfirmed for longer than a change of its owner explains. */
@@ -111,6 +115,8 @@ public final class ChannelSender {
             StallTimer timer = stallTimers[destination];
             long confirmedSequence = getConfirmedSequence(destination);
             long lastSequence = getOutboxes().getLastSequence(destination);
+            windows[destination].recordProgress(
+                    confirmedSequence, Math.max(0, lastSequence - confirmedSequence), context.getNowNanos());
             if (confirmedSequence >= lastSequence) {
                 unconfirmedDestinations.clear(destination);
             } else if (timer.checkStalled(

@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * admission until it is applied, after which the state machine or the history has it.
  */
 final class KeyDeduplicator {
-    private static final long MAX_CHANNEL_BACKLOG = 1 << 16;
-
     private final OwnerPorts ports;
     private final EntryBuilder entry;
     private final Predicate<ForwardedWrite> isFenced;
@@ -91,7 +89,7 @@ final class KeyDeduplicator {
         if (ports.sender().isBlocked(destination)) {
             return ForwardRefusal.DESTINATION_BLOCKED;
         }
-        return ports.sender().getBacklog(destination) < MAX_CHANNEL_BACKLOG ? null : ForwardRefusal.OVERLOADED;
+        return ports.sender().admitMessage(destination) ? null : ForwardRefusal.OVERLOADED;
     }
 
     private void appendWrite(ForwardedWrite forwarded, long keyHash) {

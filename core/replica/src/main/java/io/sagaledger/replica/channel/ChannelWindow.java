@@ -1,0 +1,50 @@
+package io.sagaledger.replica.channel;
+
+/**
+ * How many unconfirmed messages a channel may have before its source refuses new writes that need it. A destination that confirms
+ * steadily but too slowly is hot, and gets under a second of work, so that the other shards of its worker are hardly delayed. One that
+ * confirms nothing is changing its owner, and gets as much as memory allows.
+ */
+final class ChannelWindow {
+    private static final long MAX_SIZE = 1 << 16;
+    private static final long MIN_SIZE = 1_024;
+    private static final long SAMPLE_NANOS = 250_000_000;
+
+    /** A destination is hot after so many samples in a row, each with a backlog that takes as many to confirm. */
+    private static final int HOT_SAMPLE_COUNT = 4;
+
+    private long size = MAX_SIZE;
+    private long nextSampleNanos = Long.MIN_VALUE;
+    private long sampledSequence;
+    private int slowSampleCount;
+    private int remainingHotSampleCount;
+
+    /** Returns whether a channel with {@code backlog} unconfirmed messages takes another. */
+    boolean admitMessage(long backlog) {
+        if (backlog >= size && remainingHotSampleCount > 0) {
+            remainingHotSampleCount = HOT_SAMPLE_COUNT;
+        }
+        return backlog < size;
+    }
+
+    /** Called at each tick while the channel has unconfirmed messages, and at the first one without. */
+    void recordProgress(long confirmedSequence, long backlog, long nowNanos) {
+        if (backlog == 0) {
+            remainingHotSampleCount = 0;
+            size = MAX_SIZE;
+        }
+        if (nowNanos < nextSampleNanos) {
+            return;
+        }
+        nextSampleNanos = nowNanos + SAMPLE_NANOS;
+        long confirmedCount = confirmedSequence - sampledSequence;
+        sampledSequence = confirmedSequence;
+        boolean slow = confirmedCount > 0 && backlog > Math.max(MIN_SIZE, HOT_SAMPLE_COUNT * confirmedCount);
+        slowSampleCount = slow ? slowSampleCount + 1 : 0;
+        remainingHotSampleCount =
+                slowSampleCount >= HOT_SAMPLE_COUNT ? HOT_SAMPLE_COUNT : Math.max(0, remainingHotSampleCount - 1);
+        size = remainingHotSampleCount > 0
+                ? Math.clamp((HOT_SAMPLE_COUNT - 1) * confirmedCount, MIN_SIZE, MAX_SIZE)
+                : MAX_SIZE;
+    }
+}
