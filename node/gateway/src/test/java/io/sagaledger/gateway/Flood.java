@@ -89,7 +89,7 @@ enum Flood {
     }
 
     /** Sets the initial window size to 0, so that no response body can be sent. */
-    private static String formatStreams(int streamCount, IntFunction<String> formatStream) {
+    static String formatStreams(int streamCount, IntFunction<String> formatStream) {
         return "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + formatFrame(SETTINGS, 0, 0, "\0\4\0\0\0\0")
                 + IntStream.range(0, streamCount)
                         .mapToObj(index -> formatStream.apply(2 * index + 1))
@@ -101,7 +101,7 @@ enum Flood {
                 + formatFrame(DATA, 0, streamId, " ".repeat(16_000)).repeat(4);
     }
 
-    private static String formatGet(int streamId, String path, String token) {
+    static String formatGet(int streamId, String path, String token) {
         return formatHeaders(streamId, END_HEADERS | END_STREAM, "GET", path, token);
     }
 
@@ -125,7 +125,7 @@ enum Flood {
         return "\0" + (char) name.length() + name + valueLength + value;
     }
 
-    private static String formatFrame(byte type, int flags, int streamId, String payload) {
+    static String formatFrame(byte type, int flags, int streamId, String payload) {
         ByteBuffer header = ByteBuffer.allocate(9)
                 .putInt((payload.length() << 8) | type)
                 .put((byte) flags)

@@ -11,6 +11,8 @@ public final class Tokens {
     private static final int SECRET_BYTES = 24;
     private static final SecureRandom RANDOM = new SecureRandom();
 
+    private static final ThreadLocal<MessageDigest> DIGEST = ThreadLocal.withInitial(Tokens::createDigest);
+
     private Tokens() {}
 
     public static String generateSecret() {
@@ -21,9 +23,12 @@ public final class Tokens {
 
     /** Returns the lowercase hexadecimal SHA-256 hash of the UTF-8 encoding of {@code token}. */
     public static String hashToken(String token) {
+        return HexFormat.of().formatHex(DIGEST.get().digest(token.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    private static MessageDigest createDigest() {
         try {
-            MessageDigest digest = MessageDigest.getInstance("SHA-256");
-            return HexFormat.of().formatHex(digest.digest(token.getBytes(StandardCharsets.UTF_8)));
+            return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException exception) {
             throw new IllegalStateException("the JVM does not provide SHA-256", exception);
         }

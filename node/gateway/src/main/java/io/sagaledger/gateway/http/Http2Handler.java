@@ -21,10 +21,12 @@ import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2EventAdapter;
 import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Headers;
+import io.netty.handler.codec.http2.Http2HeadersEncoder;
 import io.netty.handler.codec.http2.Http2LocalFlowController;
 import io.netty.handler.codec.http2.Http2Settings;
 import io.netty.handler.codec.http2.Http2Stream;
 import io.netty.handler.codec.http2.UniformStreamByteDistributor;
+import java.nio.channels.ClosedChannelException;
 import org.jspecify.annotations.Nullable;
 
 /** Turns HTTP/2 streams into exchanges. It listens to frames directly, which avoids a channel and pipeline per request. */
@@ -44,6 +46,7 @@ final class Http2Handler extends Http2ConnectionHandler {
 
     private final Connection clientConnection;
     private final Http2Connection.PropertyKey exchangeKey;
+    private final Http2FrameBuffer frames;
 
     private Http2Handler(
             Http2ConnectionDecoder decoder,
@@ -53,6 +56,9 @@ final class Http2Handler extends Http2ConnectionHandler {
         super(decoder, encoder, settings);
         this.clientConnection = clientConnection;
         this.exchangeKey = connection().newKey();
+        // The builder does not expose the frame writer's HPACK encoder, but that is its own configuration object.
+        this.frames = new Http2FrameBuffer(
+                (Http2HeadersEncoder) encoder.configuration().headersConfiguration());
         FrameListener listener = new FrameListener();
         decoder.frameListener(listener);
         connection().addListener(listener);
@@ -65,6 +71,7 @@ final class Http2Handler extends Http2ConnectionHandler {
     @Override
     public void handlerAdded(ChannelHandlerContext context) throws Exception {
         clientConnection.getThrottle().limitOutput();
+        context.pipeline().addBefore(context.name(), null, frames);
         super.handlerAdded(context);
     }
 
@@ -231,26 +238,39 @@ final class Http2Handler extends Http2ConnectionHandler {
 
         @Override
         void writeResponse(ResponseHead responseHead, ByteBuf body, ChannelPromise promise) {
-            writeHeaders(responseHead, context.newPromise());
+            writeHeaders(responseHead);
             writeStreamContent(getHead().method().equals("HEAD") ? body.clear() : body, true, promise);
         }
 
         @Override
         void writeStreamHead(ResponseHead responseHead) {
-            writeHeaders(responseHead, connection.trackWrite(0));
+            writeHeaders(responseHead);
+            connection.scheduleFlush();
         }
 
-        private void writeHeaders(ResponseHead responseHead, ChannelPromise promise) {
-            Http2Headers headers = new DefaultHttp2Headers(false)
+        private void writeHeaders(ResponseHead responseHead) {
+            Http2Headers headers = new DefaultHttp2Headers(false, 2)
                     .status(HttpResponseStatus.valueOf(responseHead.status()).codeAsText())
                     .add(HttpHeaderNames.CONTENT_TYPE, responseHead.contentType());
             responseHead.extraHeaders().forEach(headers::add);
-            encoder().writeHeaders(context, stream.id(), headers, 0, false, promise);
+            try {
+                frames.writeHeaders(stream.id(), headers);
+                stream.headersSent(false);
+            } catch (Http2Exception exception) {
+                onError(context, true, exception);
+            }
         }
 
         @Override
         void writeStreamContent(ByteBuf content, boolean last, ChannelPromise promise) {
-            encoder().writeData(context, stream.id(), content, 0, last, promise);
+            var payload = new Http2Payload(Http2Handler.this, frames, stream, content, last, promise);
+            // The flow controller would never release content of a stream that a failed write of its headers has
+            // closed.
+            if (stream.state().localSideOpen()) {
+                encoder().flowController().addFlowControlled(stream, payload);
+            } else {
+                payload.discardContent(new ClosedChannelException());
+            }
         }
 
         @Override

@@ -39,7 +39,9 @@ public final class LedgerJson {
     private static final byte[] BALANCE = encodeTemplate(",'balance':");
     private static final byte[] HELD = encodeTemplate(",'held':");
     private static final byte[] SEQUENCE = encodeTemplate(",'sequence':");
-    private static final byte[] LIMITS = encodeTemplate(",'limits':");
+    private static final byte[] LIMITS_WITH_PER_TRANSFER = encodeTemplate(",'limits':{'per_transfer':");
+    private static final byte[] LIMITS_WITH_DAILY = encodeTemplate(",'limits':{'daily':");
+    private static final byte[] DAILY = encodeTemplate(",'daily':");
     private static final byte[] START_WITH_SEQUENCE = encodeTemplate("{'sequence':");
     private static final byte[] TRANSFER_ID = encodeTemplate(",'transfer_id':");
     private static final byte[] START_WITH_ACCOUNTS = encodeTemplate("{'accounts':[");
@@ -133,8 +135,7 @@ public final class LedgerJson {
         output.writeTemplate(END_OBJECT);
     }
 
-    private static void writeControls(JsonOutput output, byte[][] startsByStatus, AccountControls controls)
-            throws IOException {
+    private static void writeControls(JsonOutput output, byte[][] startsByStatus, AccountControls controls) {
         if (!controls.equals(AccountControls.NONE)) {
             output.writeTemplate(startsByStatus[controls.status().ordinal()]);
             writeLimits(output, controls.limits());
@@ -142,21 +143,18 @@ public final class LedgerJson {
         }
     }
 
-    private static void writeLimits(JsonOutput output, Limits limits) throws IOException {
-        if (limits.equals(Limits.NONE)) {
-            return;
+    private static void writeLimits(JsonOutput output, Limits limits) {
+        boolean hasPerTransfer = limits.perTransfer() != Limits.UNLIMITED;
+        boolean hasDaily = limits.daily() != Limits.UNLIMITED;
+        if (hasPerTransfer) {
+            output.writeNumber(LIMITS_WITH_PER_TRANSFER, limits.perTransfer());
         }
-        output.writeTemplate(LIMITS);
-        output.writeWithGenerator(json -> {
-            json.writeStartObject();
-            if (limits.perTransfer() != Limits.UNLIMITED) {
-                json.writeNumberField("per_transfer", limits.perTransfer());
-            }
-            if (limits.daily() != Limits.UNLIMITED) {
-                json.writeNumberField("daily", limits.daily());
-            }
-            json.writeEndObject();
-        });
+        if (hasDaily) {
+            output.writeNumber(hasPerTransfer ? DAILY : LIMITS_WITH_DAILY, limits.daily());
+        }
+        if (hasPerTransfer || hasDaily) {
+            output.writeTemplate(END_OBJECT);
+        }
     }
 
     public static void writeAccounts(JsonOutput output, Response.Accounts accounts) throws IOException {

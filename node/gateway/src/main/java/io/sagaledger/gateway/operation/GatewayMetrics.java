@@ -29,6 +29,7 @@ public final class GatewayMetrics {
     private static final long[] BUCKET_BOUNDS_MILLIS = {
         10, 25, 50, 100, 150, 200, 250, 300, 350, 400, 500, 750, 1_000, 3_000, 10_000, 30_000
     };
+    private static final long NANOS_PER_MILLI = 1_000_000;
     private static final String PREFIX = "sagaledger_gateway_";
     private static final int STATUS_LIMIT = 600;
 
@@ -51,8 +52,7 @@ public final class GatewayMetrics {
 
     void recordTransferDuration(long durationNanos) {
         int bucket = 0;
-        while (bucket < BUCKET_BOUNDS_MILLIS.length
-                && durationNanos > TimeUnit.MILLISECONDS.toNanos(BUCKET_BOUNDS_MILLIS[bucket])) {
+        while (bucket < BUCKET_BOUNDS_MILLIS.length && durationNanos > BUCKET_BOUNDS_MILLIS[bucket] * NANOS_PER_MILLI) {
             bucket++;
         }
         bucketCounts[bucket].increment();
