@@ -2,6 +2,7 @@ package io.sagaledger.cli;
 
 import io.sagaledger.approval.ApprovalEndpointCommand;
 import io.sagaledger.bench.BenchCommand;
+import io.sagaledger.bench.library.ClientBenchCommand;
 import io.sagaledger.checker.VerifyCommand;
 import io.sagaledger.cli.api.AccountCommand;
 import io.sagaledger.cli.api.AuditCommand;
@@ -41,6 +42,7 @@ public final class Main {
             FeeCommand.class,
             RetentionCommand.class,
             BenchCommand.class,
+            ClientBenchCommand.class,
             ApprovalEndpointCommand.class,
             SimulateCommand.class);
 

@@ -60,6 +60,14 @@ class BenchProcessTest {
         assertThat(report.at("/other_latency_ms/decision/count").asInt()).isPositive();
     }
 
+    @Test
+    void javaClientGetsCorrectTransfersEventsAndBalances() throws IOException, InterruptedException {
+        String command = "bench-client --accounts 100 --rate 200 --warmup-s 1 --duration-s 1 --cluster "
+                + SharedCluster.getReadyCluster().getDirectory();
+
+        assertThat(Main.executeCommand(command.split(" "))).isZero();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"holds", "accounts", "entries"})
     void nodesServeTheRequestsOfEachFlood(String kind) throws IOException, InterruptedException {
