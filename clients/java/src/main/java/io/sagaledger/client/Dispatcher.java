@@ -8,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -22,10 +21,10 @@ final class Dispatcher implements AutoCloseable {
 
     private final ClientConfig config;
     private final List<NodeConnection> nodes;
-    private final Semaphore permits;
+
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("sagaledger-client").factory());
-    private final Set<Operation<?>> outstanding = ConcurrentHashMap.newKeySet();
+    private final OutstandingOperations outstanding;
     private final Set<EventReader> eventReaders = ConcurrentHashMap.newKeySet();
     private List<Operation<?>> nextBatch = new ArrayList<>();
 
@@ -34,7 +33,7 @@ final class Dispatcher implements AutoCloseable {
         nodes = config.nodes().stream()
                 .map(url -> new NodeConnection(config, url))
                 .toList();
-        permits = new Semaphore(config.maxOutstanding());
+        outstanding = new OutstandingOperations(config.maxOutstanding());
         var unused = timer.scheduleWithFixedDelay(
                 () -> nodes.forEach(node -> node.checkHealth(this::isAnyNodeReady)),
                 NodeConnection.TICK_MILLIS,
@@ -73,13 +72,10 @@ final class Dispatcher implements AutoCloseable {
 
     /** The operation has already failed if the client is closed, or if the thread was interrupted while it waited. */
     private <T> Operation<T> startOperation(byte[] json, Operation.Kind kind, Operation.ResultReader<T> reader) {
-        Operation<T> operation = new Operation<>(json, kind, reader, config.retryTimeout(), this::releasePermit);
+        OutstandingOperations.Entry entry = outstanding.createEntry();
+        Operation<T> operation = new Operation<>(json, kind, reader, config.retryTimeout(), entry::removeOperation);
         try {
-            // Only a call that would block responds to an interrupt.
-            if (!permits.tryAcquire()) {
-                permits.acquire();
-            }
-            outstanding.add(operation);
+            entry.addOperation(operation);
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
             operation.failOperation(SagaledgerException.createNotSent(
@@ -91,12 +87,6 @@ final class Dispatcher implements AutoCloseable {
             operation.failOperation(new IllegalStateException("The client is closed."));
         }
         return operation;
-    }
-
-    private void releasePermit(Operation<?> operation) {
-        if (outstanding.remove(operation)) {
-            permits.release();
-        }
     }
 
     private synchronized void enqueueOperation(Operation<?> operation) {
@@ -178,7 +168,7 @@ final class Dispatcher implements AutoCloseable {
         }
         var failure =
                 SagaledgerException.createOutcomeUnknown("The client was closed before the operation finished.", null);
-        List<Operation<?>> unfinished = List.copyOf(outstanding);
+        List<Operation<?>> unfinished = outstanding.copyOperations();
         unfinished.forEach(operation -> operation.failOperation(failure));
         eventReaders.forEach(EventReader::close);
         nodes.forEach(NodeConnection::close);

@@ -28,6 +28,10 @@ final class NodeConnection implements AutoCloseable {
 
     private static final int PROBE_INTERVAL_TICKS = 4;
     private static final int MAX_PROBLEM_BYTES = 64 * 1024;
+
+    /** A longer rest of a response, such as the backlog after a page of events, is cancelled instead of read. */
+    private static final int MAX_DISCARDED_BYTES = 256 * 1024;
+
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration PROBE_TIMEOUT = Duration.ofMillis(1500);
     /** Exceeds the longest time for which a node waits for a saga. */
@@ -88,9 +92,7 @@ final class NodeConnection implements AutoCloseable {
                     reader.readBody(parser);
                     // Closing a body before its end closes the connection, even if another request has just taken it
                     // from the pool.
-                    while (parser.nextToken() != null) {
-                        parser.skipChildren();
-                    }
+                    body.readNBytes(MAX_DISCARDED_BYTES);
                 }
             }
         } catch (ConnectException | HttpConnectTimeoutException | SSLHandshakeException exception) {

@@ -7,7 +7,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +69,7 @@ final class Operation<T> implements CancellableWork {
     private final ResultReader<T> reader;
     private final long startNanos = System.nanoTime();
     private final long retryTimeoutNanos;
-    private final Consumer<Operation<?>> onFinished;
+    private final Runnable onFinished;
     private final CompletableFuture<T> result = new ResultFuture();
     private Phase phase = Phase.WAITING;
     private int retryCount;
@@ -83,8 +82,7 @@ final class Operation<T> implements CancellableWork {
     private boolean mayHaveApplied;
 
     /** Calls {@code onFinished} once, before the future completes. */
-    Operation(
-            byte[] json, Kind kind, ResultReader<T> reader, Duration retryTimeout, Consumer<Operation<?>> onFinished) {
+    Operation(byte[] json, Kind kind, ResultReader<T> reader, Duration retryTimeout, Runnable onFinished) {
         this.json = json;
         this.kind = kind;
         this.reader = reader;
@@ -237,7 +235,7 @@ final class Operation<T> implements CancellableWork {
         }
         mayHaveApplied |= isWriteInFlight() || supersededWriteCount > 0;
         phase = finalPhase;
-        onFinished.accept(this);
+        onFinished.run();
         return true;
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.core.JsonParser;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -13,7 +14,9 @@ import java.net.http.HttpRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
@@ -44,5 +47,35 @@ class NodeConnectionTest {
         }
 
         assertThat(clientPorts).hasSize(1);
+    }
+
+    /** Otherwise each page of a backlog of events would read the whole backlog. */
+    @Test
+    void stopsReadingALongEventStreamAfterThePage() throws IOException, InterruptedException {
+        byte[] lines = "{\"transfer\":{\"id\":\"1\"}}\n{\"cursor\":\"next\"}\n"
+                .repeat(10_000)
+                .getBytes(UTF_8);
+        BlockingQueue<Boolean> sentCompletely = new LinkedBlockingQueue<>();
+        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        server.createContext("/v1/events", exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            try (OutputStream body = exchange.getResponseBody()) {
+                for (int index = 0; index < 500; index++) {
+                    body.write(lines);
+                }
+                sentCompletely.add(true);
+            } catch (IOException exception) {
+                sentCompletely.add(false);
+            }
+        });
+        server.start();
+        URI url = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+
+        try (var client = new SagaledgerClient(new ClientConfig(List.of(url), "token"))) {
+            assertThat(client.listEvents(null, 3).join().transfers()).hasSize(3);
+            assertThat(sentCompletely.take()).isFalse();
+        } finally {
+            server.stop(0);
+        }
     }
 }
