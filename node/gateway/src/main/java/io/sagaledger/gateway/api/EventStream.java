@@ -15,6 +15,7 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
@@ -232,6 +233,15 @@ final class EventStream implements ExchangeListener {
         void requestPage() {
             pageInFlight = true;
             pendingPageCount++;
+            long delayNanos = getSource() == ParticipantQueue.Source.FILE ? queue.reserveReplayPage() : 0;
+            if (delayNanos == 0) {
+                submitRead();
+            } else {
+                var _ = context.eventLoop().schedule(this::submitRead, delayNanos, TimeUnit.NANOSECONDS);
+            }
+        }
+
+        private void submitRead() {
             Request request = new ListEvents(shard, offsets[shard], PAGE_TRANSFER_COUNT, false);
             context.backendClient().submitRequest(credential.principal(), request, this::onResponse);
         }

@@ -7,10 +7,14 @@ import io.sagaledger.gateway.http.FlushQueue;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.replica.machine.Principal;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.function.Consumer;
 
 /** Submits the requests of one event loop, and flushes them when that event loop has processed its input. */
 public final class BackendClient implements RequestSubmitter {
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
     private final RequestChannel channel;
     private final ParticipantQueues queues;
     private final FlushQueue.Flush channelFlush;
@@ -32,8 +36,25 @@ public final class BackendClient implements RequestSubmitter {
         ParticipantQueue queue = queues.getQueue(principal);
         queue.chargeRead();
         return response -> {
-            queue.chargeRecords(response);
+            int recordCount = countRecords(response);
+            if (recordCount == 0) {
+                callback.accept(response);
+                return;
+            }
+            // Elapsed time would also charge the wait for a core.
+            long startNanos = THREADS.getCurrentThreadCpuTime();
             callback.accept(response);
+            queue.chargePage(recordCount, THREADS.getCurrentThreadCpuTime() - startNanos);
+        };
+    }
+
+    private static int countRecords(Response response) {
+        return switch (response) {
+            case Response.EntryPage page -> page.entries().size();
+            case Response.EventPage page -> page.transfers().size();
+            case Response.HoldPage page -> page.holds().size();
+            case Response.Accounts list -> list.accounts().size();
+            default -> 0;
         };
     }
 }

@@ -3,7 +3,6 @@ package io.sagaledger.gateway.operation;
 import io.sagaledger.gateway.GatewayLimits;
 import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.model.ErrorCode;
-import io.sagaledger.model.Response;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -19,7 +18,13 @@ public final class ParticipantQueue {
     public static final int WRITE_COST = 1_024;
 
     private static final int SHARD_READ_COST = WRITE_COST / 4;
-    private static final int RECORD_COST = WRITE_COST / 8;
+    private static final int RECORD_COST = WRITE_COST / 16;
+
+    /** A write takes about 40 us on all replicas together. */
+    private static final int CPU_NANOS_PER_COST = 40;
+
+    /** Encoding a participant's replays takes at most this part of one event loop, on which the others' requests wait. */
+    private static final double MAX_REPLAY_UTILIZATION = 0.3;
 
     /** How long an unused share is saved, and how far interactive work may run ahead of files, which gives it priority over them. */
     private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -53,6 +58,8 @@ public final class ParticipantQueue {
     private final boolean operator;
     private final LongAdder usedCost = new LongAdder();
     private final AtomicLong drainedAtNanos = new AtomicLong(Long.MIN_VALUE);
+    private final AtomicLong pageCpuNanos = new AtomicLong();
+    private final AtomicLong replayEndNanos = new AtomicLong(Long.MIN_VALUE);
     private final AtomicInteger eventStreamCount = new AtomicInteger();
     private final AtomicInteger operationCount = new AtomicInteger();
     private final ParticipantQueues node;
@@ -134,18 +141,21 @@ public final class ParticipantQueue {
         addCost(SHARD_READ_COST);
     }
 
-    /** Charges the records that a read has returned. */
-    void chargeRecords(Response response) {
-        int recordCount = switch (response) {
-            case Response.EntryPage page -> page.entries().size();
-            case Response.EventPage page -> page.transfers().size();
-            case Response.HoldPage page -> page.holds().size();
-            case Response.Accounts list -> list.accounts().size();
-            default -> 0;
-        };
-        if (recordCount > 0) {
-            addCost((long) RECORD_COST * recordCount);
-        }
+    /** Charges the records that a shard has read, and the measured CPU time of encoding them. */
+    void chargePage(int recordCount, long cpuNanos) {
+        addCost((long) RECORD_COST * recordCount + cpuNanos / CPU_NANOS_PER_COST);
+        // Each page has the weight of its time, so that small ones do not hide large ones.
+        pageCpuNanos.updateAndGet(
+                meanNanos -> meanNanos + (cpuNanos - meanNanos) * cpuNanos / (4 * (meanNanos + cpuNanos) + 1));
+    }
+
+    /** Returns how long a replay must wait before it reads its next page. The replays of a participant take turns. */
+    public long reserveReplayPage() {
+        long nowNanos = node.getNanoTime();
+        long intervalNanos = (long) (pageCpuNanos.get() / MAX_REPLAY_UTILIZATION);
+        return replayEndNanos.updateAndGet(endNanos -> Math.max(endNanos, nowNanos) + intervalNanos)
+                - intervalNanos
+                - nowNanos;
     }
 
     private void addCost(long cost) {

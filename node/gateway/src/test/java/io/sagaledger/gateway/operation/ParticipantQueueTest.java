@@ -71,6 +71,25 @@ class ParticipantQueueTest {
         assertThat(acquireUntilRefused(queues, Principal.OPERATOR, 0)).isGreaterThan(1_000);
     }
 
+    @Test
+    void chargesPagesByTheirCpuTimeAndSpacesReplaysByIt() {
+        var queues = new ParticipantQueues(GatewayLimits.DEFAULT, () -> 0);
+        ParticipantQueue queue = queues.getQueue(FIRST_BANK);
+        queue.chargePage(256, 40_000);
+        long cheapCost = queue.takeUsedCost();
+        queue.chargePage(256, 600_000);
+        assertThat(queue.takeUsedCost() - cheapCost).isEqualTo(14_000);
+
+        for (int count = 0; count < 100; count++) {
+            queue.chargePage(1, 3_000);
+            queue.chargePage(256, 600_000);
+        }
+        assertThat(queue.reserveReplayPage()).isZero();
+        assertThat(queue.reserveReplayPage()).isBetween(1_900_000L, 2_000_000L);
+        assertThat(queue.reserveReplayPage()).isBetween(3_800_000L, 4_000_000L);
+        assertThat(queues.getQueue(SECOND_BANK).reserveReplayPage()).isZero();
+    }
+
     private static int admitUntil(Outcome expected, ParticipantQueue queue, WorkClass workClass, Source source) {
         for (int admittedCount = 0; ; admittedCount++) {
             Outcome outcome = queue.admitOperation(workClass, 0, source);
