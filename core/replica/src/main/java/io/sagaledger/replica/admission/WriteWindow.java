@@ -9,11 +9,6 @@ final class WriteWindow {
     /** Above the first commit of a healthy cluster with one site down, and below the timeouts that a backlog would trigger. */
     private static final long TARGET_LATENCY_NANOS = 500_000_000;
 
-    /** Halves the window per round trip. */
-    private static final double MAX_DECREASE_PER_WRITE = 0.5;
-
-    private static final double MAX_INCREASE_PER_WRITE = 3;
-
     /** Keeps the share of a distant site, and the throughput on slow disks, where a smaller window would not lower the latency. */
     private final double minSize;
 
@@ -35,10 +30,7 @@ final class WriteWindow {
      */
     void recordLatency(long latencyNanos, int demand) {
         // After one round trip the window has the size at which the observed throughput would take the target latency.
-        double change = Math.clamp(
-                (double) TARGET_LATENCY_NANOS / Math.max(1, latencyNanos) - 1,
-                -MAX_DECREASE_PER_WRITE,
-                MAX_INCREASE_PER_WRITE);
+        double change = (double) TARGET_LATENCY_NANOS / Math.max(1, latencyNanos) - 1;
         size = Math.clamp(size + change, minSize, minSize + 2.0 * demand);
     }
 }

@@ -45,7 +45,7 @@ public final class AdmissionController {
 
     /** Called after each cycle of consensus, with the backlog of the node's links to other sites. */
     public void recordLinkDelay(long delayNanos) {
-        linkDelayNanos = Math.clamp(delayNanos, 0, WorkerLoad.MAX_DELAY_NANOS);
+        linkDelayNanos = Math.max(0, delayNanos);
     }
 
     public void recordReport(int node, byte[] report, long nowNanos) {

@@ -8,11 +8,8 @@ final class DelayLimit {
     /** A higher exponent oscillates, because an admitted saga adds load for three commits. */
     private static final double GAIN = 0.2;
 
-    /** Bounds the overshoot when the delay is zero and therefore does not show how much capacity is unused. */
-    private static final double MAX_FACTOR = 1.15;
-
-    /** The limit ends after it has throttled nobody for this long. */
-    private static final double RELEASE_SECONDS = 1;
+    /** How long the backlog of a collector pause may take to drain. A limit also ends after it has throttled nobody for this long. */
+    static final double TRANSIENT_SECONDS = 2;
 
     private final long targetNanos;
 
@@ -40,7 +37,7 @@ final class DelayLimit {
     }
 
     void renewLimit() {
-        remainingSeconds = RELEASE_SECONDS;
+        remainingSeconds = TRANSIENT_SECONDS;
     }
 
     double getActiveSeconds() {
@@ -53,7 +50,8 @@ final class DelayLimit {
 
     /** Returns the most that one participant may use, in cost per second. */
     double computeShare(ClusterLoad load, long delayNanos) {
-        double factor = Math.min(MAX_FACTOR, Math.pow((double) targetNanos / Math.max(1, delayNanos), GAIN));
+        // A delay near zero does not show how much capacity is unused, so it must not cause an overshoot.
+        double factor = Math.pow((double) targetNanos / Math.max(targetNanos / 2, delayNanos), GAIN);
         return isActive() ? load.divideRate(factor * load.computeServedRate()) : Double.POSITIVE_INFINITY;
     }
 }

@@ -6,22 +6,13 @@ import io.sagaledger.server.admission.LoadReport.Flag;
 /** Finds the share, which is the most that one participant may use of the whole cluster, so that the heaviest are limited first. */
 final class ShareController {
     /** The cluster is saturated at this delay per commit. */
-    private static final long OVERLOAD_DELAY_NANOS = 100_000_000;
+    static final long OVERLOAD_DELAY_NANOS = 100_000_000;
 
     /** A participant that uses more than all others together is slowed at a delay that the others hardly notice. */
     static final long DOMINANCE_DELAY_NANOS = 20_000_000;
 
     /** How long a delay lasts before it causes a limit, while the backlog grows. */
     private static final double GROWING_BURST_SECONDS = 0.25;
-
-    /** The same for a backlog that does not grow, as after a collector pause. */
-    private static final double DRAINING_BURST_SECONDS = 3;
-
-    /** The same while the nodes compile their code or take over shards. */
-    private static final double SETTLING_BURST_SECONDS = 20;
-
-    /** A dominant participant is limited at once, but only delayed for this long, so that a pause causes it no refusal. */
-    private static final double DOMINANCE_GRACE_SECONDS = 2;
 
     private static final double MIN_SHARE = 100.0 * ParticipantQueue.WRITE_COST;
 
@@ -33,9 +24,9 @@ final class ShareController {
     int updateShare(ClusterLoad load, double elapsedSeconds) {
         long delayNanos = load.computeDelayNanos();
         long cpuDelayNanos = load.computeCpuDelayNanos();
-        double burstSeconds = load.isBacklogGrowing() ? GROWING_BURST_SECONDS : DRAINING_BURST_SECONDS;
+        double burstSeconds = load.isBacklogGrowing() ? GROWING_BURST_SECONDS : DelayLimit.TRANSIENT_SECONDS;
         boolean overloaded = overloadLimit.recordDelay(
-                delayNanos, load.isSettling() ? SETTLING_BURST_SECONDS : burstSeconds, elapsedSeconds);
+                delayNanos, load.isSettling() ? SettlingDetector.WARM_UP_SECONDS : burstSeconds, elapsedSeconds);
         boolean dominated = dominanceLimit.recordDelay(
                 load.hasDominantParticipant() ? cpuDelayNanos : 0, elapsedSeconds, elapsedSeconds);
         if (overloaded || load.hasFlag(Flag.OVERLOADED)) {
@@ -62,7 +53,7 @@ final class ShareController {
     boolean isBacklogTemporary(ClusterLoad load) {
         return !overloadLimit.isActive()
                 && (dominanceLimit.isActive()
-                        ? dominanceLimit.getActiveSeconds() < DOMINANCE_GRACE_SECONDS
+                        ? dominanceLimit.getActiveSeconds() < DelayLimit.TRANSIENT_SECONDS
                         : load.isSettling());
     }
 
