@@ -73,7 +73,7 @@ groups:
         annotations:
           summary: "A node is down or cut off from a peer"
       - alert: SagaledgerNodeStalled
-        expr: sagaledger_health{state=~"log_stalled|thread_stalled|disk_stalled|disk_full"} == 1
+        expr: sagaledger_health{state=~"log_stalled|storage_stalled|thread_stalled|disk_stalled|disk_full"} == 1
         for: 1m
         labels: {severity: warning}
         annotations:

@@ -950,7 +950,7 @@ components:
         health:
           type: string
           description: The worst state of the node's replicas.
-          enum: [healthy, slow, drained, log_stalled, degraded, lagging, isolated, thread_stalled, disk_full, disk_stalled, recovering]
+          enum: [healthy, slow, drained, log_stalled, storage_stalled, degraded, lagging, isolated, thread_stalled, disk_full, disk_stalled, recovering]
         unreachable_peers: {type: array, items: {type: string}, description: The nodes that share a shard with this one and do not exchange frames with it.}
         unhealthy_shards: {$ref: '#/components/schemas/ShardIds'}
         owned_shards: {$ref: '#/components/schemas/ShardIds'}

@@ -14,8 +14,7 @@ final class ConsensusLink {
 
     private final NodeTime time;
     private final LinkMonitor monitor;
-    private final FramePacer pacer = new FramePacer();
-    private final CatchUpBudget catchUpBudget = new CatchUpBudget();
+    private final LinkPacer pacer = new LinkPacer();
     private final List<Envelope> outbox = new ArrayList<>();
     private final Map<Integer, ReplicaSummary> summaries = new HashMap<>();
 
@@ -128,7 +127,7 @@ final class ConsensusLink {
 
     /** Returns the queued messages, without the acknowledgements that a later one of the same group supersedes. */
     List<Envelope> getOutbox() {
-        if (pacer.getIntervalNanos() > 0) {
+        if (pacer.getFrameIntervalNanos() > 0) {
             Map<Integer, Envelope> lastAcks = new HashMap<>();
             Predicate<Envelope> isAck = envelope -> envelope.message() instanceof Message.Ack;
             outbox.stream().filter(isAck).forEach(envelope -> lastAcks.put(envelope.group(), envelope));
@@ -145,7 +144,7 @@ final class ConsensusLink {
         if (outbox.isEmpty()) {
             return dataSendNanos + Timeouts.DATA_KEEPALIVE_NANOS;
         }
-        return dataSendNanos + pacer.getIntervalNanos();
+        return dataSendNanos + pacer.getFrameIntervalNanos();
     }
 
     /** Returns the backlog that new entries cause on the link to a peer that is fit to keep up with them, and otherwise 0. */
@@ -183,25 +182,23 @@ final class ConsensusLink {
 
     void onTick() {
         pacer.onTick(monitor.getOutboundBacklogNanos());
-        LinkHealth health = LinkHealth.ofBacklog(monitor.getOutboundBacklogNanos());
-        catchUpBudget.onTick(health);
         // The backlog that catching up has caused remains its own until it has drained.
-        if (health != LinkHealth.CLEAR && !time.hasElapsed(catchUpNanos, BACKLOG_REPORT_NANOS)) {
+        if (pacer.isBusy() && !time.hasElapsed(catchUpNanos, BACKLOG_REPORT_NANOS)) {
             catchUpNanos = time.getNanos();
         }
     }
 
     /** Extends the budget until the next refill. */
     void addCatchUpBudget(long byteCount) {
-        catchUpBudget.recordNewEntry(byteCount);
+        pacer.recordNewEntry(byteCount);
     }
 
     long getCatchUpBudgetBytes(boolean urgent) {
-        return catchUpBudget.getAvailableBytes(urgent);
+        return pacer.getCatchUpBytes(urgent);
     }
 
     void consumeCatchUpBudget(long byteCount) {
-        catchUpBudget.consumeBytes(byteCount);
+        pacer.consumeCatchUpBytes(byteCount);
         catchUpNanos = time.getNanos();
     }
 }

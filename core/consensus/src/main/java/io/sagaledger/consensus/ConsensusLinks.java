@@ -53,6 +53,10 @@ final class ConsensusLinks {
         summaryVersion++;
     }
 
+    void setLossUnrepaired(boolean unrepaired) {
+        degradation.setLossUnrepaired(unrepaired);
+    }
+
     boolean isNodeDegraded() {
         return degradation.isDegraded();
     }

@@ -283,6 +283,11 @@ public final class ConsensusNode implements ConsensusCommands {
         node.setProcessHealth(health);
     }
 
+    /** Sets whether most links to other sites lose packets and have only TCP to repair that. */
+    public void setLossUnrepaired(boolean unrepaired) {
+        node.links.setLossUnrepaired(unrepaired);
+    }
+
     /** Drains this node until it stops, whatever {@link #setDrained} is given. */
     public void prepareShutdown() {
         node.markStopping();

@@ -28,6 +28,7 @@ final class DegradationDetector {
 
     private final NodeTime time;
     private NetworkQuality quality = NetworkQuality.UNKNOWN;
+    private boolean lossUnrepaired;
     private long normalQualityNanos;
     private long peerBacklogNanos;
     private long contactNanos;
@@ -36,6 +37,10 @@ final class DegradationDetector {
 
     DegradationDetector(NodeTime time) {
         this.time = time;
+    }
+
+    void setLossUnrepaired(boolean unrepaired) {
+        lossUnrepaired = unrepaired;
     }
 
     void onTick(Collection<ConsensusLink> links) {
@@ -71,10 +76,14 @@ final class DegradationDetector {
                         .mapToInt(NetworkQuality::roundTripMillis)
                         .min()
                         .orElse(0),
-                (int) qualities.stream()
-                        .mapToInt(NetworkQuality::lossPermille)
-                        .average()
-                        .orElse(0),
+                // Heartbeats on TCP are never lost, and a rare loss delays TCP more than a frequent one delays
+                // datagrams.
+                lossUnrepaired
+                        ? LinkMonitor.PERMILLE
+                        : (int) qualities.stream()
+                                .mapToInt(NetworkQuality::lossPermille)
+                                .average()
+                                .orElse(0),
                 qualities.stream()
                         .mapToInt(NetworkQuality::backlogMillis)
                         .sorted()
@@ -88,7 +97,7 @@ final class DegradationDetector {
                         > MAX_EXTRA_ROUND_TRIP_MILLIS
                 || quality.lossPermille() - computePeerMedian(connected, NetworkQuality::lossPermille)
                         > MAX_EXTRA_LOSS_PERMILLE
-                || (LinkHealth.ofBacklog(quality.backlogMillis() * Timeouts.MILLISECOND_NANOS) == LinkHealth.CONGESTED
+                || (quality.backlogMillis() * Timeouts.MILLISECOND_NANOS > LinkPacer.CONGESTED_BACKLOG_NANOS
                         && time.hasElapsed(peerBacklogNanos, PEER_BACKLOG_NANOS));
     }
 

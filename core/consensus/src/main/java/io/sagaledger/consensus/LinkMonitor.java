@@ -2,7 +2,7 @@ package io.sagaledger.consensus;
 
 /** Measures one link: its loss and round trip from heartbeats, and its backlog from how far other frames trail them. */
 final class LinkMonitor {
-    private static final int PERMILLE = 1_000;
+    static final int PERMILLE = 1_000;
 
     /** The weight of one heartbeat in the loss rate. */
     private static final double LOSS_RATE_GAIN = 1.0 / 32;

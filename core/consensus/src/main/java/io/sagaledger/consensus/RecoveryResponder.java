@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 final class RecoveryResponder {
     private final RaftState state;
 
-    /** By site, the latest request that waits for its link's {@link CatchUpBudget}. */
+    /** By site, the latest request that waits for its link's {@link LinkPacer}. */
     private final Message.@Nullable FetchRequest[] fetchRequests = new Message.FetchRequest[NodeIds.SITE_COUNT];
 
     RecoveryResponder(RaftState state) {

@@ -71,6 +71,16 @@ class DegradedNetworkTest {
     }
 
     @Test
+    void movesGroupsFromTheOnlyNodeWhoseLossIsUnrepaired() {
+        cluster.getNode(SICK_NODE).consensus.setLossUnrepaired(true);
+        assertSickNodeStaysWithoutGroups();
+
+        cluster.getMemberNodes(0).forEach(node -> node.consensus.setLossUnrepaired(true));
+
+        assertThat(cluster.runUntil(cluster::isBalanced)).isBetween(9_000L, 15_000L);
+    }
+
+    @Test
     void returnsNoGroupToNodeThatStallsInCycles() {
         pauseSickNode(2_000);
         List<Long> terms = getTerms();

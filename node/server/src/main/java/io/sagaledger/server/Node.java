@@ -46,7 +46,6 @@ import io.sagaledger.server.console.LatencyCollector;
 import io.sagaledger.server.dispatch.RequestDispatcher;
 import io.sagaledger.server.health.BackgroundAudit;
 import io.sagaledger.server.health.ChangeLogger;
-import io.sagaledger.server.health.DiskProbe;
 import io.sagaledger.server.health.DiskSpace;
 import io.sagaledger.server.health.DivergenceMarkers;
 import io.sagaledger.server.health.HealthMonitor;
@@ -261,8 +260,8 @@ public final class Node implements AutoCloseable {
                 MappedWitness.open(config.witnessDirectory(), clusterId, node),
                 DiskWitnesses.openWitness(config),
                 threads.wal,
-                threads.storageWrites,
-                threads.storageReads,
+                watchdog.addPool("storage-write", Health.STORAGE_STALLED, threads.storageWrites),
+                watchdog.addPool("storage-read", Health.STORAGE_STALLED, threads.storageReads),
                 System::nanoTime,
                 createSender(Lane.STORAGE),
                 new QueuedStorageListener(threads.consensus, onFatalError));
@@ -328,6 +327,10 @@ public final class Node implements AutoCloseable {
         });
 
         placement.startThread(agent);
+        threads.scheduleTask(HealthMonitor.POLL_INTERVAL, () -> {
+            boolean unrepaired = transport.hasUnrepairedLoss();
+            threads.consensus.postTask(state -> state.setLossUnrepaired(unrepaired));
+        });
         threads.scheduleTask(STORAGE_TICK_INTERVAL, storage::onTick);
         diskSpace.pollVolume();
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, diskSpace::pollVolume);
@@ -402,9 +405,13 @@ public final class Node implements AutoCloseable {
 
     private void startMonitoring(NodeStorage storage) {
         BackgroundAudit audit = new BackgroundAudit(topology.sharding().getControlShard(), health, requests);
-        DiskProbe disk = new DiskProbe(
-                config.dataDirectory(), threads.wal, () -> storage.getMetrics().walSyncCount());
-        watchdog.addCounter("disk", Health.DISK_STALLED, disk::pollSyncCount);
+        watchdog.addExecutor(
+                "disk",
+                Health.DISK_STALLED,
+                threads.wal,
+                () -> storage.getMetrics().walSyncCount(),
+                diskSpace::syncProbeFile);
+        apiLoops.forEach(loop -> watchdog.addEventLoop("api", loop));
         watchdog.addCondition("disk", Health.DISK_FULL, diskSpace::isFull);
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, health::pollHealth);
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, new ChangeLogger(health)::logChanges);

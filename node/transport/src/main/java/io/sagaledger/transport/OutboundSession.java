@@ -72,7 +72,7 @@ final class OutboundSession {
 
     private void startStream(Channel connection) {
         lossDetector = detectsStreamLoss && connection instanceof EpollSocketChannel socket
-                ? new TcpLossDetector(socket)
+                ? TcpLossDetector.createForSocket(socket)
                 : null;
         sender.sendKeepalives(0, System.nanoTime());
     }
@@ -114,11 +114,9 @@ final class OutboundSession {
     void onAcknowledgement(Carrier carrier, ByteReader packet) {
         long nowNanos = System.nanoTime();
         idleTimeout.recordInput();
-        if (lossDetector != null && lossDetector.detectNewLoss()) {
+        if (lossDetector != null
+                && lossDetector.detectNewLoss(sender.getStatus(nowNanos).hasDatagramPath())) {
             sender.onStreamLoss(nowNanos);
-            if (!sender.getStatus(nowNanos).hasDatagramPath()) {
-                lossDetector.tolerateRandomLoss();
-            }
         }
         try {
             sender.onAcknowledgement(carrier, packet, nowNanos);

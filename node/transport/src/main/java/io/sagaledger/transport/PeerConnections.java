@@ -70,6 +70,11 @@ final class PeerConnections {
                 && !interactive.getStatus().hasDatagramPath();
     }
 
+    /** Returns whether the link loses packets while {@link #isDatagramPathBlocked}. Thread-safe. */
+    boolean hasUnrepairedLoss() {
+        return isDatagramPathBlocked() && interactive.getStatus().lossy();
+    }
+
     /** Returns whether only datagrams reach the peer. Thread-safe. */
     boolean isStreamBlocked() {
         SessionStatus status = interactive.getStatus();

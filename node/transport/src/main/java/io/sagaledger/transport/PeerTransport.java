@@ -164,6 +164,17 @@ public final class PeerTransport implements AutoCloseable {
                 .flatMap(peer -> Stream.of(ConnectionType.values()).map(peer::getLink));
     }
 
+    /** Returns whether most links to other sites lose packets, and have no datagrams to repair that without a round trip. */
+    public boolean hasUnrepairedLoss() {
+        long linkCount =
+                peers.keySet().stream().filter(config.wideAreaPeers()::test).count();
+        return 2
+                        * peers.values().stream()
+                                .filter(PeerConnections::hasUnrepairedLoss)
+                                .count()
+                > linkCount;
+    }
+
     public Metrics getMetrics() {
         return new Metrics(
                 sentFrameCount.sum(),

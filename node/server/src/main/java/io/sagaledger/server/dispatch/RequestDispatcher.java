@@ -30,6 +30,8 @@ public final class RequestDispatcher {
     private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
     private static final Response STOPPING =
             new Response.Problem(ErrorCode.NO_QUORUM, "The node is shutting down. The request had no effect.");
+    private static final Response STALLED =
+            new Response.Problem(ErrorCode.NO_QUORUM, "A thread of this node has stalled. The request had no effect.");
 
     private final Topology topology;
     private final List<Actor<ShardHost>> workers;
@@ -40,6 +42,7 @@ public final class RequestDispatcher {
 
     private volatile Settings settings = Settings.EMPTY;
     private volatile boolean stopping;
+    private volatile boolean stalled;
 
     public RequestDispatcher(Topology topology, List<Actor<ShardHost>> workers) {
         this.topology = topology;
@@ -74,6 +77,11 @@ public final class RequestDispatcher {
         stopping = true;
     }
 
+    /** Refuses the requests of API threads while they could wait for a stalled thread. */
+    public void setStalled(boolean stalled) {
+        this.stalled = stalled;
+    }
+
     public boolean isStopping() {
         return stopping;
     }
@@ -103,8 +111,8 @@ public final class RequestDispatcher {
 
     void submitBatch(int worker, RequestBatch batch) {
         openRequestCount.addAndGet(batch.getRequestCount());
-        if (stopping) {
-            batch.refuseRequests(STOPPING);
+        if (stopping || stalled) {
+            batch.refuseRequests(stopping ? STOPPING : STALLED);
         } else if (!offerTask(worker, batch::submitRequests, batch.getRequestCount())) {
             batch.refuseRequests(Backend.OVERLOADED);
         }

@@ -2,7 +2,14 @@ package io.sagaledger.server.health;
 
 import io.sagaledger.replica.machine.ShardCapacity;
 import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
 
 /** How much more history fits on the data directory's volume. A poll refreshes it, so that the workers make no system call. */
 public final class DiskSpace {
@@ -30,6 +37,19 @@ public final class DiskSpace {
     /** Returns whether three quarters of the reserve are used. Until then, decisions and expiries commit even if all disks fill together. */
     public boolean isFull() {
         return full;
+    }
+
+    /** Blocks until the volume has synced one byte. Throws UncheckedIOException if it cannot. */
+    public void syncProbeFile() {
+        try (FileChannel file = FileChannel.open(
+                directory.toPath().resolve("disk-probe"),
+                Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
+            file.write(ByteBuffer.allocate(1));
+            file.force(false);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 
     public long getFreeBytes() {

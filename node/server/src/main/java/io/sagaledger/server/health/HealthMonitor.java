@@ -63,6 +63,7 @@ public final class HealthMonitor {
         Health polledHealth = watchdog.pollComponents();
         if (polledHealth != processHealth) {
             processHealth = polledHealth;
+            requests.setStalled(polledHealth == Health.THREAD_STALLED);
             threads.consensus.postTask(consensus -> consensus.setProcessHealth(polledHealth));
         }
         List.of(replicaHealth, clusterView, replicas, anyGroupHasQuorum, settingsCurrent)

@@ -1,10 +1,16 @@
 package io.sagaledger.server.health;
 
 import io.sagaledger.consensus.Health;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -20,8 +26,26 @@ public final class Watchdog {
     static final int STALL_POLL_COUNT = 10;
 
     private static final Logger LOG = LoggerFactory.getLogger(Watchdog.class);
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private record Check(String component, Health fault, BooleanSupplier isFaulty) {}
+
+    private static final class ProgressCounter {
+        private final LongSupplier progress;
+        private long previousCount;
+        private long unchangedPollCount;
+
+        ProgressCounter(LongSupplier progress) {
+            this.progress = progress;
+        }
+
+        boolean pollStalled() {
+            long count = progress.getAsLong();
+            unchangedPollCount = count == previousCount ? unchangedPollCount + 1 : 0;
+            previousCount = count;
+            return unchangedPollCount >= STALL_POLL_COUNT;
+        }
+    }
 
     private final List<Check> checks = new ArrayList<>();
     private final Set<Check> failedChecks = new HashSet<>();
@@ -32,16 +56,51 @@ public final class Watchdog {
 
     /** {@code progress} must change at least once per second, also while the component is idle. */
     public void addCounter(String component, Health fault, LongSupplier progress) {
-        addCondition(component, fault, new BooleanSupplier() {
-            private long previousCount;
-            private long unchangedPollCount;
+        addCondition(component, fault, new ProgressCounter(progress)::pollStalled);
+    }
 
-            @Override
-            public boolean getAsBoolean() {
-                long count = progress.getAsLong();
-                unchangedPollCount = count == previousCount ? unchangedPollCount + 1 : 0;
-                previousCount = count;
-                return unchangedPollCount >= STALL_POLL_COUNT;
+    /** Runs {@code probe} on {@code executor} whenever {@code progress} pauses, so that an idle component is checked too. */
+    public void addExecutor(String component, Health fault, Executor executor, LongSupplier progress, Runnable probe) {
+        LongAdder probeCount = new LongAdder();
+        var probes = new Poller<>(
+                false,
+                () -> CompletableFuture.runAsync(probe, executor).handle((_, failure) -> {
+                    probeCount.add(failure == null ? 1 : 0);
+                    return true;
+                }));
+        var counter = new ProgressCounter(() -> progress.getAsLong() + probeCount.sum());
+        addCondition(component, fault, () -> {
+            if (counter.unchangedPollCount >= STALL_POLL_COUNT / 3) {
+                probes.refreshResult();
+            }
+            return counter.pollStalled();
+        });
+    }
+
+    /** An event loop progresses while it uses CPU time, however long its tasks wait. */
+    public void addEventLoop(String name, Executor loop) {
+        long threadId = CompletableFuture.supplyAsync(
+                        () -> Thread.currentThread().threadId(), loop)
+                .join();
+        addExecutor(name, Health.THREAD_STALLED, loop, () -> THREADS.getThreadCpuTime(threadId), () -> {});
+    }
+
+    /** Returns an executor that uses {@code pool}. A task has stalled when its thread uses no CPU time, so a long one has not. */
+    public Executor addPool(String component, Health fault, Executor pool) {
+        Map<Long, ProgressCounter> countersByThread = new ConcurrentHashMap<>();
+        addCondition(
+                component,
+                fault,
+                () -> countersByThread.values().stream()
+                        .map(ProgressCounter::pollStalled)
+                        .reduce(false, Boolean::logicalOr));
+        return task -> pool.execute(() -> {
+            long threadId = Thread.currentThread().threadId();
+            countersByThread.put(threadId, new ProgressCounter(() -> THREADS.getThreadCpuTime(threadId)));
+            try {
+                task.run();
+            } finally {
+                countersByThread.remove(threadId);
             }
         });
     }

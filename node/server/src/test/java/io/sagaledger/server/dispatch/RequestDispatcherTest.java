@@ -50,6 +50,19 @@ class RequestDispatcherTest {
     }
 
     @Test
+    void refusesWithNoQuorumOnlyWhileAThreadIsStalled() {
+        dispatcher.setStalled(true);
+        submitRequests(10);
+        dispatcher.setStalled(false);
+        submitRequests(10);
+
+        eventLoopTasks.forEach(Runnable::run);
+        assertThat(responses)
+                .hasSize(10)
+                .allMatch(response -> ((Response.Problem) response).code() == ErrorCode.NO_QUORUM);
+    }
+
+    @Test
     void outboxDeliversEachResponseOnceAndInOrderAfterACallbackHasFailed() {
         List<ResponseBatch> batches = new ArrayList<>();
         var outbox = new ResponseOutbox();

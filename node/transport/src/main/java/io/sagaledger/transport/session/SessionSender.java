@@ -346,6 +346,6 @@ public final class SessionSender {
 
     public SessionStatus getStatus(long nowNanos) {
         return new SessionStatus(
-                monitor.isStreamOpen(), monitor.passesFullSizeDatagrams(nowNanos), carriers.usesDatagrams(nowNanos));
+                monitor.isStreamOpen(), monitor.passesFullSizeDatagrams(nowNanos), carriers.isLinkLossy(nowNanos));
     }
 }

@@ -5,8 +5,12 @@ package io.sagaledger.transport.session;
  *
  * @param hasStream whether the session has a TCP connection
  * @param hasDatagramPath whether full-size datagrams reach the receiver, and its datagrams return
- * @param usesDatagrams whether data travels as datagrams, because packets were lost recently or there is no stream
+ * @param lossy whether packets were lost recently, or there is no stream
  */
-public record SessionStatus(boolean hasStream, boolean hasDatagramPath, boolean usesDatagrams) {
+public record SessionStatus(boolean hasStream, boolean hasDatagramPath, boolean lossy) {
     public static final SessionStatus NONE = new SessionStatus(false, false, false);
+
+    public boolean usesDatagrams() {
+        return lossy && hasDatagramPath;
+    }
 }

@@ -1,0 +1,25 @@
+package io.sagaledger.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class LinkPacerTest {
+    private final LinkPacer pacer = new LinkPacer();
+
+    @Test
+    void exceedsTheRateOfNewEntriesOnABusyLink() {
+        pacer.onTick(LinkPacer.BUSY_BACKLOG_NANOS + 1);
+        assertThat(pacer.getCatchUpBytes(false)).isZero();
+        pacer.recordNewEntry(1_000);
+        assertThat(pacer.getCatchUpBytes(false)).isEqualTo(1_250);
+    }
+
+    @Test
+    void pausesOnACongestedLinkUnlessTheGroupLacksAMajority() {
+        pacer.onTick(LinkPacer.CONGESTED_BACKLOG_NANOS + 1);
+        pacer.recordNewEntry(1_000);
+        assertThat(pacer.getCatchUpBytes(false)).isZero();
+        assertThat(pacer.getCatchUpBytes(true)).isPositive();
+    }
+}
