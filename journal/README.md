@@ -5,6 +5,7 @@ Each file records one design decision: the problem, the options, their numbers a
 | Entry |
 |---|
 | [The operator's and the participant's controls](account-controls.md) |
+| [Ahead-of-time cache](aot-cache.md) |
 | [Assumptions about the platform](assumptions.md) |
 | [Backup and restore](backup.md) |
 | [Baseline](baseline.md) |

@@ -2,6 +2,7 @@ package io.sagaledger.cli;
 
 import io.sagaledger.approval.ApprovalEndpointCommand;
 import io.sagaledger.bench.BenchCommand;
+import io.sagaledger.bench.TrainCommand;
 import io.sagaledger.bench.library.ClientBenchCommand;
 import io.sagaledger.checker.VerifyCommand;
 import io.sagaledger.cli.api.AccountCommand;
@@ -43,6 +44,7 @@ public final class Main {
             RetentionCommand.class,
             BenchCommand.class,
             ClientBenchCommand.class,
+            TrainCommand.class,
             ApprovalEndpointCommand.class,
             SimulateCommand.class);
 

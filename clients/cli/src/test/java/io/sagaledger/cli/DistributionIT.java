@@ -17,12 +17,14 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Unpacks the distribution archive outside the checkout, and uses it from a shell. */
 @Timeout(600)
 class DistributionIT {
     private static final List<String> SITES = List.of("s1", "s2", "s3", "s4", "s5");
+    private static final String DELETE_CACHE = "rm -f 'with space'/lib/node-*.aot*";
     private static final int EXIT_CODE_AFTER_SIGKILL = 137;
 
     @TempDir
@@ -55,13 +57,50 @@ class DistributionIT {
 
     @Test
     void launcherRunsNodeWithoutTheTools() throws Exception {
+        assertThat(runNode("")).contains("Starting without an ahead-of-time cache");
+    }
+
+    @Test
+    void nodeStartsWithCorruptCache() throws Exception {
+        try {
+            runShell(0, """
+                    cd 'with space/lib'
+                    cache=node-$(cat '%s/release' *.jar | cksum | cut -d' ' -f1).aot
+                    head -c 100000 /dev/urandom >$cache
+                    echo io.sagaledger.Missing >$cache.classes
+                    """.formatted(System.getProperty("java.home")));
+
+            assertThat(runNode("")).contains("[aot]").doesNotContain("Starting without an ahead-of-time cache");
+        } finally {
+            runShell(0, DELETE_CACHE);
+        }
+    }
+
+    /** The training takes more than a minute. */
+    @Test
+    @EnabledIfEnvironmentVariable(named = "CI", matches = "true")
+    void nodeUsesTrainedCacheUntilJarChanges() throws Exception {
+        try {
+            runCommand("train");
+            // With this mode the JVM exits if it rejects the cache.
+            assertThat(runNode("-XX:AOTMode=on")).doesNotContain("Starting without an ahead-of-time cache");
+
+            runShell(0, "cp 'with space'/lib/picocli-*.jar 'with space/lib/added.jar'");
+            assertThat(runNode("")).contains("Starting without an ahead-of-time cache");
+        } finally {
+            runShell(0, DELETE_CACHE + " 'with space/lib/added.jar'");
+        }
+    }
+
+    /** Runs a node until it answers, and returns its log. */
+    private static String runNode(String javaOptions) throws Exception {
         try (LocalCluster cluster = LocalCluster.createTemporary(new ClusterOptions(1, 5, NetworkProfile.NONE))) {
             Path logFile = directory.resolve("node.log");
             ProcessBuilder builder = new ProcessBuilder(
                             directory + "/sagaledger", "node", "--config=" + cluster.getConfigFile(), "--id=s1n1")
                     .redirectErrorStream(true)
                     .redirectOutput(logFile.toFile());
-            builder.environment().put("SAGALEDGER_JAVA_OPTIONS", "-Xms64m -Xmx512m");
+            builder.environment().put("SAGALEDGER_JAVA_OPTIONS", "-Xms64m -Xmx512m " + javaOptions);
             Process node = builder.start();
             try {
                 URL healthUrl =
@@ -71,6 +110,7 @@ class DistributionIT {
                         .untilAsserted(() -> healthUrl.openStream().close());
                 NodeClassPaths.assertHasOnlyNodeModules(node.toHandle());
                 assertThat(logFile).content().contains("Starting sagaledger " + BuildVersion.getVersion());
+                return Files.readString(logFile);
             } finally {
                 node.destroyForcibly().waitFor();
             }

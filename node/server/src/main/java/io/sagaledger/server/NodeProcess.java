@@ -37,6 +37,7 @@ public final class NodeProcess {
         Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltProcess(error));
         LOG.info("Starting sagaledger {}", BuildVersion.getVersion());
         try {
+            ClassPreloader.initializeClasses();
             Node node = Node.start(config, Release.CURRENT, watchdog, NodeProcess::haltProcess);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(node), "shutdown"));
         } catch (UnsupportedFeatureLevelException exception) {

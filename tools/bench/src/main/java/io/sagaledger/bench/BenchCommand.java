@@ -8,6 +8,7 @@ import io.sagaledger.bench.report.ReportMerger;
 import io.sagaledger.bench.report.ReportWriter;
 import io.sagaledger.bench.report.SummaryPrinter;
 import io.sagaledger.devcluster.ClusterOptions;
+import io.sagaledger.devcluster.NodeCache;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Files;
@@ -34,6 +35,7 @@ import picocli.CommandLine.Spec;
 public final class BenchCommand implements Callable<Integer> {
     private static final int EXIT_VIOLATION = 1;
     private static final int EXIT_ERROR = 2;
+    private static final int MIN_TRAINED_RUN_SECONDS = 80;
 
     @Spec
     private CommandSpec spec;
@@ -83,11 +85,25 @@ public final class BenchCommand implements Callable<Integer> {
         }
     }
 
+    /** A short run would take twice as long with the training, and is too short to be a reference. */
+    private static void trainMissingCache(Scenario scenario, PrintWriter progress) throws InterruptedException {
+        NodeCache cache = NodeCache.findCurrent();
+        if (cache == null || cache.exists() || scenario.getPhases().getLast().endSecond() < MIN_TRAINED_RUN_SECONDS) {
+            return;
+        }
+        try {
+            CacheTrainer.trainCache(cache, progress);
+        } catch (IOException exception) {
+            progress.println("warning: the nodes start without an ahead-of-time cache: " + exception.getMessage());
+        }
+    }
+
     private TargetCluster openCluster(Scenario scenario, PrintWriter progress)
             throws IOException, InterruptedException {
         if (options.clusterFile != null) {
             return TargetCluster.openExisting(options.clusterFile);
         }
+        trainMissingCache(scenario, progress);
         progress.println("Starting a local cluster");
         return TargetCluster.startTemporary(
                 new ClusterOptions(options.nodesPerSite, options.shardCount, options.network, 0, options.tls),

@@ -84,6 +84,11 @@ public final class LocalCluster implements AutoCloseable {
         launcher.addJavaOptions(javaOptions);
     }
 
+    /** Makes the node, from its next start, record what {@link NodeCache#saveRecording} needs. */
+    public void recordCache(String nodeId) {
+        launcher.recordCache(nodeId);
+    }
+
     /** Gives the nodes that this object starts a fixed, pre-touched heap, if the host has memory for it. */
     public void reserveNodeHeap(long mebibytes) throws IOException {
         if (mebibytes <= NodeJvmOptions.computeMaxHeapMebibytes(getNodes().size())) {

@@ -54,7 +54,7 @@ final class NodeJvmOptions {
         return options;
     }
 
-    private static List<String> readOptions(String name) {
+    static List<String> readOptions(String name) {
         try (InputStream input =
                 Objects.requireNonNull(NodeJvmOptions.class.getResourceAsStream("/jvm/" + name + ".options"))) {
             return new String(input.readAllBytes(), StandardCharsets.UTF_8)

@@ -12,6 +12,7 @@ import java.util.jar.Attributes;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
+import org.jspecify.annotations.Nullable;
 
 /** Starts node processes with the JVM options and the agents that were requested so far. */
 final class NodeLauncher {
@@ -21,6 +22,7 @@ final class NodeLauncher {
     private final Path configFile;
     private final JavaProcesses processes;
     private final List<String> extraJavaOptions = new ArrayList<>();
+    private @Nullable String recordedNodeId;
     private boolean clockOffsetsEnabled;
     private boolean resourceFaultsEnabled;
 
@@ -31,6 +33,10 @@ final class NodeLauncher {
 
     synchronized void addJavaOptions(List<String> javaOptions) {
         extraJavaOptions.addAll(javaOptions);
+    }
+
+    synchronized void recordCache(String nodeId) {
+        recordedNodeId = nodeId;
     }
 
     synchronized void enableClockOffsets() throws IOException {
@@ -74,6 +80,7 @@ final class NodeLauncher {
     /** Starts one of {@code nodeCount} nodes that share this host, and returns its pid. */
     synchronized long startNode(String nodeId, int nodeCount) throws IOException {
         List<String> javaOptions = new ArrayList<>(NodeJvmOptions.createNodeOptions(nodeCount));
+        javaOptions.addAll(createCacheOptions(nodeId));
         javaOptions.addAll(extraJavaOptions);
         if (resourceFaultsEnabled) {
             javaOptions.add("-javaagent:%s=%s"
@@ -87,6 +94,14 @@ final class NodeLauncher {
         return processes
                 .startProcess(nodeId, NodeClassPath.findClassPath(), javaOptions, NodeClassPath.MAIN_CLASS, arguments)
                 .pid();
+    }
+
+    private List<String> createCacheOptions(String nodeId) {
+        if (nodeId.equals(recordedNodeId)) {
+            return NodeCache.createRecordOptions(configFile.resolveSibling(""));
+        }
+        NodeCache cache = NodeCache.findCurrent();
+        return cache == null ? List.of() : cache.createReplayOptions();
     }
 
     private Path getClockOffsetFile(String nodeId) {
