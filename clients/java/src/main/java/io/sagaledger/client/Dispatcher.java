@@ -8,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongConsumer;
@@ -20,7 +19,7 @@ final class Dispatcher implements AutoCloseable {
     private static final long BATCH_DELAY_MILLIS = 5;
 
     private final ClientConfig config;
-    private final List<NodeConnection> nodes;
+    private final NodeSelector nodes;
 
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("sagaledger-client").factory());
@@ -30,15 +29,12 @@ final class Dispatcher implements AutoCloseable {
 
     Dispatcher(ClientConfig config) {
         this.config = config;
-        nodes = config.nodes().stream()
+        nodes = new NodeSelector(config.nodes().stream()
                 .map(url -> new NodeConnection(config, url))
-                .toList();
+                .toList());
         outstanding = new OutstandingOperations(config.maxOutstanding());
         var unused = timer.scheduleWithFixedDelay(
-                () -> nodes.forEach(node -> node.checkHealth(this::isAnyNodeReady)),
-                NodeConnection.TICK_MILLIS,
-                NodeConnection.TICK_MILLIS,
-                TimeUnit.MILLISECONDS);
+                nodes::checkHealth, NodeConnection.TICK_MILLIS, NodeConnection.TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     synchronized EventReader openEventReader(@Nullable String cursor) {
@@ -144,15 +140,8 @@ final class Dispatcher implements AutoCloseable {
         }
     }
 
-    private boolean isAnyNodeReady() {
-        return nodes.stream().anyMatch(NodeConnection::isReady);
-    }
-
     NodeConnection selectNode() {
-        return nodes.stream()
-                .filter(NodeConnection::isReady)
-                .findFirst()
-                .orElseGet(() -> nodes.get(ThreadLocalRandom.current().nextInt(nodes.size())));
+        return nodes.selectNode();
     }
 
     private synchronized void scheduleTask(long delayMillis, Runnable task) {
@@ -171,7 +160,7 @@ final class Dispatcher implements AutoCloseable {
         List<Operation<?>> unfinished = outstanding.copyOperations();
         unfinished.forEach(operation -> operation.failOperation(failure));
         eventReaders.forEach(EventReader::close);
-        nodes.forEach(NodeConnection::close);
+        nodes.close();
         // The newest dependent stage runs first, so this does not wait for the caller's continuations.
         unfinished.forEach(operation ->
                 operation.getResult().handle((result, thrown) -> true).join());

@@ -178,9 +178,15 @@ final class NodeConnection implements AutoCloseable {
             }
         }
         closeUnusedHttpClients();
-        if (++tickCount % PROBE_INTERVAL_TICKS == 0 && !probing && !(ready && openExchanges.isEmpty())) {
+        if (++tickCount % PROBE_INTERVAL_TICKS == 0 && !(ready && openExchanges.isEmpty())) {
             probeReadiness(isAnyNodeReady);
         }
+    }
+
+    /** Counts this node as not ready until a probe has succeeded. */
+    synchronized void verifyReadiness(BooleanSupplier isAnyNodeReady) {
+        ready = false;
+        probeReadiness(isAnyNodeReady);
     }
 
     private synchronized void closeUnusedHttpClients() {
@@ -194,7 +200,7 @@ final class NodeConnection implements AutoCloseable {
     }
 
     private synchronized void probeReadiness(BooleanSupplier isAnyNodeReady) {
-        if (closed) {
+        if (closed || probing) {
             return;
         }
         probing = true;

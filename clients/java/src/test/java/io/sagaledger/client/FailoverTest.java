@@ -1,5 +1,6 @@
 package io.sagaledger.client;
 
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -9,6 +10,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
@@ -95,6 +97,19 @@ class FailoverTest {
 
             var failure = (SagaledgerException) catchThrowable(result::join).getCause();
             assertThat(failure.isOutcomeUnknown()).isEqualTo(expectedUnknown);
+        }
+    }
+
+    @Test
+    void skipsAllNodesOfAPausedSiteAfterOneTimeout() throws Exception {
+        // One timeout for each of these nodes would exceed the limit of this test.
+        try (var paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+                var healthy = new MockNode(request -> MockNode.COMPLETED)) {
+            List<URI> nodes = new ArrayList<>(nCopies(20, URI.create("http://127.0.0.1:" + paused.getLocalPort())));
+            nodes.add(healthy.getUrl());
+            try (var client = new SagaledgerClient(new ClientConfig(nodes, "token"))) {
+                assertThat(client.createTransfer(TRANSFER).join().state()).isEqualTo(Transfer.State.COMPLETED);
+            }
         }
     }
 

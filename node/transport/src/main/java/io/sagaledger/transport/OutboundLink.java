@@ -8,6 +8,7 @@ import io.sagaledger.transport.session.Carrier;
 import io.sagaledger.transport.session.SegmentLimit;
 import io.sagaledger.transport.session.SessionStatus;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -34,6 +35,7 @@ final class OutboundLink implements OutboundConnection.Listener {
 
     private final Dialer dialer;
     private final EventLoop eventLoop;
+    private final BulkPacer bulkPacer;
     private final int node;
     private final ConnectionType type;
     private final Queue<OutboundFrame> queue = new MpscUnboundedArrayQueue<>(QUEUE_CHUNK_SIZE);
@@ -53,11 +55,21 @@ final class OutboundLink implements OutboundConnection.Listener {
     private SegmentLimit segmentLimit = SegmentLimit.NONE;
     private @Nullable OutboundConnection connection;
     private @Nullable OutboundSession session;
+    /** When the first frame in the queue may be sent, if the pacer has reserved a time for it. */
+    private OptionalLong reservedNanos = OptionalLong.empty();
+
     private boolean backingOff;
     private @Nullable String reportedFailure;
 
     /** {@code shardExecutor} runs the writes that frames of {@link Lane#SHARD} cause. */
-    OutboundLink(Dialer dialer, EventLoop eventLoop, Executor shardExecutor, int node, ConnectionType type) {
+    OutboundLink(
+            Dialer dialer,
+            EventLoop eventLoop,
+            Executor shardExecutor,
+            BulkPacer bulkPacer,
+            int node,
+            ConnectionType type) {
+        this.bulkPacer = bulkPacer;
         this.dialer = dialer;
         this.eventLoop = eventLoop;
         this.node = node;
@@ -132,7 +144,7 @@ final class OutboundLink implements OutboundConnection.Listener {
     private void drainQueue() {
         OutboundSession current = session;
         if (current != null) {
-            for (int count = queue.size(); count > 0; count--) {
+            for (int count = queue.size(); count > 0 && isNextFrameDue(); count--) {
                 current.addFrame(removeFrame());
             }
             current.flushOutput();
@@ -142,7 +154,23 @@ final class OutboundLink implements OutboundConnection.Listener {
         }
     }
 
+    private boolean isNextFrameDue() {
+        if (type != ConnectionType.BULK) {
+            return true;
+        }
+        long nowNanos = System.nanoTime();
+        if (reservedNanos.isEmpty()) {
+            long sendNanos = bulkPacer.reserveSendTime(queue.element().payload().length, nowNanos);
+            reservedNanos = OptionalLong.of(sendNanos);
+            if (sendNanos != nowNanos) {
+                eventLoop.schedule(this::drainQueue, sendNanos - nowNanos, TimeUnit.NANOSECONDS);
+            }
+        }
+        return nowNanos - reservedNanos.getAsLong() >= 0;
+    }
+
     private OutboundFrame removeFrame() {
+        reservedNanos = OptionalLong.empty();
         OutboundFrame frame = queue.remove();
         queuedBytes.addAndGet(-frame.payload().length);
         return frame;

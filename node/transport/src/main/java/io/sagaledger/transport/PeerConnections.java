@@ -24,12 +24,18 @@ final class PeerConnections {
     private final int node;
     private int blockedCheckCount;
 
-    PeerConnections(TransportConfig config, Dialer dialer, EventLoop eventLoop, Executor shardExecutor, int node) {
+    PeerConnections(
+            TransportConfig config,
+            Dialer dialer,
+            EventLoop eventLoop,
+            Executor shardExecutor,
+            BulkPacer bulkPacer,
+            int node) {
         this.config = config;
         this.eventLoop = eventLoop;
         this.node = node;
         for (ConnectionType type : ConnectionType.values()) {
-            links.put(type, new OutboundLink(dialer, eventLoop, shardExecutor, node, type));
+            links.put(type, new OutboundLink(dialer, eventLoop, shardExecutor, bulkPacer, node, type));
         }
         interactive = getLink(ConnectionType.INTERACTIVE);
     }

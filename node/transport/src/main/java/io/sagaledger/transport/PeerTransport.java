@@ -39,6 +39,8 @@ public final class PeerTransport implements AutoCloseable {
     /** Only the shard lane carries traffic to a number of peers that grows with the cluster. */
     private final WritePacer shardPacer;
 
+    private final BulkPacer bulkPacer = new BulkPacer(System.nanoTime());
+
     private final LongAdder sentFrameCount = new LongAdder();
     private final LongAdder sentBytes = new LongAdder();
     private final LongAdder droppedFrameCount = new LongAdder();
@@ -70,10 +72,22 @@ public final class PeerTransport implements AutoCloseable {
         dialer = new Dialer(config, eventLoop, endpoint, node -> Objects.requireNonNull(addresses.get(node)));
         shardPacer = new WritePacer(eventLoop, config.shardWriteIntervalNanos());
         eventLoop.scheduleWithFixedDelay(
-                () -> peers.values().forEach(PeerConnections::maintainConnections),
+                this::maintainConnections,
                 MAINTENANCE_INTERVAL_MILLIS,
                 MAINTENANCE_INTERVAL_MILLIS,
                 TimeUnit.MILLISECONDS);
+    }
+
+    private void maintainConnections() {
+        peers.values().forEach(PeerConnections::maintainConnections);
+        long[] queueDelayNanos = peers.entrySet().stream()
+                .filter(peer -> config.wideAreaPeers().test(peer.getKey()))
+                .map(peer -> peer.getValue().getLink(ConnectionType.INTERACTIVE))
+                .filter(link -> link.getPeerDescription() != null)
+                .mapToLong(link -> link.getStatus().queueDelayNanos())
+                .sorted()
+                .toArray();
+        bulkPacer.adjustRate(queueDelayNanos.length == 0 ? 0 : queueDelayNanos[(queueDelayNanos.length - 1) / 2]);
     }
 
     /** Starts accepting connections, and datagrams on the same port, and returns the bound address. */
@@ -108,8 +122,8 @@ public final class PeerTransport implements AutoCloseable {
     /** Adds a peer or changes its address. An unresolved {@code address} is resolved at each connection attempt. */
     public void setPeerAddress(int node, InetSocketAddress address) {
         InetSocketAddress previous = addresses.put(node, address);
-        PeerConnections peer =
-                peers.computeIfAbsent(node, _ -> new PeerConnections(config, dialer, eventLoop, shardPacer, node));
+        PeerConnections peer = peers.computeIfAbsent(
+                node, _ -> new PeerConnections(config, dialer, eventLoop, shardPacer, bulkPacer, node));
         if (previous != null && !previous.equals(address)) {
             eventLoop.execute(peer::closeConnections);
         }
@@ -168,11 +182,10 @@ public final class PeerTransport implements AutoCloseable {
     public boolean hasUnrepairedLoss() {
         long linkCount =
                 peers.keySet().stream().filter(config.wideAreaPeers()::test).count();
-        return 2
-                        * peers.values().stream()
-                                .filter(PeerConnections::hasUnrepairedLoss)
-                                .count()
-                > linkCount;
+        long unrepairedCount = peers.values().stream()
+                .filter(PeerConnections::hasUnrepairedLoss)
+                .count();
+        return 2 * unrepairedCount > linkCount;
     }
 
     public Metrics getMetrics() {

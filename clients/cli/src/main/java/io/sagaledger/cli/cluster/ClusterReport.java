@@ -3,8 +3,10 @@ package io.sagaledger.cli.cluster;
 import io.sagaledger.cli.api.Table;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 
 /** The placement, with the state of each node that answered, by node id. */
 record ClusterReport(ClusterApi.Placement placement, Map<String, ClusterApi.LocalState> states) {
@@ -13,8 +15,9 @@ record ClusterReport(ClusterApi.Placement placement, Map<String, ClusterApi.Loca
         ClusterApi.Placement placement = client.getPlacement();
         return new ClusterReport(
                 placement,
-                new TreeMap<>(placement.nodes().parallelStream()
-                        .flatMap(node -> client.findLocalState(node).stream())
+                new TreeMap<>(placement.nodes().stream()
+                        .gather(Gatherers.mapConcurrent(placement.nodes().size(), client::findLocalState))
+                        .flatMap(Optional::stream)
                         .collect(Collectors.toMap(ClusterApi.LocalState::id, state -> state))));
     }
 

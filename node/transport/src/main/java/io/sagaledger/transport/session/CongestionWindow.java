@@ -88,6 +88,10 @@ final class CongestionWindow {
         return nowNanos - decreaseNanos < fullNanos;
     }
 
+    long getQueueDelayNanos() {
+        return previousRound.queueDelayNanos == Long.MAX_VALUE ? 0 : previousRound.queueDelayNanos;
+    }
+
     double getPeakBytesPerSecond() {
         return peakBytesPerNano * 1e9;
     }

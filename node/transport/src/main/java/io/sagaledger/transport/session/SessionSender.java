@@ -346,6 +346,9 @@ public final class SessionSender {
 
     public SessionStatus getStatus(long nowNanos) {
         return new SessionStatus(
-                monitor.isStreamOpen(), monitor.passesFullSizeDatagrams(nowNanos), carriers.isLinkLossy(nowNanos));
+                monitor.isStreamOpen(),
+                monitor.passesFullSizeDatagrams(nowNanos),
+                carriers.isLinkLossy(nowNanos),
+                window == null ? 0 : window.getQueueDelayNanos());
     }
 }

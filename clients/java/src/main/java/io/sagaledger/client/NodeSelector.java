@@ -1,0 +1,102 @@
+package io.sagaledger.client;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the first ready node. When that one fails, its neighbors in the list often have the same fault, and each would cost another
+ * timeout. So the nodes are probed in quick succession, and requests wait for the first answer. Thread-safe.
+ */
+final class NodeSelector {
+    /** All probes start within this many ticks, and the search ends after twice as many. */
+    private static final int PROBE_TICKS = 10;
+
+    private final List<NodeConnection> nodes;
+    /** The nodes that the search has not probed yet, and those that it has, in order of preference. */
+    private final Queue<NodeConnection> candidates = new ArrayDeque<>();
+
+    private final List<NodeConnection> probedNodes = new ArrayList<>();
+    private @Nullable NodeConnection selected;
+    private @Nullable CompletableFuture<NodeConnection> search;
+    private int searchTickCount;
+
+    NodeSelector(List<NodeConnection> nodes) {
+        this.nodes = nodes;
+    }
+
+    /** Blocks during a search. */
+    NodeConnection selectNode() {
+        return startSelection().join();
+    }
+
+    /** Must be called every {@link NodeConnection#TICK_MILLIS}, by one thread. */
+    void checkHealth() {
+        nodes.forEach(node -> node.checkHealth(this::isAnyNodeReady));
+        continueSearch();
+    }
+
+    synchronized void close() {
+        endSearch(nodes.getFirst());
+        selected = null;
+        nodes.forEach(NodeConnection::close);
+    }
+
+    private synchronized CompletableFuture<NodeConnection> startSelection() {
+        if (search != null) {
+            return search;
+        }
+        if (selected == null || selected.isReady() || !isAnyNodeReady()) {
+            selected = findReadyNode(nodes).orElse(null);
+            return CompletableFuture.completedFuture(selected == null ? drawNode() : selected);
+        }
+        var started = new CompletableFuture<NodeConnection>();
+        search = started;
+        searchTickCount = 0;
+        nodes.stream().filter(NodeConnection::isReady).forEach(candidates::add);
+        continueSearch();
+        return started;
+    }
+
+    private synchronized void continueSearch() {
+        if (search == null) {
+            return;
+        }
+        Optional<NodeConnection> answered = findReadyNode(probedNodes);
+        if (answered.isPresent() || ++searchTickCount > 2 * PROBE_TICKS) {
+            endSearch(answered.or(() -> findReadyNode(nodes)).orElseGet(this::drawNode));
+            return;
+        }
+        for (int count = Math.ceilDiv(nodes.size(), PROBE_TICKS); count > 0 && !candidates.isEmpty(); count--) {
+            probedNodes.add(candidates.remove());
+            probedNodes.getLast().verifyReadiness(this::isAnyNodeReady);
+        }
+    }
+
+    private void endSearch(NodeConnection result) {
+        if (search != null) {
+            search.complete(result);
+        }
+        search = null;
+        selected = result;
+        candidates.clear();
+        probedNodes.clear();
+    }
+
+    private NodeConnection drawNode() {
+        return nodes.get(ThreadLocalRandom.current().nextInt(nodes.size()));
+    }
+
+    private boolean isAnyNodeReady() {
+        return findReadyNode(nodes).isPresent();
+    }
+
+    private static Optional<NodeConnection> findReadyNode(List<NodeConnection> nodes) {
+        return nodes.stream().filter(NodeConnection::isReady).findFirst();
+    }
+}
