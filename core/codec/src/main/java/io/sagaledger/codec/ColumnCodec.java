@@ -34,23 +34,35 @@ public final class ColumnCodec {
     public void writeColumn(long[] values, int first, int stride, int rowCount, long min, long max, ByteWriter writer) {
         int maxWidth = getWidth(max - min);
         int width = maxWidth == 0 ? 0 : selectWidth(values, first, stride, rowCount, min, maxWidth);
-        if (width > MAX_PACKED_WIDTH) {
+        if (width == maxWidth || width > MAX_PACKED_WIDTH) {
+            writePackedColumn(values, first, stride, rowCount, min, maxWidth, writer);
+            return;
+        }
+        writer.writeSignedVarLong(min);
+        writer.writeByte(width | HAS_EXCEPTIONS);
+        if (width > 0) {
+            packBits(values, first, stride, rowCount, min, width, writer);
+        }
+        writeExceptions(values, first, stride, rowCount, min, width, writer);
+    }
+
+    /** Writes a column without exceptions. No value exceeds {@code min} by more than {@code width} bits. */
+    public static void writePackedColumn(
+            long[] values, int first, int stride, int rowCount, long min, int width, ByteWriter writer) {
+        if (rowCount == 1) {
+            writer.writeSignedVarLong(values[first]);
+        } else if (width > MAX_PACKED_WIDTH) {
             writer.writeSignedVarLong(0);
             writer.writeByte(Long.SIZE);
             for (int row = 0; row < rowCount; row++) {
                 writer.writeLong(values[first + row * stride]);
             }
-            return;
-        }
-        writer.writeSignedVarLong(min);
-        if (rowCount > 1) {
-            writer.writeByte(width < maxWidth ? width | HAS_EXCEPTIONS : width);
-        }
-        if (width > 0) {
-            packBits(values, first, stride, rowCount, min, width, writer);
-        }
-        if (width < maxWidth) {
-            writeExceptions(values, first, stride, rowCount, min, width, writer);
+        } else {
+            writer.writeSignedVarLong(min);
+            writer.writeByte(width);
+            if (width > 0) {
+                packBits(values, first, stride, rowCount, min, width, writer);
+            }
         }
     }
 
@@ -183,7 +195,8 @@ public final class ColumnCodec {
         }
     }
 
-    private static int getWidth(long unsignedValue) {
+    /** Returns how many bits {@code unsignedValue} needs. */
+    public static int getWidth(long unsignedValue) {
         return Long.SIZE - Long.numberOfLeadingZeros(unsignedValue);
     }
 }

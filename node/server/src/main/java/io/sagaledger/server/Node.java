@@ -63,6 +63,7 @@ import io.sagaledger.server.upgrade.NodeDescriptions;
 import io.sagaledger.server.upgrade.UpgradeFinalizer;
 import io.sagaledger.storage.NodeStorage;
 import io.sagaledger.storage.StorageConfig;
+import io.sagaledger.storage.StorageMetrics;
 import io.sagaledger.storage.StoragePorts;
 import io.sagaledger.storage.StorageSizes;
 import io.sagaledger.storage.file.LocalFileSystem;
@@ -343,7 +344,8 @@ public final class Node implements AutoCloseable {
     }
 
     private void updateMemoryLimits(NodeStorage storage, FrameDispatcher frames) {
-        memory.recordUsage(Part.KEY_FILTERS, storage.getMetrics().indexMemoryBytes());
+        StorageMetrics storageMetrics = storage.getMetrics();
+        memory.recordUsage(Part.KEY_FILTERS, storageMetrics.indexMemoryBytes() + storageMetrics.waitingKeyBytes());
         memory.recordUsage(Part.PEER_FRAMES, transport.getQueuedBytes() + frames.getQueuedBytes());
         memory.updateRequestBudget();
         transport.limitQueues(memory.getPeerQueueLimitBytes());

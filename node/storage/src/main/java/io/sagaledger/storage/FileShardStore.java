@@ -66,7 +66,7 @@ final class FileShardStore implements ShardStore, Closeable {
         this.counters = counters;
         CheckpointMetadata metadata = checkpoints.getMetadata();
         RunFiles runFiles = new RunFiles(context);
-        segments = SegmentFiles.open(context.directory(), context.sizes(), metadata.history());
+        segments = SegmentFiles.open(context.directory(), context.descriptors(), context.sizes(), metadata.history());
         history = new HistoryLog(context, segments, metadata.history());
         history.advanceTime(metadata.position().timeMillis());
         repair = new HistoryRepair(context, history, peers, counters.repairedRangeCount(), this::resumeIndexing);
@@ -147,7 +147,8 @@ final class FileShardStore implements ShardStore, Closeable {
 
     @Override
     public List<HistoryRecord> findRecentRecords(long keyHash) {
-        return createReader(history.createMemoryView()).findRecentRecords(keyHash);
+        return createReader(history.createMemoryView(), index.prepareRecentView())
+                .findRecentRecords(keyHash);
     }
 
     @Override
@@ -170,13 +171,12 @@ final class FileShardStore implements ShardStore, Closeable {
 
     @Override
     public <T> void readHistory(Function<HistoryReader, T> task, Consumer<T> onResult, Runnable onFailure) {
-        ViewReader reader = createReader(history.createView());
+        ViewReader reader = createReader(history.createView(), index.prepareView());
         context.submitRead(() -> runRead(task, reader, onResult, onFailure));
     }
 
-    private ViewReader createReader(HistoryView view) {
-        return new ViewReader(
-                view, index.prepareView(), firstKeyOffset, Pages.getStartOffset(expiry.findFirstUnexpiredPage()));
+    private ViewReader createReader(HistoryView view, IndexView indexView) {
+        return new ViewReader(view, indexView, firstKeyOffset, Pages.getStartOffset(expiry.findFirstUnexpiredPage()));
     }
 
     /** Returns the callback for the worker. A read changes nothing, so none of its failures stops the node. */

@@ -7,6 +7,7 @@ import io.sagaledger.consensus.WalWriter;
 import io.sagaledger.replica.ShardStore;
 import io.sagaledger.storage.checkpoint.CheckpointFiles;
 import io.sagaledger.storage.file.ChecksummedFile;
+import io.sagaledger.storage.file.DescriptorCache;
 import io.sagaledger.storage.file.Directory;
 import io.sagaledger.storage.file.LocalFileSystem;
 import io.sagaledger.storage.file.StorageFileSystem;
@@ -57,6 +58,7 @@ public final class NodeStorage implements Closeable {
     private final WriteAheadLog wal;
     private final SnapshotCopyService snapshotCopies;
     private final SummaryBudget summaryBudget;
+    private final DescriptorCache descriptors;
     private final StorageCounters counters = new StorageCounters();
     private final Map<Integer, FileShardStore> stores = new ConcurrentSkipListMap<>();
     private final AtomicLong lastCheckpointId;
@@ -69,6 +71,7 @@ public final class NodeStorage implements Closeable {
         scope = TaskScope.createRoot(ports.listener()::onFatalError);
         queues = TaskQueues.create(ports.writeExecutor(), ports.readExecutor());
         summaryBudget = new SummaryBudget(config.sizes().indexCacheBytes());
+        descriptors = new DescriptorCache(config.sizes().cachedDescriptorCount());
         wal = new WriteAheadLog(config, ports, scope, counters);
         snapshotCopies = new SnapshotCopyService(
                 config,
@@ -144,6 +147,7 @@ public final class NodeStorage implements Closeable {
         ShardContext context = new ShardContext(
                 shard,
                 directory,
+                descriptors,
                 config.sizes(),
                 scope.createChild(),
                 queues,
@@ -262,7 +266,8 @@ public final class NodeStorage implements Closeable {
                 counters.walDiskBytes().get(),
                 historyBytes,
                 keyCount,
-                summaryBudget.getUsedBytes());
+                summaryBudget.getSummaryBytes(),
+                summaryBudget.getTableBytes());
     }
 
     /** Closes all files and releases the lock. Nothing needs flushing: closing is equivalent to a crash. */

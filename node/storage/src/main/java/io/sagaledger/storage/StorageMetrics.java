@@ -13,4 +13,5 @@ public record StorageMetrics(
         long walDiskBytes,
         long historyBytes,
         long retainedKeyCount,
-        long indexMemoryBytes) {}
+        long indexMemoryBytes,
+        long waitingKeyBytes) {}

@@ -1,5 +1,8 @@
 package io.sagaledger.storage;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+
 /**
  * The sizes of files, buffers and snapshot copies. They may differ between nodes and between starts.
  *
@@ -9,7 +12,9 @@ package io.sagaledger.storage;
  * @param historySegmentBytes the size at which a history segment is closed
  * @param historyBufferBytes the unit in which history is written
  * @param syncIntervalBytes how much a background writer writes between two syncs of a file
- * @param recentKeyCount how many keys the in-memory table of a shard takes before it is written; at most 65,536
+ * @param cachedDescriptorCount how many history and index files a node keeps open while it does not use them
+ * @param recentKeyCount how many keys an in-memory table of a shard takes; at most 65,536
+ * @param tablesPerRun how many full tables are written together, if they fit in half of {@code indexCacheBytes}
  * @param largeRunKeyCount the size from which an index run gets a compact filter and is written on the bulk queue
  * @param sealedRunKeyCount the size from which an index run is no longer merged
  * @param indexCacheBytes the limit on the heap that a node uses for the filters and block indexes of runs
@@ -26,7 +31,9 @@ public record StorageSizes(
         int historySegmentBytes,
         int historyBufferBytes,
         int syncIntervalBytes,
+        int cachedDescriptorCount,
         int recentKeyCount,
+        int tablesPerRun,
         int largeRunKeyCount,
         int sealedRunKeyCount,
         long indexCacheBytes,
@@ -42,8 +49,8 @@ public record StorageSizes(
 
     /** Sizes at which a few hundred records exercise segment reuse, index merges and chunked copies. */
     public static final StorageSizes SMALL = new StorageSizes(
-            64, 4 * KIB, 16 * KIB, 4 * KIB, 2 * KIB, 2 * KIB, 8, 128, 512, 8 * KIB, KIB, 64 * KIB, 4L * MIB, 8 * KIB,
-            5);
+            64, 4 * KIB, 16 * KIB, 4 * KIB, 2 * KIB, 2 * KIB, 4, 4, 2, 128, 512, 8 * KIB, KIB, 64 * KIB, 4L * MIB,
+            8 * KIB, 5);
 
     /** Shrinks each replica's table of recent keys, whose 24 bytes per key take at most a sixteenth of {@code heapBytesPerReplica}. */
     public static StorageSizes createForHeap(long heapBytesPerReplica, long indexCacheBytes) {
@@ -60,7 +67,9 @@ public record StorageSizes(
                 256 * MIB,
                 256 * KIB,
                 2 * MIB,
+                computeCachedDescriptorCount(),
                 recentKeyCount,
+                8,
                 1 << 22,
                 1 << 25,
                 indexCacheBytes,
@@ -69,5 +78,13 @@ public record StorageSizes(
                 150L * MIB,
                 256 * KIB,
                 600);
+    }
+
+    /** The API's connections take up to half of the process's descriptors. */
+    private static int computeCachedDescriptorCount() {
+        long limit = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                ? unix.getMaxFileDescriptorCount()
+                : 0;
+        return Math.clamp(limit / 8, 64, 4_096);
     }
 }

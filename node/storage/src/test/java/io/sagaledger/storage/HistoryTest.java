@@ -154,7 +154,7 @@ class HistoryTest {
     @Test
     void addsAtMost35BytesPerTransferAndFewFalsePositives() throws IOException {
         useDefaultSizes();
-        int transferCount = StorageSizes.DEFAULT.recentKeyCount();
+        int transferCount = StorageSizes.DEFAULT.tablesPerRun() * StorageSizes.DEFAULT.recentKeyCount();
         for (int transfer = 0; transfer < transferCount; transfer++) {
             node.store.appendIndexed(transfer, TestReplica.createRecord(new byte[90]));
             for (int entry = 0; entry < 3; entry++) {
@@ -194,6 +194,44 @@ class HistoryTest {
                 .hasSizeBetween(30 * 25, 30 * 27);
         assertThat(node.disk.getTotalBytes(TestNode.SHARD_PATH)).isLessThan(node.store.getNextOffset() / 2);
         assertThat(node.storage.getMetrics().retainedKeyCount()).isLessThan(1500);
+    }
+
+    @Test
+    void keepsFewFilesOpenHoweverLongTheHistoryIs() throws IOException {
+        for (int round = 1; round <= 30; round++) {
+            replica.applyEntries(100 * round);
+            replica.writeCheckpoint();
+        }
+        for (int start = 0; start < 2; start++) {
+            replica.verifyHistory();
+            node.cluster.drainEvents();
+            List<String> paths = node.disk.findFiles(TestNode.SHARD_PATH);
+            assertThat(paths).hasSizeGreaterThan(100);
+            // The checkpoint is open too.
+            assertThat(paths.stream().mapToInt(node.disk::getDescriptorCount).sum())
+                    .isBetween(1, node.sizes.cachedDescriptorCount() + 1);
+            node.restartProcess();
+        }
+    }
+
+    @Test
+    void writesFullTablesTogetherUnlessMemoryIsScarce() throws IOException {
+        int keyCount = 3 * StorageSizes.DEFAULT.recentKeyCount();
+        for (long indexCacheBytes : List.of(256L << 20, 1L << 20)) {
+            startNode();
+            node.sizes = StorageSizes.createDefault(StorageSizes.DEFAULT.recentKeyCount(), indexCacheBytes);
+            node.restartProcess();
+            LongStream.range(0, keyCount).forEach(keyHash -> node.store.appendIndexed(keyHash, new ByteWriter()));
+            node.cluster.drainEvents();
+            boolean waits = indexCacheBytes > 1 << 20;
+            assertThat(node.disk.findFiles(TestNode.SHARD_PATH + "index-").isEmpty())
+                    .isEqualTo(waits);
+            assertThat(node.storage.getMetrics().waitingKeyBytes() > 0).isEqualTo(waits);
+            assertThat(LongStream.range(0, keyCount).allMatch(node.store::mightContain))
+                    .isTrue();
+            node.storage.deleteShard(TestNode.SHARD);
+            assertThat(node.storage.getMetrics().waitingKeyBytes()).isZero();
+        }
     }
 
     @Test

@@ -83,6 +83,10 @@ final class MemoryDisk implements StorageFileSystem {
                 .sum();
     }
 
+    int getDescriptorCount(String path) {
+        return entries.get(path).descriptorCount;
+    }
+
     byte[] getContent(String path) {
         return entries.get(path).content;
     }
@@ -98,6 +102,7 @@ final class MemoryDisk implements StorageFileSystem {
         if (!entries.containsKey(path)) {
             throw new NoSuchFileException(path);
         }
+        entries.get(path).descriptorCount++;
         return entries.get(path);
     }
 
@@ -105,6 +110,7 @@ final class MemoryDisk implements StorageFileSystem {
     public StorageFile createFile(String path) throws IOException {
         MemoryFile file = new MemoryFile(new byte[0]);
         changeEntry(path, target -> target.put(path, file));
+        file.descriptorCount++;
         return file;
     }
 
@@ -126,6 +132,7 @@ final class MemoryDisk implements StorageFileSystem {
     @Override
     public void renameFile(String sourcePath, String targetPath) throws IOException {
         MemoryFile file = (MemoryFile) openFile(sourcePath);
+        file.close();
         changeEntry(sourcePath, target -> {
             target.remove(sourcePath);
             target.put(targetPath, file);
@@ -172,6 +179,7 @@ final class MemoryDisk implements StorageFileSystem {
         private final BitSet dirtySectors = new BitSet();
         private byte[] content;
         private byte[] durableContent;
+        private int descriptorCount;
 
         MemoryFile(byte[] initialContent) {
             content = initialContent.clone();
@@ -237,6 +245,8 @@ final class MemoryDisk implements StorageFileSystem {
         }
 
         @Override
-        public void close() {}
+        public void close() {
+            descriptorCount--;
+        }
     }
 }

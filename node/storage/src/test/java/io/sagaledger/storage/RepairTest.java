@@ -70,6 +70,21 @@ class RepairTest {
     }
 
     @Test
+    void recoversFromFilesThatWereDeletedWhileTheyHadNoDescriptor() throws IOException {
+        startCluster(1);
+        MemoryDisk disk = replica.node.disk;
+        for (String prefix : List.of("history-", "index-")) {
+            disk.deleteIfExists(disk.findFiles(TestNode.SHARD_PATH + prefix).getFirst());
+        }
+        assertThat(replica.isHistoryReadable(0)).isFalse();
+        for (int attempt = 0; attempt < 6 && !replica.isHistoryReadable(0); attempt++) {
+            cluster.runFor(Duration.ofSeconds(2));
+        }
+        replica.verifyHistory();
+        assertThat(replica.node.fatalError).isNull();
+    }
+
+    @Test
     void scrubRepairsHistoryThatNoClientReads() throws IOException {
         startCluster(1);
         MemoryDisk disk = replica.node.disk;

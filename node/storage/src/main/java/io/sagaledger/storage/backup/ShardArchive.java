@@ -13,6 +13,7 @@ import io.sagaledger.storage.checkpoint.CheckpointFiles;
 import io.sagaledger.storage.checkpoint.CheckpointMetadata;
 import io.sagaledger.storage.file.Checksums;
 import io.sagaledger.storage.file.ChunkWriter;
+import io.sagaledger.storage.file.DescriptorCache;
 import io.sagaledger.storage.file.Directory;
 import io.sagaledger.storage.file.LocalFileSystem;
 import io.sagaledger.storage.file.StorageFile;
@@ -93,7 +94,8 @@ public final class ShardArchive implements Closeable {
         StorageSizes sizes = StorageSizes.DEFAULT;
         HistoryState history = checkpoint.metadata().history();
         try (Directory target = Directory.open(fileSystem, NodeStorage.getShardPath(shard), clusterId)) {
-            SegmentFiles segments = SegmentFiles.open(target, sizes, history);
+            SegmentFiles segments =
+                    SegmentFiles.open(target, new DescriptorCache(sizes.cachedDescriptorCount()), sizes, history);
             readHistory((firstPage, pages, pageCount) -> {
                 for (int index = 0; index < pageCount; index++) {
                     Checksums.putTrailer(

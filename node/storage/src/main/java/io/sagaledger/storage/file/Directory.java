@@ -53,6 +53,13 @@ public final class Directory implements Closeable {
         return openFiles.getLast();
     }
 
+    /** Returns a file that has a descriptor only while {@code descriptors} has room. It must exist when it is used, and keep its name. */
+    public synchronized StorageFile openCachedFile(String name, DescriptorCache descriptors) throws IOException {
+        checkOpen();
+        openFiles.add(descriptors.createHandle(() -> fileSystem.openFile(resolvePath(name))));
+        return openFiles.getLast();
+    }
+
     public void closeFile(StorageFile file) throws IOException {
         synchronized (this) {
             openFiles.remove(file);

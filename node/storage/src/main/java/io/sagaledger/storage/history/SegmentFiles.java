@@ -2,9 +2,11 @@ package io.sagaledger.storage.history;
 
 import io.sagaledger.storage.StorageSizes;
 import io.sagaledger.storage.file.Checksums;
+import io.sagaledger.storage.file.DescriptorCache;
 import io.sagaledger.storage.file.Directory;
 import io.sagaledger.storage.file.StorageFile;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,6 +34,7 @@ public final class SegmentFiles {
     private static final int PAGES_PER_EVICTION = 2 << 10;
 
     private final Directory directory;
+    private final DescriptorCache descriptors;
     private final int pagesPerSegment;
     private final int syncIntervalBytes;
     private final ConcurrentNavigableMap<Long, StorageFile> filesByFirstPage = new ConcurrentSkipListMap<>();
@@ -39,14 +42,17 @@ public final class SegmentFiles {
     private long unsyncedBytes;
     private boolean hasUnsyncedEntries;
 
-    private SegmentFiles(Directory directory, int pagesPerSegment, int syncIntervalBytes) {
+    private SegmentFiles(Directory directory, DescriptorCache descriptors, int pagesPerSegment, int syncIntervalBytes) {
         this.directory = directory;
+        this.descriptors = descriptors;
         this.pagesPerSegment = pagesPerSegment;
         this.syncIntervalBytes = syncIntervalBytes;
     }
 
     /** Opens the segments and discards the pages outside {@code state}. Existing files determine the segment size. */
-    public static SegmentFiles open(Directory directory, StorageSizes sizes, HistoryState state) throws IOException {
+    public static SegmentFiles open(
+            Directory directory, DescriptorCache descriptors, StorageSizes sizes, HistoryState state)
+            throws IOException {
         List<Matcher> names = directory.listFiles().stream()
                 .map(FILE_NAME::matcher)
                 .filter(Matcher::matches)
@@ -54,13 +60,13 @@ public final class SegmentFiles {
         int pagesPerSegment = names.isEmpty()
                 ? Math.ceilDiv(sizes.historySegmentBytes(), Pages.PAGE_BYTES)
                 : Integer.parseInt(names.getFirst().group(2));
-        SegmentFiles segments = new SegmentFiles(directory, pagesPerSegment, sizes.syncIntervalBytes());
+        SegmentFiles segments = new SegmentFiles(directory, descriptors, pagesPerSegment, sizes.syncIntervalBytes());
         for (Matcher name : names) {
             long firstPage = Long.parseLong(name.group(1));
             if (firstPage >= state.getEndPage() || firstPage + pagesPerSegment <= state.firstPage()) {
                 directory.deleteFile(name.group());
             } else {
-                StorageFile file = directory.openFile(name.group());
+                StorageFile file = directory.openCachedFile(name.group(), descriptors);
                 file.truncate((state.getEndPage() - firstPage) * Pages.PAGE_BYTES);
                 segments.filesByFirstPage.put(firstPage, file);
             }
@@ -156,7 +162,13 @@ public final class SegmentFiles {
         for (long page = firstPage; page < endPage; page = getSegmentEnd(page)) {
             StorageFile file = getOrCreateFile(getSegmentStart(page));
             int length = getBytesInSegment(page, endPage);
-            file.write(getFilePosition(page), source, sourceOffset, length);
+            try {
+                file.write(getFilePosition(page), source, sourceOffset, length);
+            } catch (NoSuchFileException _) {
+                // It was deleted while it had no descriptor. Its other pages are repaired when they are read.
+                createFile(getSegmentStart(page));
+                file.write(getFilePosition(page), source, sourceOffset, length);
+            }
             unsyncedFiles.add(file);
             unsyncedBytes += length;
             sourceOffset += length;
@@ -201,11 +213,16 @@ public final class SegmentFiles {
     private StorageFile getOrCreateFile(long segmentStart) throws IOException {
         StorageFile file = filesByFirstPage.get(segmentStart);
         if (file == null) {
-            file = directory.createFile(getFileName(segmentStart));
+            createFile(segmentStart);
+            file = directory.openCachedFile(getFileName(segmentStart), descriptors);
             filesByFirstPage.put(segmentStart, file);
-            hasUnsyncedEntries = true;
         }
         return file;
+    }
+
+    private void createFile(long segmentStart) throws IOException {
+        directory.closeFile(directory.createFile(getFileName(segmentStart)));
+        hasUnsyncedEntries = true;
     }
 
     private String getFileName(long segmentStart) {

@@ -61,6 +61,9 @@ public final class IndexView {
         for (BloomFilter filter : filters) {
             sum += filter.prefetchBlock(fingerprint);
         }
+        for (RecentKeys table : tables) {
+            sum += table.prefetchSlot(fingerprint);
+        }
         prefetchSink = sum;
 
         boolean found = !coveredInMemory;

@@ -19,7 +19,7 @@ import java.util.function.LongConsumer;
  * exactly one table, run or unindexed range. Belongs to the worker thread.
  */
 public final class KeyIndex {
-    private static final int MAX_UNWRITTEN_TABLES = 16;
+    private static final int MAX_TABLES_BEING_WRITTEN = 16;
 
     /** Only a shard's owner probes, so the summaries of the other replicas leave the cache after this long. */
     private static final int SUMMARY_CACHE_SECONDS = 60;
@@ -36,12 +36,16 @@ public final class KeyIndex {
     private final LongConsumer onDamagedPage;
     private final SummaryCache summaries;
 
-    /** The tables that are being written, followed by {@code activeTable}. */
+    /** The tables that are being written, followed by {@code fullTables} and {@code activeTable}. */
     private final List<RecentKeys> tables = new ArrayList<>();
 
     private final List<Run> runs = new ArrayList<>();
     private final List<OffsetRange> unindexedRanges = new ArrayList<>();
     private RecentKeys activeTable;
+
+    /** The tables that wait to be written together. Fewer and larger runs need fewer merges. */
+    private final List<RecentKeys> fullTables = new ArrayList<>();
+
     private volatile IndexView view = new IndexView(List.of(), List.of(), 0, 0);
 
     /** The offset below which all keys have expired. */
@@ -90,7 +94,13 @@ public final class KeyIndex {
     public void addKey(long keyHash, long offset) {
         activeTable.addEntry(Fingerprints.computeFingerprint(keyHash), offset);
         if (activeTable.isFull()) {
-            writeActiveTable(history.getNextOffset());
+            boolean waits = fullTables.size() + 1 < context.sizes().tablesPerRun()
+                    && summaries.tryReserveTable(activeTable.getHeapBytes());
+            fullTables.add(activeTable);
+            if (!waits) {
+                writeFullTables(history.getNextOffset());
+            }
+            startTable();
             publishView();
         }
     }
@@ -115,6 +125,9 @@ public final class KeyIndex {
 
     /** Releases unused summaries, and loads those for which the budget had no room. Call it once per second. */
     public void advanceSecond() {
+        if (summaries.isScarce()) {
+            writeFullTables(activeTable.getStartOffset());
+        }
         if (remainingCacheSeconds > 0) {
             remainingCacheSeconds--;
             publishView();
@@ -134,34 +147,45 @@ public final class KeyIndex {
         return view;
     }
 
+    /** Returns a view for {@link IndexView#visitRecentOffsets} alone. */
+    public IndexView prepareRecentView() {
+        activeTable.linkEntries();
+        return view;
+    }
+
     /** Returns a view for statistics only. Thread-safe. */
     public IndexView peekView() {
         return view;
     }
 
     public boolean isBacklogged() {
-        return tables.size() > MAX_UNWRITTEN_TABLES;
+        return tables.size() - fullTables.size() > MAX_TABLES_BEING_WRITTEN;
     }
 
     /** Adds the runs of an installed snapshot, which has extended the history from {@code previousEndOffset}. */
     public void adoptRuns(long previousEndOffset, List<Run> installedRuns) {
         if (previousEndOffset > activeTable.getStartOffset()) {
-            writeActiveTable(previousEndOffset);
+            fullTables.add(activeTable);
         } else {
             tables.remove(activeTable);
-            startTable();
         }
+        writeFullTables(previousEndOffset);
+        startTable();
         replaceRuns(List.of(), installedRuns);
         startMaintenance();
     }
 
-    private void writeActiveTable(long endOffset) {
-        RecentKeys table = activeTable;
-        startTable();
+    private void writeFullTables(long endOffset) {
+        if (fullTables.isEmpty()) {
+            return;
+        }
+        List<RecentKeys> written = List.copyOf(fullTables);
+        fullTables.clear();
+        summaries.releaseTables();
         context.submitTask(context.queues().index(), () -> {
-            Run run = files.writeTables(List.of(table), endOffset);
+            Run run = files.writeTables(written, endOffset);
             context.postToWorker(() -> {
-                tables.remove(table);
+                tables.removeAll(written);
                 replaceRuns(List.of(), List.of(run));
                 startMaintenance();
             });

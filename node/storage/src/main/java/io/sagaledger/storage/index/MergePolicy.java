@@ -7,7 +7,7 @@ import java.util.List;
  * per key and the duration of a merge, however long the history is.
  */
 final class MergePolicy {
-    private static final int TIER_SIZE_RATIO = 4;
+    private static final int TIER_SIZE_RATIO = 12;
 
     private MergePolicy() {}
 

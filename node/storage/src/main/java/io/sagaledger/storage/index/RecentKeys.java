@@ -1,6 +1,5 @@
 package io.sagaledger.storage.index;
 
-import java.util.Arrays;
 import java.util.function.LongConsumer;
 
 /**
@@ -14,6 +13,7 @@ final class RecentKeys implements KeySource {
     private static final int ENTRY_INDEX_BITS = Long.SIZE - Fingerprints.BITS;
     private static final int MAX_CAPACITY = 1 << ENTRY_INDEX_BITS;
     private static final int ENTRY_INDEX_MASK = MAX_CAPACITY - 1;
+    private static final int ENTRIES_PER_BATCH = 256;
 
     private final long startOffset;
     private final long[] fingerprints;
@@ -44,6 +44,10 @@ final class RecentKeys implements KeySource {
         return count;
     }
 
+    long getHeapBytes() {
+        return 2L * Long.BYTES * fingerprints.length + (long) Integer.BYTES * slots.length;
+    }
+
     boolean isFull() {
         return count == fingerprints.length;
     }
@@ -69,6 +73,11 @@ final class RecentKeys implements KeySource {
     @Override
     public void findOffsets(long fingerprint, LongConsumer consumer) {
         probeSlots(fingerprint, consumer);
+    }
+
+    /** Reads the first slot of {@code fingerprint}. The result has no meaning. */
+    int prefetchSlot(long fingerprint) {
+        return slots[wrapSlot((int) fingerprint)];
     }
 
     boolean containsFingerprint(long fingerprint) {
@@ -98,24 +107,48 @@ final class RecentKeys implements KeySource {
         return ((int) (fingerprint >>> Integer.SIZE) | 1) << ENTRY_INDEX_BITS;
     }
 
-    /** Sorts a copy of the entries. No entry may be added afterwards. */
+    /** Returns the entries in sorted order. No entry may be added afterwards. */
     EntryCursor createSortedCursor() {
-        // Inverting the sign bit makes the signed sort order equal to the unsigned order.
-        long[] sortKeys = new long[count];
-        Arrays.setAll(sortKeys, index -> ((fingerprints[index] << ENTRY_INDEX_BITS) | index) ^ Long.MIN_VALUE);
-        Arrays.sort(sortKeys);
+        char[] order = sortEntryIndexes();
         return new EntryCursor() {
-            private int position = -1;
+            private int nextIndex;
 
             @Override
-            public long readNextFingerprint() {
-                return ++position < sortKeys.length ? (sortKeys[position] ^ Long.MIN_VALUE) >>> ENTRY_INDEX_BITS : END;
-            }
-
-            @Override
-            public long getOffset() {
-                return offsets[(int) sortKeys[position] & ENTRY_INDEX_MASK];
+            protected int loadBatch() {
+                int batchSize = Math.min(ENTRIES_PER_BATCH, count - nextIndex);
+                if (entries.length == 0) {
+                    entries = new long[2 * batchSize];
+                }
+                for (int index = 0; index < batchSize; index++) {
+                    entries[2 * index] = fingerprints[order[nextIndex]];
+                    entries[2 * index + 1] = offsets[order[nextIndex++]];
+                }
+                return batchSize == 0 ? -1 : batchSize;
             }
         };
+    }
+
+    /** Fingerprints are uniform, so after a counting sort with a bucket per entry, an insertion sort has little to move. */
+    private char[] sortEntryIndexes() {
+        int[] bucketStarts = new int[count + 1];
+        for (int index = 0; index < count; index++) {
+            bucketStarts[Fingerprints.scaleToRange(fingerprints[index], count) + 1]++;
+        }
+        for (int bucket = 1; bucket < count; bucket++) {
+            bucketStarts[bucket] += bucketStarts[bucket - 1];
+        }
+        char[] order = new char[count];
+        for (int index = 0; index < count; index++) {
+            order[bucketStarts[Fingerprints.scaleToRange(fingerprints[index], count)]++] = (char) index;
+        }
+        for (int sortedCount = 1; sortedCount < count; sortedCount++) {
+            char inserted = order[sortedCount];
+            int position = sortedCount;
+            for (; position > 0 && fingerprints[order[position - 1]] > fingerprints[inserted]; position--) {
+                order[position] = order[position - 1];
+            }
+            order[position] = inserted;
+        }
+        return order;
     }
 }

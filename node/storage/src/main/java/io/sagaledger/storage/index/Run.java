@@ -1,7 +1,6 @@
 package io.sagaledger.storage.index;
 
 import io.sagaledger.codec.ByteReader;
-import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.storage.file.ChunkReader;
 import io.sagaledger.storage.file.ChunkWriter;
@@ -13,19 +12,9 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/**
- * An immutable file with the keys of one history range, sorted by fingerprint. An entry is a long with the fingerprint and
- * the high 16 bits of the 48-bit offset, followed by an int with the low 32 bits. Thread-safe.
- */
+/** An immutable file with the keys of one history range, in {@link RunBlocks} that are sorted by fingerprint. Thread-safe. */
 public final class Run implements KeySource {
-    static final int ENTRY_BYTES = Long.BYTES + Integer.BYTES;
-
-    /** Gives blocks of about 4 KiB. */
-    static final int ENTRIES_PER_BLOCK = 340;
-
     private static final int MAX_BLOCKS_PER_READ = 32;
-    private static final int HIGH_OFFSET_BITS = Long.SIZE - Fingerprints.BITS;
-    private static final long HIGH_OFFSET_MASK = (1L << HIGH_OFFSET_BITS) - 1;
 
     private final RunName name;
     private final StorageFile file;
@@ -39,11 +28,6 @@ public final class Run implements KeySource {
         this.file = file;
         this.salt = salt;
         this.layout = layout;
-    }
-
-    static void writeEntry(ByteWriter block, long fingerprint, long offset) {
-        block.writeLong((fingerprint << HIGH_OFFSET_BITS) | (offset >>> Integer.SIZE));
-        block.writeInt((int) offset);
     }
 
     RunName getName() {
@@ -102,10 +86,9 @@ public final class Run implements KeySource {
                 ? block -> summary.blockFingerprints()[block]
                 : layout.blockFingerprints().createReader();
         int firstBlock = readVerified(() -> findFirstBlock(blockFingerprints, fingerprint));
-        EntryCursor cursor = new BlockCursor(firstBlock, new OffsetRange(0, Long.MAX_VALUE));
+        EntryCursor cursor = new BlockCursor(firstBlock, getRange());
         for (long next = cursor.readNextFingerprint(); next <= fingerprint; next = cursor.readNextFingerprint()) {
-            // A run that was shortened to a checkpoint still has entries beyond its range.
-            if (next == fingerprint && getRange().containsOffset(cursor.getOffset())) {
+            if (next == fingerprint) {
                 consumer.accept(cursor.getOffset());
             }
         }
@@ -130,12 +113,13 @@ public final class Run implements KeySource {
         return new BlockCursor(0, getRange().dropBefore(firstOffset));
     }
 
-    /** Reads up to {@code maxBlockCount} full blocks from {@code block}, or the short last block. */
+    /** Reads up to {@code maxBlockCount} blocks from {@code block}. The last block can be short, and is read alone. */
     private List<ByteReader> readBlocks(long block, int maxBlockCount) {
-        int blockCount = Math.clamp(getKeyCount() / ENTRIES_PER_BLOCK - block, 1, maxBlockCount);
-        long position = block * ChunkWriter.getStoredBytes(ENTRIES_PER_BLOCK * ENTRY_BYTES);
-        int entryCount = (int) Math.min(ENTRIES_PER_BLOCK, getKeyCount() - block * ENTRIES_PER_BLOCK);
-        return readVerified(() -> ChunkReader.readChunksAt(file, salt, position, entryCount * ENTRY_BYTES, blockCount));
+        int blockCount = Math.clamp(layout.getBlockCount() - 1 - block, 1, maxBlockCount);
+        long position = block * ChunkWriter.getStoredBytes(RunBlocks.BLOCK_BYTES);
+        long remainingBytes = layout.blockFingerprints().position() - position - ChunkWriter.getStoredBytes(0);
+        return ChunkReader.readChunksAt(
+                file, salt, position, Math.clamp(remainingBytes, 0, RunBlocks.BLOCK_BYTES), blockCount);
     }
 
     private <T> T readVerified(Supplier<T> read) {
@@ -147,47 +131,44 @@ public final class Run implements KeySource {
         }
     }
 
-    private final class BlockCursor implements EntryCursor {
+    private final class BlockCursor extends EntryCursor {
         private final OffsetRange range;
-        private ByteReader entries = new ByteReader(new byte[0]);
         private final ArrayDeque<ByteReader> loadedBlocks = new ArrayDeque<>();
         private int blocksPerRead = 1;
         private int nextBlock;
-        private long offset;
 
+        /** Omits the entries outside {@code range}. A run that was shortened to a checkpoint still has entries beyond its own. */
         BlockCursor(int firstBlock, OffsetRange range) {
             this.nextBlock = firstBlock;
             this.range = range;
+            entries = new long[2 * RunBlocks.MAX_ENTRY_COUNT];
         }
 
         @Override
-        public long readNextFingerprint() {
-            while (entries.hasRemaining() || nextBlock < layout.getBlockCount()) {
-                if (!entries.hasRemaining()) {
-                    moveToNextBlock();
-                }
-                long word = entries.readLong();
-                offset = ((word & HIGH_OFFSET_MASK) << Integer.SIZE) | Integer.toUnsignedLong(entries.readInt());
-                if (range.containsOffset(offset)) {
-                    return word >>> HIGH_OFFSET_BITS;
-                }
+        protected int loadBatch() {
+            if (nextBlock >= layout.getBlockCount()) {
+                return -1;
             }
-            return END;
+            int entryCount = readVerified(this::decodeNextBlock);
+            int keptCount = 0;
+            for (int index = 0; index < entryCount; index++) {
+                long offset = entries[2 * index + 1];
+                entries[2 * keptCount] = entries[2 * index];
+                entries[2 * keptCount + 1] = offset;
+                keptCount += range.containsOffset(offset) ? 1 : 0;
+            }
+            return keptCount;
         }
 
         /** A lookup reads one block, and a merge soon reads many at a time. */
-        private void moveToNextBlock() {
+        private int decodeNextBlock() {
             if (loadedBlocks.isEmpty()) {
                 loadedBlocks.addAll(readBlocks(nextBlock, blocksPerRead));
                 blocksPerRead = Math.min(2 * blocksPerRead, MAX_BLOCKS_PER_READ);
             }
-            entries = loadedBlocks.removeFirst();
             nextBlock++;
-        }
-
-        @Override
-        public long getOffset() {
-            return offset;
+            ByteReader block = loadedBlocks.removeFirst();
+            return layout.packed() ? RunBlocks.readBlock(block, entries) : RunBlocks.readUnpackedBlock(block, entries);
         }
     }
 }

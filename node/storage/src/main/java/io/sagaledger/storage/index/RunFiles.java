@@ -82,7 +82,7 @@ public final class RunFiles {
     }
 
     private Optional<Run> openRun(RunName name) throws IOException {
-        StorageFile file = directory.openFile(name.toFileName());
+        StorageFile file = directory.openCachedFile(name.toFileName(), context.descriptors());
         try {
             return Optional.of(new Run(name, file, getSalt(name), RunLayout.readFrom(file, getSalt(name))));
         } catch (MalformedDataException damage) {
@@ -168,12 +168,14 @@ public final class RunFiles {
         ChunkWriter chunks =
                 new ChunkWriter(file, getSalt(name), 0, context.sizes().syncIntervalBytes());
         try {
-            RunWriter writer = new RunWriter(chunks, filter, inputs);
+            RunWriter writer = new RunWriter(chunks, filter, range, inputs);
             long keyCount = writer.writeBlocks();
             RunSummary summary = writer.buildSummary();
-            RunLayout layout = RunLayout.writeSummary(chunks, file, getSalt(name), keyCount, summary);
+            StorageFile renamedFile = directory.openCachedFile(name.toFileName(), context.descriptors());
+            RunLayout layout = RunLayout.writeSummary(chunks, renamedFile, getSalt(name), keyCount, summary);
             directory.renameFile(temporaryName, name.toFileName());
-            Run run = new Run(name, file, getSalt(name), layout);
+            directory.closeFile(file);
+            Run run = new Run(name, renamedFile, getSalt(name), layout);
             run.setCachedSummary(summary);
             return run;
         } catch (IndexUnavailableException damagedInput) {

@@ -7,8 +7,8 @@ import io.sagaledger.storage.file.ChunkWriter;
 import io.sagaledger.storage.file.StorageFile;
 import java.io.IOException;
 
-/** The footer of a run, which locates the {@link RunSummary} that is stored after the blocks. */
-record RunLayout(long keyCount, StoredWords blockFingerprints, StoredWords filterWords) {
+/** The footer of a run, which locates the {@link RunSummary} that is stored after the blocks. Formats 1 and 2 are not {@code packed}. */
+record RunLayout(long keyCount, StoredWords blockFingerprints, StoredWords filterWords, boolean packed) {
     /** 1 KiB, which is what a lookup reads of a filter that is not cached. */
     private static final int WORDS_PER_CHUNK = 128;
 
@@ -26,7 +26,8 @@ record RunLayout(long keyCount, StoredWords blockFingerprints, StoredWords filte
         return new RunLayout(
                 keyCount,
                 blockFingerprints,
-                new StoredWords(file, salt, blockFingerprints.getEndPosition(), filterWordCount, wordsPerChunk));
+                new StoredWords(file, salt, blockFingerprints.getEndPosition(), filterWordCount, wordsPerChunk),
+                footer.hasRemaining() && footer.readBoolean());
     }
 
     /** Writes {@code summary} and the footer, which completes the file. */
@@ -35,13 +36,15 @@ record RunLayout(long keyCount, StoredWords blockFingerprints, StoredWords filte
         RunLayout layout = new RunLayout(
                 keyCount,
                 StoredWords.writeWords(chunks, file, salt, summary.blockFingerprints(), WORDS_PER_CHUNK),
-                StoredWords.writeWords(chunks, file, salt, summary.filter().words(), WORDS_PER_CHUNK));
+                StoredWords.writeWords(chunks, file, salt, summary.filter().words(), WORDS_PER_CHUNK),
+                true);
         ByteWriter footer = new ByteWriter();
         footer.writeVarLong(layout.blockFingerprints.position());
         footer.writeVarLong(keyCount);
         footer.writeVarLong(layout.blockFingerprints.wordCount());
         footer.writeVarLong(layout.filterWords.wordCount());
         footer.writeVarLong(WORDS_PER_CHUNK);
+        footer.writeBoolean(layout.packed);
         chunks.writeFooter(footer);
         return layout;
     }

@@ -1,6 +1,7 @@
 package io.sagaledger.storage.index;
 
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.ColumnCodec;
 import io.sagaledger.storage.file.ChunkWriter;
 import java.io.IOException;
 import java.util.Arrays;
@@ -15,6 +16,8 @@ final class RunWriter {
 
     private final ChunkWriter chunks;
     private final BloomFilter filter;
+    private final OffsetRange range;
+    private final long[] gapEntries = new long[2 * RunBlocks.MAX_ENTRY_COUNT];
     private final ByteWriter block = new ByteWriter();
     private final LongStream.Builder blockFingerprints = LongStream.builder();
     private final EntryCursor[] inputs;
@@ -22,7 +25,9 @@ final class RunWriter {
     /** The current fingerprint of each input followed by the input's index, so that a branch-free minimum selects both. */
     private final long[] heads;
 
-    RunWriter(ChunkWriter chunks, BloomFilter filter, List<EntryCursor> inputs) {
+    /** All offsets of {@code inputs} are in {@code range}. */
+    RunWriter(ChunkWriter chunks, BloomFilter filter, OffsetRange range, List<EntryCursor> inputs) {
+        this.range = range;
         this.chunks = chunks;
         this.filter = filter;
         this.inputs = inputs.toArray(EntryCursor[]::new);
@@ -33,9 +38,13 @@ final class RunWriter {
     long writeBlocks() throws IOException {
         Arrays.setAll(heads, this::readHead);
         long keyCount = 0;
-        for (int entryCount = fillBlock(); entryCount > 0; entryCount = fillBlock()) {
+        while (hasEntries()) {
+            block.clear();
+            keyCount += fillBlock();
+            while (block.size() < RunBlocks.BLOCK_BYTES && hasEntries()) {
+                block.writeByte(0);
+            }
             chunks.writeChunk(block);
-            keyCount += entryCount;
         }
         return keyCount;
     }
@@ -45,23 +54,35 @@ final class RunWriter {
         return new RunSummary(blockFingerprints.build().toArray(), filter);
     }
 
+    private boolean hasEntries() {
+        return (findLowestHead() >>> INPUT_INDEX_BITS) != EntryCursor.END;
+    }
+
     private int fillBlock() {
-        block.clear();
-        for (int entryCount = 0; entryCount < Run.ENTRIES_PER_BLOCK; entryCount++) {
+        int offsetBits = RunBlocks.getOffsetBits(range);
+        long firstFingerprint = findLowestHead() >>> INPUT_INDEX_BITS;
+        long previousFingerprint = firstFingerprint;
+        int gapBits = 0;
+        int entryCount = 0;
+        while (true) {
             long head = findLowestHead();
             long fingerprint = head >>> INPUT_INDEX_BITS;
-            if (fingerprint == EntryCursor.END) {
-                return entryCount;
-            }
-            if (entryCount == 0) {
-                blockFingerprints.add(fingerprint);
+            long gap = fingerprint - previousFingerprint;
+            int neededGapBits = Math.max(gapBits, ColumnCodec.getWidth(gap));
+            if (fingerprint == EntryCursor.END || !RunBlocks.hasRoom(entryCount + 1, neededGapBits + offsetBits)) {
+                break;
             }
             int input = (int) head & (MAX_INPUT_COUNT - 1);
-            Run.writeEntry(block, fingerprint, inputs[input].getOffset());
+            gapEntries[2 * entryCount] = gap;
+            gapEntries[2 * entryCount++ + 1] = inputs[input].getOffset();
+            gapBits = neededGapBits;
+            previousFingerprint = fingerprint;
             filter.addFingerprint(fingerprint);
             heads[input] = readHead(input);
         }
-        return Run.ENTRIES_PER_BLOCK;
+        blockFingerprints.add(firstFingerprint);
+        RunBlocks.writeBlock(firstFingerprint, gapEntries, entryCount, gapBits, range, block);
+        return entryCount;
     }
 
     private long findLowestHead() {

@@ -16,6 +16,7 @@ final class SummaryCache {
     /** The runs whose summaries are cached or being loaded. */
     private final List<Run> reservedRuns = new ArrayList<>();
 
+    private long tableBytes;
     private boolean closed;
 
     /** {@code onLoadFinished} runs after a background load, which may have marked its run as damaged. */
@@ -43,9 +44,26 @@ final class SummaryCache {
         runs.stream().filter(run -> !reservedRuns.contains(run)).forEach(run -> run.setCachedSummary(null));
     }
 
+    /** Returns whether a full table of {@code byteCount} bytes may wait for further ones. */
+    synchronized boolean tryReserveTable(long byteCount) {
+        boolean reserved = !closed && budget.tryReserveTable(byteCount);
+        tableBytes += reserved ? byteCount : 0;
+        return reserved;
+    }
+
+    synchronized void releaseTables() {
+        budget.releaseTables(tableBytes);
+        tableBytes = 0;
+    }
+
+    boolean isScarce() {
+        return budget.isScarce();
+    }
+
     /** Returns all reserved bytes to the budget. */
     synchronized void close() {
         closed = true;
+        releaseTables();
         releaseRunsExcept(List.of());
     }
 

@@ -1,6 +1,7 @@
 package io.sagaledger.storage.task;
 
 import io.sagaledger.storage.StorageSizes;
+import io.sagaledger.storage.file.DescriptorCache;
 import io.sagaledger.storage.file.Directory;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -13,6 +14,7 @@ import java.util.function.Supplier;
 public record ShardContext(
         int shard,
         Directory directory,
+        DescriptorCache descriptors,
         StorageSizes sizes,
         TaskScope scope,
         TaskQueues queues,

@@ -9,7 +9,9 @@ import io.sagaledger.storage.file.StorageFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,15 +25,16 @@ class RunTest {
     private static final int KEY_COUNT = TABLE_COUNT * KEYS_PER_TABLE;
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
+    @ValueSource(ints = {1, 3})
     void findsKeysWithAndWithoutCachedSummary(int format, @TempDir Path directory) throws IOException {
         try (StorageFile file = new LocalFileSystem(directory).createFile("run")) {
             ChunkWriter chunks = new ChunkWriter(file, SALT, 0, Integer.MAX_VALUE);
-            RunWriter writer = new RunWriter(chunks, BloomFilter.create(KEY_COUNT, 16), createInputs());
-            assertThat(writer.writeBlocks()).isEqualTo(KEY_COUNT);
+            RunWriter writer = new RunWriter(
+                    chunks, BloomFilter.create(KEY_COUNT, 16), new OffsetRange(0, KEY_COUNT), createInputs());
             if (format == 1) {
-                writeFormat1Summary(chunks, writer.buildSummary());
+                writeFormat1Summary(chunks, writeFormat1Blocks(chunks));
             } else {
+                assertThat(writer.writeBlocks()).isEqualTo(KEY_COUNT);
                 RunLayout.writeSummary(chunks, file, SALT, KEY_COUNT, writer.buildSummary());
             }
             Run run =
@@ -62,6 +65,26 @@ class RunTest {
             run.findOffsets(Fingerprints.computeFingerprint(keyHash), offsets::add);
             assertThat(offsets).isEqualTo(keyHash < KEY_COUNT ? List.of(keyHash) : List.of());
         }
+    }
+
+    private static RunSummary writeFormat1Blocks(ChunkWriter chunks) throws IOException {
+        List<Long> keyHashes = LongStream.range(0, KEY_COUNT)
+                .boxed()
+                .sorted(Comparator.comparingLong(Fingerprints::computeFingerprint))
+                .toList();
+        BloomFilter filter = BloomFilter.create(KEY_COUNT, 16);
+        LongStream.Builder blockFingerprints = LongStream.builder();
+        for (int start = 0; start < KEY_COUNT; start += 340) {
+            blockFingerprints.add(Fingerprints.computeFingerprint(keyHashes.get(start)));
+            ByteWriter block = new ByteWriter();
+            for (long keyHash : keyHashes.subList(start, Math.min(KEY_COUNT, start + 340))) {
+                filter.addFingerprint(Fingerprints.computeFingerprint(keyHash));
+                block.writeLong(Fingerprints.computeFingerprint(keyHash) << 16);
+                block.writeInt((int) keyHash);
+            }
+            chunks.writeChunk(block);
+        }
+        return new RunSummary(blockFingerprints.build().toArray(), filter);
     }
 
     private static void writeFormat1Summary(ChunkWriter chunks, RunSummary summary) throws IOException {
