@@ -1,7 +1,6 @@
 package io.sagaledger.codec;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -15,7 +14,7 @@ public final class RowLayout {
     private int columnCount;
     private long fixedWidthMask;
     private long transientMask;
-    private final List<RowField> workingFields = new ArrayList<>();
+    private final List<RowField> storedFields = new ArrayList<>();
 
     /** The column that the last {@link #addField} used, and its first free bit. */
     private int sharedColumn;
@@ -44,6 +43,12 @@ public final class RowLayout {
 
     /** Adds a field of {@code bitCount} bits. Consecutive fields share a column while they fit. */
     public RowField addField(int bitCount) {
+        storedFields.add(addWorkingField(bitCount));
+        return storedFields.getLast();
+    }
+
+    /** Like {@link #addField}, for a field that {@link #listStoredFields} omits. */
+    public RowField addWorkingField(int bitCount) {
         if (nextShift + bitCount > Long.SIZE) {
             sharedColumn = addColumn();
             nextShift = 0;
@@ -52,18 +57,9 @@ public final class RowLayout {
         return new RowField(sharedColumn, nextShift - bitCount, -1L >>> (Long.SIZE - bitCount));
     }
 
-    /** Like {@link #addField}, for a field that is not kept once its record is final. */
-    public RowField addWorkingField(int bitCount) {
-        workingFields.add(addField(bitCount));
-        return workingFields.getLast();
-    }
-
-    /** Returns, for each column, a mask of the bits that belong to no working field. */
-    public long[] getStoredMasks() {
-        long[] masks = new long[columnCount];
-        Arrays.fill(masks, -1);
-        workingFields.forEach(field -> field.set(masks, 0));
-        return masks;
+    /** Returns the results of {@link #addField}, in order. */
+    public List<RowField> listStoredFields() {
+        return List.copyOf(storedFields);
     }
 
     public int getColumnCount() {

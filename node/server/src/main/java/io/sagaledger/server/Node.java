@@ -273,7 +273,8 @@ public final class Node implements AutoCloseable {
                         bootNonce,
                         StorageSizes.createForHeap(
                                 Runtime.getRuntime().maxMemory() / replicaCount,
-                                memory.getLimitBytes(Part.KEY_FILTERS))),
+                                memory.getLimitBytes(Part.KEY_FILTERS)),
+                        PaymentProtocol.createKeyHashPredictor(config.cluster().keyHashSeed())),
                 ports);
         new FixedSettingsFile(ports.fileSystem()).checkSettings(config.cluster());
         featureLevel.loadLevel(ports.fileSystem());

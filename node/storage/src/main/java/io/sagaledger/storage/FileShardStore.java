@@ -135,7 +135,8 @@ final class FileShardStore implements ShardStore, Closeable {
 
     @Override
     public long appendIndexedRow(long keyHash, int rowType, long[] row, int rowWidth, byte[] content) {
-        long offset = history.appendRow(true, keyHash, rowType, row, rowWidth, content, content.length);
+        long storedHash = keyHash ^ context.keyHashPredictor().predictKeyHash(row);
+        long offset = history.appendRow(true, storedHash, rowType, row, rowWidth, content, content.length);
         index.addKey(keyHash, offset);
         return offset;
     }
@@ -176,7 +177,12 @@ final class FileShardStore implements ShardStore, Closeable {
     }
 
     private ViewReader createReader(HistoryView view, IndexView indexView) {
-        return new ViewReader(view, indexView, firstKeyOffset, Pages.getStartOffset(expiry.findFirstUnexpiredPage()));
+        return new ViewReader(
+                view,
+                indexView,
+                context.keyHashPredictor(),
+                firstKeyOffset,
+                Pages.getStartOffset(expiry.findFirstUnexpiredPage()));
     }
 
     /** Returns the callback for the worker. A read changes nothing, so none of its failures stops the node. */

@@ -149,6 +149,7 @@ public final class NodeStorage implements Closeable {
                 directory,
                 descriptors,
                 config.sizes(),
+                config.keyHashPredictor(),
                 scope.createChild(),
                 queues,
                 worker,

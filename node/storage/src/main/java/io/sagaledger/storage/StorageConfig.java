@@ -1,12 +1,11 @@
 package io.sagaledger.storage;
 
+import io.sagaledger.replica.machine.KeyHashPredictor;
+
 /**
  * The identity and limits of a node's storage.
  *
  * @param bootNonce a random value that differs at every start
  */
-public record StorageConfig(String clusterId, int node, long bootNonce, StorageSizes sizes) {
-    public static StorageConfig createDefault(String clusterId, int node, long bootNonce) {
-        return new StorageConfig(clusterId, node, bootNonce, StorageSizes.DEFAULT);
-    }
-}
+public record StorageConfig(
+        String clusterId, int node, long bootNonce, StorageSizes sizes, KeyHashPredictor keyHashPredictor) {}

@@ -2,6 +2,7 @@ package io.sagaledger.storage;
 
 import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.HistoryRecord;
+import io.sagaledger.replica.machine.KeyHashPredictor;
 import io.sagaledger.storage.block.OpenBlock;
 import io.sagaledger.storage.history.HistoryView;
 import io.sagaledger.storage.history.Pages;
@@ -29,12 +30,17 @@ final class ViewReader implements HistoryReader {
      * @param firstKeyOffset the offset below which all keys have expired
      * @param firstUnexpiredOffset the start of the oldest segment that is not waiting for its deletion
      */
-    ViewReader(HistoryView history, IndexView index, long firstKeyOffset, long firstUnexpiredOffset) {
+    ViewReader(
+            HistoryView history,
+            IndexView index,
+            KeyHashPredictor keyHashPredictor,
+            long firstKeyOffset,
+            long firstUnexpiredOffset) {
         this.firstKeyOffset = Math.max(history.getFirstOffset(), firstKeyOffset);
         this.firstUnexpiredOffset = firstUnexpiredOffset;
         this.history = history;
         this.index = index;
-        this.cursor = new RecordCursor(history);
+        this.cursor = new RecordCursor(history, keyHashPredictor);
     }
 
     @Override

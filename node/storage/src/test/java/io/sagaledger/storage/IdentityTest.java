@@ -83,6 +83,7 @@ class IdentityTest {
     }
 
     private NodeStorage openAs(String clusterId, int nodeId) throws IOException {
-        return NodeStorage.open(StorageConfig.createDefault(clusterId, nodeId, 1), node.createPorts());
+        return NodeStorage.open(
+                new StorageConfig(clusterId, nodeId, 1, StorageSizes.DEFAULT, _ -> 0), node.createPorts());
     }
 }

@@ -44,7 +44,8 @@ final class TestNode implements Witness, StorageListener {
         }
         fatalError = null;
         replayedRecords.clear();
-        var config = new StorageConfig(TestCluster.CLUSTER_ID, id, cluster.random.nextLong(), sizes);
+        var config =
+                new StorageConfig(TestCluster.CLUSTER_ID, id, cluster.random.nextLong(), sizes, row -> 31 * row[0]);
         storage = NodeStorage.open(config, createPorts());
         diskState = storage.replayWal((_, record) -> replayedRecords.add(record));
         openShard();

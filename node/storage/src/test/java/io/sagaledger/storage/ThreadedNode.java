@@ -41,7 +41,7 @@ public final class ThreadedNode implements StorageListener, AutoCloseable {
         StorageFileSystem fileSystem = new LocalFileSystem(directory);
         NodeStorage.formatDirectory(CLUSTER_ID, node, fileSystem, witness);
         storage = NodeStorage.open(
-                StorageConfig.createDefault(CLUSTER_ID, node, 1),
+                new StorageConfig(CLUSTER_ID, node, 1, StorageSizes.DEFAULT, _ -> 0),
                 new StoragePorts(
                         fileSystem,
                         witness,

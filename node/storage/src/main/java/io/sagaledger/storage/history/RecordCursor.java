@@ -5,6 +5,7 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.HistoryRecord;
+import io.sagaledger.replica.machine.KeyHashPredictor;
 import io.sagaledger.storage.block.BlockRecords;
 import io.sagaledger.storage.block.OpenBlock;
 import io.sagaledger.storage.file.Checksums;
@@ -21,6 +22,7 @@ public final class RecordCursor {
     private static final int CHECKSUM_WINDOW_RECORDS = 8;
 
     private final HistoryView view;
+    private final KeyHashPredictor keyHashPredictor;
     private final FrameReader frames;
 
     /** The frame that was read last. It has the current record. */
@@ -29,7 +31,8 @@ public final class RecordCursor {
     private int recordIndex;
     private long nextOffset;
 
-    public RecordCursor(HistoryView view) {
+    public RecordCursor(HistoryView view, KeyHashPredictor keyHashPredictor) {
+        this.keyHashPredictor = keyHashPredictor;
         this.view = view;
         frames = new FrameReader(view);
         frame = frames.readFrame(view.getStreamEndOffset());
@@ -113,7 +116,12 @@ public final class RecordCursor {
     }
 
     public HistoryRecord readRecord() {
-        return frame.records().readRecord(recordIndex);
+        HistoryRecord stored = frame.records().readRecord(recordIndex);
+        if (!stored.indexed() || !stored.hasRow()) {
+            return stored;
+        }
+        long keyHash = stored.keyHash() ^ keyHashPredictor.predictKeyHash(stored.row());
+        return new HistoryRecord(true, keyHash, stored.rowType(), stored.row(), stored.content());
     }
 
     /** Implements {@link HistoryReader#computeChecksumBefore}. The result does not change when the open block is stored. */

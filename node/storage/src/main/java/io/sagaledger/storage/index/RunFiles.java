@@ -137,7 +137,7 @@ public final class RunFiles {
 
     /** Indexes as long a prefix of {@code range} as fits in a bounded amount of memory. */
     private Run buildRun(HistoryView history, OffsetRange range) throws IOException {
-        RecordCursor cursor = new RecordCursor(history);
+        RecordCursor cursor = new RecordCursor(history, context.keyHashPredictor());
         if (range.start() == history.getFirstOffset() || !cursor.seekTo(range.start())) {
             cursor.seekToPage(history.firstPage());
         }

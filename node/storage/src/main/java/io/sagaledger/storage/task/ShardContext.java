@@ -1,5 +1,6 @@
 package io.sagaledger.storage.task;
 
+import io.sagaledger.replica.machine.KeyHashPredictor;
 import io.sagaledger.storage.StorageSizes;
 import io.sagaledger.storage.file.DescriptorCache;
 import io.sagaledger.storage.file.Directory;
@@ -16,6 +17,7 @@ public record ShardContext(
         Directory directory,
         DescriptorCache descriptors,
         StorageSizes sizes,
+        KeyHashPredictor keyHashPredictor,
         TaskScope scope,
         TaskQueues queues,
         Executor worker,

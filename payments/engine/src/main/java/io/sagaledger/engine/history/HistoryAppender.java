@@ -4,7 +4,6 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.state.MachineContext;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.model.AccountEntry;
-import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.replica.machine.HistoryWriter;
 import java.util.Objects;
@@ -19,7 +18,7 @@ public final class HistoryAppender {
     private final HistoryWriter history;
     private final ByteWriter record = new ByteWriter();
     private final long[] entryRow = new long[EntryRow.WIDTH];
-    private final long[] transferRow = new long[TransferRow.getColumnCount(Step.Name.values().length)];
+    private final long[] transferRow = new long[StoredTransferRow.MAX_WIDTH];
 
     public HistoryAppender(MachineContext context, HistoryWriter history) {
         this.context = context;
@@ -50,8 +49,8 @@ public final class HistoryAppender {
             Level2HistoryFormat.writeTransfer(transfer, record);
             return appendIndexedRecord(transfer.getKeyHash());
         }
-        int rowType = TransferRecords.copyToStoredRow(transfer, transferRow);
-        int width = TransferRow.getColumnCount((int) TransferRow.STAMP_COUNT.get(transferRow));
+        int rowType = StoredTransferRow.fillRow(transfer.values, transferRow);
+        int width = StoredTransferRow.getWidth(transferRow);
         byte[] details = Objects.requireNonNullElse(transfer.details, NO_DETAILS);
         long offset = history.appendIndexedRow(transfer.getKeyHash(), rowType, transferRow, width, details);
         context.getStateHash().add(offset + transfer.getKeyHash(), transferRow, width);

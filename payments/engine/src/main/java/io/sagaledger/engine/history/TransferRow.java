@@ -3,10 +3,11 @@ package io.sagaledger.engine.history;
 import io.sagaledger.codec.RowField;
 import io.sagaledger.codec.RowLayout;
 import io.sagaledger.model.CurrencyCodes;
+import java.util.List;
 
 /**
  * The one layout of a transfer: in its working copy, in the table of sagas in flight, in a checkpoint and, without the working
- * fields, in the history. The stamps of its steps follow these fields, as pairs of a packed owner and a time. A new field goes last.
+ * fields, in the history. The stamps of its steps follow these fields, as pairs of a packed owner and a time. A new stored field goes after the others.
  */
 public final class TransferRow {
     private static final RowLayout LAYOUT = new RowLayout();
@@ -14,7 +15,7 @@ public final class TransferRow {
     /** In a free row of the table, the link of the free list. */
     public static final RowField SEQUENCE = LAYOUT.addField(Long.SIZE);
 
-    public static final RowField KEY_HASH = LAYOUT.addField(Long.SIZE);
+    public static final RowField KEY_HASH = LAYOUT.addWorkingField(Long.SIZE);
     public static final RowField PAYER = LAYOUT.addField(Long.SIZE);
     public static final RowField PAYEE = LAYOUT.addField(Long.SIZE);
     public static final RowField PAYER_PARTICIPANT_ID = LAYOUT.addField(Integer.SIZE);
@@ -30,7 +31,7 @@ public final class TransferRow {
     /** The code plus 1, or 0. */
     public static final RowField REASON = LAYOUT.addField(8);
 
-    public static final RowField STAMP_COUNT = LAYOUT.addField(4);
+    public static final RowField STAMP_COUNT = LAYOUT.addWorkingField(4);
     public static final RowField APPROVAL_REQUESTED = LAYOUT.addWorkingField(1);
     public static final RowField FEE_BASIS_POINTS = LAYOUT.addWorkingField(14);
     public static final RowField PENDING_REPLY_COUNT = LAYOUT.addWorkingField(17);
@@ -54,20 +55,16 @@ public final class TransferRow {
     public static final RowField ACTIVE_POSITION = LAYOUT.addWorkingField(Integer.SIZE);
 
     /** Four bits per step code: 0 if the step is not recorded, and otherwise the number of its stamp, from 1. */
-    public static final RowField STAMP_NUMBERS = LAYOUT.addField(Long.SIZE);
+    public static final RowField STAMP_NUMBERS = LAYOUT.addWorkingField(Long.SIZE);
 
     static final int COLUMNS_PER_STAMP = 2;
     private static final int FIRST_STAMP_COLUMN = LAYOUT.getColumnCount();
 
-    private static final long[] STORED_MASKS = LAYOUT.getStoredMasks();
-
     private TransferRow() {}
 
-    /** Copies the columns before the stamps, with 0 in the working fields. */
-    static void copyStoredFields(long[] source, long[] target) {
-        for (int column = 0; column < FIRST_STAMP_COLUMN; column++) {
-            target[column] = source[column] & STORED_MASKS[column];
-        }
+    /** The history keeps the key hash and the stamps apart from these. */
+    static List<RowField> listStoredFields() {
+        return LAYOUT.listStoredFields();
     }
 
     /** Returns the width of a row with {@code stampCount} stamps. */

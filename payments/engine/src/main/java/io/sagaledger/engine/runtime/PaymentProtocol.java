@@ -4,8 +4,10 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.engine.PaymentMachine;
 import io.sagaledger.engine.SagaConfig;
+import io.sagaledger.engine.history.StoredTransferRow;
 import io.sagaledger.engine.level1.EntryTranslator;
 import io.sagaledger.engine.message.MessageCodec;
+import io.sagaledger.engine.state.KeyHasher;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.ledger.table.ScratchSpace;
 import io.sagaledger.model.ErrorCode;
@@ -20,6 +22,7 @@ import io.sagaledger.replica.machine.CommandSink;
 import io.sagaledger.replica.machine.CutRequest;
 import io.sagaledger.replica.machine.Effect;
 import io.sagaledger.replica.machine.HistoryWriter;
+import io.sagaledger.replica.machine.KeyHashPredictor;
 import io.sagaledger.replica.machine.MachineConfig;
 import io.sagaledger.replica.machine.MachineProtocol;
 import io.sagaledger.replica.machine.MachineResponse;
@@ -46,6 +49,10 @@ public final class PaymentProtocol implements MachineProtocol {
     @Override
     public ReplicatedStateMachine createMachine(MachineConfig config, HistoryWriter history, Consumer<Effect> effects) {
         return new PaymentMachine(createState(config, effects), history);
+    }
+
+    public static KeyHashPredictor createKeyHashPredictor(long keyHashSeed) {
+        return StoredTransferRow.createKeyHashPredictor(KeyHasher.createSeeded(keyHashSeed));
     }
 
     @Override

@@ -199,7 +199,12 @@ public final class NodeProcess {
 
     private NodeStorage openStorage(long bootNonce) throws IOException {
         long delayNanos = context.config().delays().diskNanos();
-        var config = new StorageConfig(ClusterContext.CLUSTER_ID, node.getId(), bootNonce, StorageSizes.SMALL);
+        var config = new StorageConfig(
+                ClusterContext.CLUSTER_ID,
+                node.getId(),
+                bootNonce,
+                StorageSizes.SMALL,
+                PaymentProtocol.createKeyHashPredictor(KEY_HASH_SEED));
         var ports = new StoragePorts(
                 node.getDisk().mount(tasks::isAlive),
                 node.getWitness(),

@@ -1,0 +1,100 @@
+package io.sagaledger.engine.history;
+
+import io.sagaledger.codec.RowField;
+import io.sagaledger.engine.state.KeyHasher;
+import io.sagaledger.model.PackedKey;
+import io.sagaledger.model.Step;
+import io.sagaledger.replica.machine.KeyHashPredictor;
+
+/**
+ * The row of a transfer in the history: its stamp numbers, its stamps, and a column for each stored field of {@link TransferRow}. A row
+ * that is older than a field ends before it.
+ */
+public final class StoredTransferRow {
+    private static final RowField[] FIELDS = TransferRow.listStoredFields().toArray(RowField[]::new);
+    private static final int STAMP_NUMBERS = 0;
+    private static final int PAYER_INDEX = TransferRow.listStoredFields().indexOf(TransferRow.PAYER);
+    private static final int PAYEE_INDEX = TransferRow.listStoredFields().indexOf(TransferRow.PAYEE);
+    private static final int KEY_HIGH_INDEX = TransferRow.listStoredFields().indexOf(TransferRow.KEY_HIGH_BITS);
+    private static final int KEY_LOW_INDEX = TransferRow.listStoredFields().indexOf(TransferRow.KEY_LOW_BITS);
+
+    static final int MAX_WIDTH = getStampsEnd(Step.Name.values().length) + FIELDS.length;
+
+    /** Set in the row type of a transfer. The lower bits are a mask of its steps, so that similar transfers are compressed together. */
+    private static final int TRANSFER_FLAG = 1 << 16;
+
+    private StoredTransferRow() {}
+
+    /** Returns the predictor that is right for every key that is a UUID in the row. */
+    public static KeyHashPredictor createKeyHashPredictor(KeyHasher hasher) {
+        return row -> {
+            int start = getStampsEnd(getStampCount(row));
+            long highBits = row[start + KEY_HIGH_INDEX];
+            long lowBits = row[start + KEY_LOW_INDEX];
+            long account = row[start + PAYER_INDEX] == 0 ? row[start + PAYEE_INDEX] : row[start + PAYER_INDEX];
+            return (highBits | lowBits) == 0 ? 0 : hasher.hashKey(account, new PackedKey(highBits, lowBits, null));
+        };
+    }
+
+    static boolean isTransfer(int rowType) {
+        return (rowType & TRANSFER_FLAG) != 0;
+    }
+
+    /**
+     * Fills {@code row} from the {@link TransferRow} in {@code values}, and returns its type. The stamps are put in the order of the steps'
+     * codes, because a replica that restored the saga from an earlier level may have them in another.
+     */
+    static int fillRow(long[] values, long[] row) {
+        int rowType = TRANSFER_FLAG;
+        int stampCount = 0;
+        long storedNumbers = 0;
+        for (long numbers = TransferRow.STAMP_NUMBERS.get(values); numbers != 0; ) {
+            int shift = Long.numberOfTrailingZeros(numbers) & -TransferRecord.STAMP_NUMBER_BITS;
+            long number = (numbers >>> shift) & TransferRecord.STAMP_NUMBER_MASK;
+            numbers ^= number << shift;
+            int source = TransferRow.getColumnCount((int) number - 1);
+            int end = getStampsEnd(stampCount);
+            if (stampCount == 0 || row[end - 2] != values[source] || row[end - 1] != values[source + 1]) {
+                row[end] = values[source];
+                row[end + 1] = values[source + 1];
+                stampCount++;
+            }
+            storedNumbers |= (long) stampCount << shift;
+            rowType |= 1 << (shift / TransferRecord.STAMP_NUMBER_BITS);
+        }
+        row[STAMP_NUMBERS] = storedNumbers;
+        int start = getStampsEnd(stampCount);
+        for (int index = 0; index < FIELDS.length; index++) {
+            row[start + index] = FIELDS[index].get(values);
+        }
+        return rowType;
+    }
+
+    /** Returns the width of what {@link #fillRow} put in {@code row}. */
+    static int getWidth(long[] row) {
+        return getStampsEnd(getStampCount(row)) + FIELDS.length;
+    }
+
+    /** Sets the stored fields and the stamps of the {@link TransferRow} in {@code values}. */
+    static void readRow(long[] row, long[] values) {
+        int stampCount = getStampCount(row);
+        int start = getStampsEnd(stampCount);
+        TransferRow.STAMP_NUMBERS.set(values, row[STAMP_NUMBERS]);
+        TransferRow.STAMP_COUNT.set(values, stampCount);
+        System.arraycopy(row, getStampsEnd(0), values, TransferRow.getColumnCount(0), start - getStampsEnd(0));
+        for (int column = start; column < row.length; column++) {
+            FIELDS[column - start].set(values, row[column]);
+        }
+    }
+
+    /** The step with the highest code has the last stamp. */
+    private static int getStampCount(long[] row) {
+        long numbers = row[STAMP_NUMBERS];
+        return (int) (numbers
+                >>> ((Long.SIZE - 1 - Long.numberOfLeadingZeros(numbers)) & -TransferRecord.STAMP_NUMBER_BITS));
+    }
+
+    private static int getStampsEnd(int stampCount) {
+        return STAMP_NUMBERS + 1 + TransferRow.COLUMNS_PER_STAMP * stampCount;
+    }
+}
