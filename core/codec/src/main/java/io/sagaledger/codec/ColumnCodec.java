@@ -17,6 +17,8 @@ public final class ColumnCodec {
     /** The row index of an exception, and the unused bits of its last byte. */
     private static final int EXCEPTION_OVERHEAD_BITS = 16;
 
+    private static final int TYPICAL_SAMPLE_COUNT = 24;
+
     private final int[] countsByWidth = new int[Long.SIZE + 1];
 
     void writeColumn(long[] values, int first, int stride, int rowCount, ByteWriter writer) {
@@ -66,10 +68,15 @@ public final class ColumnCodec {
         }
     }
 
-    private int selectWidth(long[] values, int first, int stride, int rowCount, long min, int maxWidth) {
-        Arrays.fill(countsByWidth, 0);
-        for (int row = 0; row < rowCount; row++) {
+    /** Returns the width that is best for a sample of the rows. */
+    private int selectWidth(long[] values, int first, int stride, int totalRowCount, long min, int maxWidth) {
+        Arrays.fill(countsByWidth, 0, maxWidth + 1, 0);
+        // An even step would sample only one of two record kinds that alternate.
+        int step = (totalRowCount / TYPICAL_SAMPLE_COUNT) | 1;
+        int rowCount = 0;
+        for (int row = 0; row < totalRowCount; row += step) {
             countsByWidth[getWidth(values[first + row * stride] - min)]++;
+            rowCount++;
         }
         int bestWidth = maxWidth;
         int leastBits = rowCount * maxWidth;
