@@ -38,8 +38,11 @@ final class BenchOptions {
 
     private static final long BASE_HEAP_MEBIBYTES = 704;
     private static final long HEAP_BYTES_PER_ACCOUNT = 96;
+    /** An account counts as 72 B, and a node admits accounts to about half of its heap. This bound matters at low rates. */
+    private static final long MIN_HEAP_BYTES_PER_ACCOUNT = 128;
+
     private static final long HEAP_BYTES_PER_SAGA_PER_SECOND = 20 << 10;
-    /** One host refuses load above about this rate, so more heap would stay unused. */
+    /** At this rate, the heaps of 15 nodes with 40 M accounts take half of a host with 125 GiB. */
     private static final int MAX_SIZED_RATE = 330_000;
 
     /** About a third of what one thread can send and check. */
@@ -384,7 +387,8 @@ final class BenchOptions {
         }
         long siteBytes = accountCount * HEAP_BYTES_PER_ACCOUNT
                 + ((long) Math.min(getMaxRate(workload), MAX_SIZED_RATE)) * HEAP_BYTES_PER_SAGA_PER_SECOND;
-        return BASE_HEAP_MEBIBYTES + ((siteBytes / nodesPerSite) >> 20);
+        long minSiteBytes = accountCount * MIN_HEAP_BYTES_PER_ACCOUNT;
+        return BASE_HEAP_MEBIBYTES + ((Math.max(siteBytes, minSiteBytes) / nodesPerSite) >> 20);
     }
 
     /** Each thread wakes up at every tick, so a load whose cost follows from its rate gets only the threads that it needs. */
