@@ -29,7 +29,7 @@ class PeerFormatTest {
         assertThat(describeCodes(MessageType.values()))
                 .isEqualTo(
                         "PING=1 PONG=2 CALL=3 REPLY=4 FORWARD=5 REFUSAL=6 PROPOSE_CUT=7 STATE_HASH=8 CHANNEL_MESSAGE=9 "
-                                + "CHANNEL_PROBE=10 CHANNEL_POSITION=11 RELAY_OFFER=12 RELAY_REQUEST=13 RELAYED_MESSAGE=14 PROPOSE_SUSPENSION=20 CAPACITY=21 FORWARD_FENCE=15");
+                                + "CHANNEL_PROBE=10 CHANNEL_POSITION=11 RELAY_OFFER=12 RELAY_REQUEST=13 RELAYED_MESSAGE=14 PROPOSE_SUSPENSION=20 CAPACITY=21 FORWARD_FENCE=15 CHANNEL_ANNOUNCEMENT=16");
         assertThat(describeCodes(ForwardRefusal.values()))
                 .isEqualTo("UNAVAILABLE=1 OVERLOADED=2 DESTINATION_BLOCKED=3 NO_CAPACITY=4 KEY_USED=5 UNDECODABLE=6");
         assertThat(describeCodes(Refusal.Kind.values()))

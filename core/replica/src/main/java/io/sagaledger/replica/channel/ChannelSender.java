@@ -14,8 +14,8 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * Delivers a replica's committed outbox messages. Every replica sends to the destination's replica in its own site, so the
- * destination's leader has a message without a WAN crossing, and so does its successor.
+ * Delivers a replica's committed outbox messages to the destination's replica in its own site, so the destination's owner has a message
+ * without a WAN crossing. A replica that has not subscribed gets only an announcement of the last sequence now and then.
  */
 public final class ChannelSender {
     private static final long PROBE_TIMEOUT_NANOS = 700_000_000;
@@ -23,6 +23,7 @@ public final class ChannelSender {
     private static final int BLOCKED_STALL_COUNT = 6;
 
     private static final int MAX_RESENT_MESSAGES = 16_384;
+    private static final long ANNOUNCEMENT_INTERVAL_NANOS = 80_000_000;
 
     private final HostContext context;
     private final ReplicaView replica;
@@ -35,6 +36,9 @@ public final class ChannelSender {
     private final ChannelWindow[] windows;
     private final ResendGuard[] resendGuards;
     private final BitSet unconfirmedDestinations = new BitSet();
+    private final BitSet unsubscribedDestinations = new BitSet();
+    private final BitSet unannouncedDestinations = new BitSet();
+    private long nextAnnouncementNanos = Long.MIN_VALUE;
 
     public ChannelSender(
             HostContext context, ReplicaView replica, Supplier<ChannelState> channels, LongSupplier appliedTerm) {
@@ -59,8 +63,12 @@ public final class ChannelSender {
     /** Sends the message that was just appended to the outbox of {@code destination}. */
     public void sendMessage(int destination, ByteWriter message) {
         unconfirmedDestinations.set(destination);
+        if (unsubscribedDestinations.get(destination)) {
+            unannouncedDestinations.set(destination);
+            return;
+        }
         sendToNode(
-                context.getTopology().getNode(destination, context.getSite()),
+                getLocalNode(destination),
                 destination,
                 getOutboxes().getLastSequence(destination),
                 new ByteReader(message.getArray(), 0, message.size()));
@@ -71,11 +79,7 @@ public final class ChannelSender {
         reportedSequences[destination] = 0;
         unconfirmedDestinations.set(destination);
         long resumeSequence = getOutboxes().getTrimmedSequence(destination);
-        onPosition(
-                context.getTopology().getNode(destination, context.getSite()),
-                destination,
-                resumeSequence,
-                resumeSequence);
+        onPosition(getLocalNode(destination), new ReceiverPosition(destination, resumeSequence, resumeSequence, true));
     }
 
     /** Returns whether {@code destination} keeps up well enough for a new write that will send it a message. */
@@ -91,15 +95,27 @@ public final class ChannelSender {
                 && getConfirmedSequence(destination) < timer.getAwaitedSequence();
     }
 
-    public void onPosition(int node, int destination, long appliedSequence, long receivedSequence) {
-        reportedSequences[destination] = Math.max(reportedSequences[destination], appliedSequence);
-        MessageQueue outbox = getOutboxes().loadQueue(destination);
+    public void onPosition(int node, ReceiverPosition position) {
+        int destination = position.destination();
+        reportedSequences[destination] = Math.max(reportedSequences[destination], position.appliedSequence());
+        if (node == getLocalNode(destination)) {
+            unsubscribedDestinations.set(destination, !position.subscribes());
+            // A replica discards the messages that arrive before its cancellation takes effect.
+            unannouncedDestinations.set(destination, !position.subscribes());
+        }
+        if (position.subscribes()) {
+            resendMessages(node, destination, position.receivedSequence());
+        }
+    }
+
+    private void resendMessages(int node, int destination, long receivedSequence) {
         ResendGuard guard = resendGuards[destination];
         PeerLink link = context.getLinkToReplica(node, destination);
         // A replica that is behind the trimmed sequence gets those messages from its own log.
-        if (receivedSequence >= outbox.getTrimmedSequence()
-                && receivedSequence < outbox.getLastSequence()
+        if (receivedSequence >= getOutboxes().getTrimmedSequence(destination)
+                && receivedSequence < getOutboxes().getLastSequence(destination)
                 && !guard.isResendInFlight(link)) {
+            MessageQueue outbox = getOutboxes().loadQueue(destination);
             long lastSequence = Math.min(outbox.getLastSequence(), receivedSequence + MAX_RESENT_MESSAGES);
             for (long sequence = receivedSequence + 1; sequence <= lastSequence; sequence++) {
                 sendToNode(node, destination, sequence, outbox.get(sequence));
@@ -108,7 +124,30 @@ public final class ChannelSender {
         }
     }
 
+    private void sendAnnouncements() {
+        for (int destination = unannouncedDestinations.nextSetBit(0);
+                destination >= 0;
+                destination = unannouncedDestinations.nextSetBit(destination + 1)) {
+            announceSequence(getLocalNode(destination), MessageType.CHANNEL_ANNOUNCEMENT, destination);
+        }
+        unannouncedDestinations.clear();
+    }
+
+    private void announceSequence(int node, MessageType type, int destination) {
+        ByteWriter message = context.beginMessage(node, type, destination);
+        message.writeVarLong(replica.getShard());
+        message.writeVarLong(canSend(destination) ? getOutboxes().getLastSequence(destination) : 0);
+    }
+
+    private int getLocalNode(int destination) {
+        return context.getTopology().getNode(destination, context.getSite());
+    }
+
     public void onTick() {
+        if (context.getNowNanos() >= nextAnnouncementNanos) {
+            nextAnnouncementNanos = context.getNowNanos() + ANNOUNCEMENT_INTERVAL_NANOS;
+            sendAnnouncements();
+        }
         for (int destination = unconfirmedDestinations.nextSetBit(0);
                 destination >= 0;
                 destination = unconfirmedDestinations.nextSetBit(destination + 1)) {
@@ -125,8 +164,7 @@ public final class ChannelSender {
                 int siteOffset = replica.isOwner() ? timer.getStallCount() - 1 : 0;
                 int node = context.getTopology()
                         .getNode(destination, (context.getSite() + siteOffset) % NodeIds.SITE_COUNT);
-                context.beginMessage(node, MessageType.CHANNEL_PROBE, destination)
-                        .writeVarLong(replica.getShard());
+                announceSequence(node, MessageType.CHANNEL_PROBE, destination);
             }
         }
     }
@@ -140,13 +178,16 @@ public final class ChannelSender {
     }
 
     private void sendToNode(int node, int destination, long sequence, ByteReader content) {
-        // Entries that only a new generation has committed may reuse the sequences of lost messages.
-        if (channels.get().getSuspensions().isSuspended(destination)
-                || Generations.startsGeneration(
-                        appliedTerm.getAsLong(), replica.getGroupStatus().term())) {
-            return;
+        if (canSend(destination)) {
+            new ChannelMessage(replica.getShard(), sequence, content)
+                    .writeTo(context.beginMessage(node, MessageType.CHANNEL_MESSAGE, destination));
         }
-        new ChannelMessage(replica.getShard(), sequence, content)
-                .writeTo(context.beginMessage(node, MessageType.CHANNEL_MESSAGE, destination));
+    }
+
+    /** Entries that only a new generation has committed may reuse the sequences of lost messages. */
+    private boolean canSend(int destination) {
+        return !channels.get().getSuspensions().isSuspended(destination)
+                && !Generations.startsGeneration(
+                        appliedTerm.getAsLong(), replica.getGroupStatus().term());
     }
 }

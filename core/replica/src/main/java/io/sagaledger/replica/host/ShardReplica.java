@@ -17,6 +17,7 @@ import io.sagaledger.replica.channel.ChannelMessage;
 import io.sagaledger.replica.channel.ChannelReceiver;
 import io.sagaledger.replica.channel.ChannelSender;
 import io.sagaledger.replica.channel.ChannelState;
+import io.sagaledger.replica.channel.ReceiverPosition;
 import io.sagaledger.replica.checkpoint.Checkpointer;
 import io.sagaledger.replica.checkpoint.InstallationPacer;
 import io.sagaledger.replica.cut.BackupSource;
@@ -256,11 +257,11 @@ final class ShardReplica implements ReplicaView {
                         message.readVarLong(),
                         message.readLong());
             case CAPACITY -> capacity.onReport(NodeIds.getSite(link.getNode()), message);
-            case CHANNEL_MESSAGE -> receiver.onMessage(link, message);
+            case CHANNEL_MESSAGE -> receiver.onMessage(link, ChannelMessage.readFrom(message));
             case RELAYED_MESSAGE -> receiver.onRelayedMessage(link, ChannelMessage.readFrom(message));
-            case CHANNEL_PROBE -> receiver.onProbe(link, message.readVarInt());
-            case CHANNEL_POSITION ->
-                sender.onPosition(link.getNode(), message.readVarInt(), message.readVarLong(), message.readVarLong());
+            case CHANNEL_PROBE -> receiver.onProbe(link, message.readVarInt(), message.readVarLong());
+            case CHANNEL_ANNOUNCEMENT -> receiver.onAnnouncement(link, message.readVarInt(), message.readVarLong());
+            case CHANNEL_POSITION -> sender.onPosition(link.getNode(), ReceiverPosition.readFrom(message));
             case RELAY_OFFER -> receiver.onRelayOffer(link, message.readVarInt(), message.readVarLong());
             case RELAY_REQUEST -> receiver.onRelayRequest(message.readVarInt(), message.readVarLong());
             case PING, PONG, CALL, REPLY ->
@@ -473,7 +474,7 @@ final class ShardReplica implements ReplicaView {
         @Override
         public void onChannelsResumed(int peerShard) {
             sender.onChannelResumed(peerShard);
-            receiver.onChannelResumed(peerShard);
+            receiver.resetChannel(peerShard);
         }
 
         @Override

@@ -23,7 +23,7 @@ public enum MessageType implements Coded {
     /** Asks a destination replica for {@link #CHANNEL_POSITION}. */
     CHANNEL_PROBE(10),
     CHANNEL_POSITION(11),
-    /** From a destination follower to its leader: a message that it holds is still not in the log. */
+    /** From a destination follower to its leader: an announced message is still not in the log. */
     RELAY_OFFER(12),
     RELAY_REQUEST(13),
     RELAYED_MESSAGE(14),
@@ -32,7 +32,9 @@ public enum MessageType implements Coded {
     /** From a follower to its leader: how far the follower's state may grow. */
     CAPACITY(21),
     /** From a replica to the owner, after a {@link #FORWARD} may have been lost. */
-    FORWARD_FENCE(15);
+    FORWARD_FENCE(15),
+    /** From a source replica to a destination replica that has not subscribed: its last sequence. */
+    CHANNEL_ANNOUNCEMENT(16);
 
     private static final CodeTable<MessageType> CODES = CodeTable.of(MessageType.class);
 
