@@ -182,19 +182,22 @@ class RoutingScenarioTest {
         assertThat(scenario.executeTransfer("s1n1", transfer).state()).isEqualTo(TransferState.COMPLETED);
     }
 
-    @Test void relaysWithinASecondWhenTheOwnersSiteLacksTheSource() {
- scenario.executeTransfer("s2n1", scenario.createTransfer(payer, payee, 1));
- scenario.getNode("s1n1").crashProcess();
- scenario.runFor(3 * SECOND);
+    @Test
+    void relaysWithinASecondWhenTheOwnersSiteLacksTheSource() {
+        scenario.executeTransfer("s2n1", scenario.createTransfer(payer, payee, 1));
+        scenario.getNode("s1n1").crashProcess();
+        scenario.runFor(3 * SECOND);
 
- Operation first = scenario.submitRequest("s2n1", transfer);
- scenario.runFor(SECOND);
- assertThat(first.isDone()).isTrue();
- Operation second = scenario.submitRequest("s2n1", scenario.createTransfer(payer, payee, 1));
- scenario.runFor(SECOND / 2);
- assertThat(second.isDone()).as("the relay stays active").isTrue(); }
+        Operation first = scenario.submitRequest("s2n1", transfer);
+        scenario.runFor(SECOND);
+        assertThat(first.isDone()).isTrue();
+        Operation second = scenario.submitRequest("s2n1", scenario.createTransfer(payer, payee, 1));
+        scenario.runFor(SECOND / 2);
+        assertThat(second.isDone()).as("the relay stays active").isTrue();
+    }
 
-@Test void sendsChannelMessagesAcrossSitesWhenEverySiteIsSplit() {
+    @Test
+    void sendsChannelMessagesAcrossSitesWhenEverySiteIsSplit() {
         for (int site : SimulatedCluster.SITES) {
             scenario.cluster
                     .getNetwork()

@@ -9,6 +9,7 @@ import io.sagaledger.replica.worker.HostContext;
 import io.sagaledger.replica.worker.IdMap;
 import io.sagaledger.replica.worker.Prefetch;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -19,6 +20,7 @@ public final class OutcomeWaiters {
     /** Exceeds the longest timeout that a request may have plus the 30 s within which it then finishes. */
     private static final long WAIT_TIMEOUT_NANOS = 56_000_000_000L;
 
+    private static final int KEY_FILTER_BITS = 1 << 16;
     private static final Reply READ_TIMED_OUT =
             Reply.createRefusal(Refusal.Kind.OUTCOME_UNKNOWN, "The read has no result yet. Repeat it to keep waiting.");
     private static final Reply WRITE_TIMED_OUT = Reply.createRefusal(
@@ -37,6 +39,9 @@ public final class OutcomeWaiters {
 
     private final HostContext context;
     private final IdMap<Waiter> waitersByKey = new IdMap<>();
+    /** Has the bit of every key with a waiter, and of some others. Four of five sagas have none, which a few cache lines then show. */
+    private final long[] keyFilter = new long[KEY_FILTER_BITS / Long.SIZE];
+
     private List<Notification> notifications = new ArrayList<>();
 
     /** Keeps the compiler from eliminating the reads of {@link #prefetchWaiters}. */
@@ -55,14 +60,15 @@ public final class OutcomeWaiters {
 
     private void addWaiter(ApplyResult.Pending pending, boolean isWrite, Consumer<Reply> callback, long deadlineNanos) {
         long waitKey = pending.waitKey();
+        addToFilter(waitKey);
         waitersByKey.add(waitKey, new Waiter(pending, isWrite, callback, deadlineNanos, waitersByKey.remove(waitKey)));
     }
 
     /** Queues a change. Call {@link #deliverNotifications} at the end of its log entry. */
     public void addNotification(Effect.NotifyWaiter notification) {
-        if (waitersByKey.containsKey(notification.waitKey())) {
-            notifications.add(new Notification(
-                    notification.waitKey(), notification.response().get()));
+        long waitKey = notification.waitKey();
+        if ((keyFilter[getFilterIndex(waitKey)] & (1L << (int) waitKey)) != 0 && waitersByKey.containsKey(waitKey)) {
+            notifications.add(new Notification(waitKey, notification.response().get()));
         }
     }
 
@@ -105,7 +111,17 @@ public final class OutcomeWaiters {
         }
     }
 
+    private void addToFilter(long waitKey) {
+        keyFilter[getFilterIndex(waitKey)] |= 1L << (int) waitKey;
+    }
+
+    private static int getFilterIndex(long waitKey) {
+        return ((int) waitKey & (KEY_FILTER_BITS - 1)) / Long.SIZE;
+    }
+
     public void expireWaiters() {
+        Arrays.fill(keyFilter, 0);
+        waitersByKey.forEachId(this::addToFilter);
         failWaiters(context.getNowNanos(), waiter -> waiter.isWrite() ? WRITE_TIMED_OUT : READ_TIMED_OUT);
     }
 

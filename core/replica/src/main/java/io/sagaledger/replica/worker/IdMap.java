@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -70,21 +71,27 @@ public final class IdMap<V> {
         return removed;
     }
 
+    /** Visits the ids in an unspecified order. */
+    public void forEachId(LongConsumer action) {
+        for (var cursor : chunks) {
+            for (int mask = cursor.value.occupiedMask; mask != 0; mask &= mask - 1) {
+                action.accept((cursor.key << CHUNK_SHIFT) + Integer.numberOfTrailingZeros(mask));
+            }
+        }
+    }
+
     /** Removes the matching values and returns them in the order of their ids. */
     public List<V> removeIf(Predicate<V> predicate) {
         if (size == 0) {
             return List.of();
         }
         Map<Long, V> matches = new TreeMap<>();
-        for (var cursor : chunks) {
-            for (int mask = cursor.value.occupiedMask; mask != 0; mask &= mask - 1) {
-                int index = Integer.numberOfTrailingZeros(mask);
-                V value = Objects.requireNonNull(getValue(cursor.value, index));
-                if (predicate.test(value)) {
-                    matches.put((cursor.key << CHUNK_SHIFT) + index, value);
-                }
+        forEachId(id -> {
+            V value = Objects.requireNonNull(get(id));
+            if (predicate.test(value)) {
+                matches.put(id, value);
             }
-        }
+        });
         matches.keySet().forEach(this::remove);
         return List.copyOf(matches.values());
     }

@@ -55,7 +55,7 @@ final class SagaKeyIndex {
     long prefetchBuckets(LongArrayList keyHashes) {
         long sum = 0;
         for (int position = 0; position < keyHashes.size(); position++) {
-            sum += index.prefetchBucket((int) keyHashes.get(position));
+            sum += index.prefetchBuckets((int) keyHashes.get(position));
         }
         return sum;
     }
@@ -69,7 +69,7 @@ final class SagaKeyIndex {
     void applyChanges() {
         long sum = 0;
         for (int change = 0; change < queuedCount; change++) {
-            sum += index.prefetchBucket(queuedTags[change]);
+            sum += index.prefetchBuckets(queuedTags[change]);
         }
         prefetchSink = sum;
         for (int change = 0; change < queuedCount; change++) {

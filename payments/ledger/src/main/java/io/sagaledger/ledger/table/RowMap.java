@@ -96,7 +96,7 @@ public final class RowMap {
         }
         long sum = 0;
         for (int tag : values) {
-            sum += index.prefetchBucket(tag);
+            sum += index.prefetchBuckets(tag);
         }
         for (int position = 0; position < values.length; position++) {
             values[position] = Math.max(0, index.guessSlot(values[position]) - 1);

@@ -16,6 +16,7 @@ public final class SlotIndex {
     private static final int RESIZED_PERCENT = 70;
     private static final int SHRINK_DIVISOR = 3;
     private static final int MIN_CAPACITY = 4;
+    private static final int PREFETCHED_BUCKET_COUNT = 6;
 
     private final int maxLoadPercent;
 
@@ -54,9 +55,11 @@ public final class SlotIndex {
         return position == NO_POSITION ? SlotTable.NO_SLOT : getSlot(tag, position);
     }
 
-    /** Reads the first bucket of {@code tag}; see {@link RowMap#prefetchRows}. */
-    public long prefetchBucket(int tag) {
-        return getSegment(tag)[getHomePosition(tag)];
+    /** Reads the first buckets of {@code tag}, which can span two cache lines; see {@link RowMap#prefetchRows}. */
+    public long prefetchBuckets(int tag) {
+        long[] buckets = getSegment(tag);
+        int home = getHomePosition(tag);
+        return buckets[home] + buckets[Math.min(home + PREFETCHED_BUCKET_COUNT, capacities[getSegmentIndex(tag)]) - 1];
     }
 
     /** Adds a positive {@code slot}. */
