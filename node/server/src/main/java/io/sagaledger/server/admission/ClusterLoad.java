@@ -86,13 +86,16 @@ final class ClusterLoad {
                 : delays[Math.max(NodeIds.QUORUM_SIZE, delays.length - ignoredSiteCount) - 1];
     }
 
-    /** Ignores the slowest worker, because a hot shard refuses its own excess and must not limit the other shards. */
+    /**
+     * Returns the geometric mean of the two slowest workers. A hot shard refuses its own excess, so its worker alone must not limit the
+     * other shards, but a general overload also reaches one worker first.
+     */
     private static long computeWorkerDelay(List<LoadReport> site) {
         long[] delays = site.stream()
                 .flatMapToLong(report -> Arrays.stream(report.workerDelaysNanos()))
                 .sorted()
                 .toArray();
-        return delays[Math.max(0, delays.length - 2)];
+        return (long) Math.sqrt((double) delays[Math.max(0, delays.length - 2)] * delays[delays.length - 1]);
     }
 
     private static long selectMax(List<LoadReport> site, ToLongFunction<LoadReport> value) {
