@@ -1,6 +1,7 @@
 package io.sagaledger.replica;
 
 import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.Snapshot;
 import io.sagaledger.consensus.ConsensusCommands;
 import io.sagaledger.memory.MemoryPlan;
@@ -55,6 +56,10 @@ public final class Stubs {
     }
 
     public static ReplicatedStateMachine createMachine(IntSupplier finalizedLevel) {
+        return createMachine(finalizedLevel, 0);
+    }
+
+    public static ReplicatedStateMachine createMachine(IntSupplier finalizedLevel, int snapshotBytes) {
         int[] featureLevel = {FeatureLevel.LEVEL_1};
         return createStub(ReplicatedStateMachine.class, (method, arguments) -> switch (method) {
             case "getFeatureLevel" -> featureLevel[0];
@@ -73,7 +78,14 @@ public final class Stubs {
             case "listEndpointCalls" -> List.of();
             case "getNextTimerMillis" -> Long.MAX_VALUE;
             case "captureCut" -> new ApplyResult.Deferred(_ -> new ApplyResult.Ready(new TestResponse(0)));
-            case "takeSnapshot" -> (Snapshot) _ -> {};
+            case "takeSnapshot" ->
+                (Snapshot) chunkSink -> {
+                    if (snapshotBytes > 0) {
+                        ByteWriter chunk = new ByteWriter();
+                        chunk.writeBytes(new byte[snapshotBytes]);
+                        chunkSink.accept(chunk);
+                    }
+                };
             default -> null;
         });
     }

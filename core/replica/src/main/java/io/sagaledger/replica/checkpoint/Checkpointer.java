@@ -17,7 +17,10 @@ public final class Checkpointer {
     /** A nearly idle shard also checkpoints, because its entries keep the node's shared WAL segments. */
     private static final long MIN_IDLE_INTERVAL_NANOS = 15_000_000_000L;
 
-    private static final long IDLE_INTERVAL_NANOS_PER_BYTE = 4_000;
+    private static final long IDLE_INTERVAL_NANOS_PER_BYTE = 12_000;
+
+    /** Bounds the share of checkpoints in the bytes written. A higher ratio lengthens the replay at a restart (journal/columnar-history.md). */
+    private static final int LOG_BYTES_PER_CHECKPOINT_BYTE = 6;
     /** Approximates what an entry costs in memory and in the WAL beyond its payload. */
     private static final int ENTRY_OVERHEAD_BYTES = 64;
 
@@ -78,8 +81,8 @@ public final class Checkpointer {
     }
 
     private boolean isDue() {
-        // Waiting for as many log bytes as the last checkpoint had bounds the write amplification.
-        long preferredLogBytes = Math.max(context.getConfig().checkpointLogBytes(), checkpointBytes);
+        long preferredLogBytes =
+                Math.max(context.getConfig().checkpointLogBytes(), LOG_BYTES_PER_CHECKPOINT_BYTE * checkpointBytes);
         boolean logFull = logBytes
                 >= staggerFactor
                         * Math.min(

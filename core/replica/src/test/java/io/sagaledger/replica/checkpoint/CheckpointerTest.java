@@ -2,17 +2,25 @@ package io.sagaledger.replica.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.codec.Snapshot;
 import io.sagaledger.consensus.LogEntry;
+import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.replica.HostEnvironment;
 import io.sagaledger.replica.ShardStore;
 import io.sagaledger.replica.Stubs;
 import io.sagaledger.replica.Topology;
+import io.sagaledger.replica.channel.ChannelState;
 import io.sagaledger.replica.host.ShardHost;
+import io.sagaledger.replica.log.ShardState;
+import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import io.sagaledger.replica.machine.ShardCapacity;
+import io.sagaledger.replica.worker.HostContext;
+import io.sagaledger.replica.worker.ReplicaView;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -81,6 +89,39 @@ class CheckpointerTest {
         advanceTime(Duration.ofSeconds(1));
 
         assertThat(pendingCheckpoints).containsOnlyKeys(0);
+    }
+
+    @Test
+    void waitsForSeveralTimesAsMuchLogAsTheLastCheckpointHad() {
+        int checkpointBytes = 20 << 20;
+        ReplicatedStateMachine machine = Stubs.createMachine(() -> 0, checkpointBytes);
+        AtomicInteger checkpointCount = new AtomicInteger();
+        ShardStore store = Stubs.createStub(ShardStore.class, (method, arguments) -> {
+            if (method.equals("writeCheckpoint")) {
+                ((Snapshot) arguments[1]).writeChunks(_ -> {});
+                ((Runnable) arguments[2]).run();
+                checkpointCount.incrementAndGet();
+            }
+            return false;
+        });
+        ShardState state = new ShardState(LogPosition.INITIAL, new ChannelState(1), machine);
+        var checkpointer = new Checkpointer(
+                new HostContext(
+                        Stubs.CONFIG,
+                        Topology.createUniform(3, 1, 1),
+                        Stubs.PROTOCOL,
+                        Stubs.createEnvironment(() -> 0)),
+                Stubs.createStub(ReplicaView.class, (method, _) -> method.equals("getShard") ? 0 : false),
+                () -> state,
+                store);
+        LogEntry entry = new LogEntry(1, 1, 0, 1, new byte[1 << 20]);
+        int entriesAfterFirstCheckpoint = 0;
+        while (checkpointCount.get() < 2) {
+            entriesAfterFirstCheckpoint += checkpointCount.get();
+            checkpointer.onEntryApplied(entry);
+            Checkpointer.writeNextCheckpoint(List.of(checkpointer));
+        }
+        assertThat(entriesAfterFirstCheckpoint).isBetween(6 * 20, 9 * 20 + 1);
     }
 
     private void applyEntry(int shard, long index) {
