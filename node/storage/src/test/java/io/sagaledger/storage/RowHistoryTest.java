@@ -153,6 +153,25 @@ class RowHistoryTest {
     }
 
     @Test
+    void readsRecordOfTypicalBlockWithOneFileRead() throws IOException {
+        replica.node.sizes = StorageSizes.DEFAULT;
+        replica.node.restartProcess();
+        List<Long> offsets = new ArrayList<>();
+        for (int index = 0; index < 50_000; index++) {
+            long[] row = cluster.random.longs(3, 0, 1L << 56).toArray();
+            offsets.add(replica.node.store.appendRow(1 + index % 4, row, row.length));
+        }
+        cluster.drainEvents();
+        for (int index = 0; index < 20_000; index += 97) {
+            long offset = offsets.get(index);
+            long readCount = replica.node.disk.getReadCount();
+            assertThat(replica.readHistory(reader -> reader.readRecord(offset).rowType()))
+                    .contains(1 + index % 4);
+            assertThat(replica.node.disk.getReadCount()).isEqualTo(readCount + 1);
+        }
+    }
+
+    @Test
     void repairsDamagedBlockFromPeer() throws IOException {
         for (TestReplica target : List.of(replica, other)) {
             target.applyEntries(1000);

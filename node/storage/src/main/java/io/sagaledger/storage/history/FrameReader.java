@@ -29,7 +29,7 @@ final class FrameReader {
 
     /** Returns the offset of the first frame that starts in {@code page}, or Long.MAX_VALUE. */
     long findFirstFrameOffset(long page) {
-        loadOffset(page * Pages.PAYLOAD_BYTES, 1);
+        loadOffset(page * Pages.PAYLOAD_BYTES);
         int payloadIndex = Pages.getFirstRecordIndex(bytes, pageStart);
         return payloadIndex < 0 ? Long.MAX_VALUE : pageOffset + payloadIndex;
     }
@@ -62,7 +62,7 @@ final class FrameReader {
         byte[] copy = new byte[length];
         int copiedBytes = 0;
         while (copiedBytes < length) {
-            int payloadIndex = loadOffset(startOffset + copiedBytes, length - copiedBytes);
+            int payloadIndex = loadOffset(startOffset + copiedBytes);
             int partLength = Math.min(length - copiedBytes, Pages.PAYLOAD_BYTES - payloadIndex);
             System.arraycopy(bytes, pageStart + payloadIndex, copy, copiedBytes, partLength);
             copiedBytes += partLength;
@@ -75,7 +75,7 @@ final class FrameReader {
         int shift = 0;
         byte next;
         do {
-            int payloadIndex = loadOffset(headerOffset++, 1);
+            int payloadIndex = loadOffset(headerOffset++);
             next = bytes[pageStart + payloadIndex];
             value |= (long) (next & VARINT_PAYLOAD_MASK) << shift;
             shift += VARINT_PAYLOAD_BITS;
@@ -83,11 +83,11 @@ final class FrameReader {
         return value;
     }
 
-    /** Loads the first page of the {@code length} bytes from {@code offset}, and returns the index of {@code offset} in its payload. */
-    private int loadOffset(long offset, int length) {
+    /** Loads the page that holds {@code offset}, and returns the index of {@code offset} in its payload. */
+    private int loadOffset(long offset) {
         if (offset < pageOffset || offset >= pageOffset + Pages.PAYLOAD_BYTES) {
             long page = Pages.getPage(offset);
-            PageBuffer buffer = loader.loadPage(page, Pages.getPage(offset + length - 1));
+            PageBuffer buffer = loader.loadPage(page);
             bytes = buffer.bytes();
             pageStart = buffer.getPageStart(page);
             pageOffset = page * Pages.PAYLOAD_BYTES;

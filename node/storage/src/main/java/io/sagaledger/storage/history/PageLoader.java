@@ -1,11 +1,13 @@
 package io.sagaledger.storage.history;
 
 /**
- * Loads the pages of a view for one reader. A point read costs one small read. While accesses stay close together the window
+ * Loads the pages of a view for one reader. A point read costs one read. While accesses stay close together the window
  * grows in their direction: forward for scans, backward for the entry chain of a busy account.
  */
 final class PageLoader {
-    private static final int MIN_WINDOW_PAGES = 2;
+    /** The block of a record starts in its page or in the previous one, and usually ends within these. */
+    private static final int MIN_WINDOW_PAGES = 14;
+
     private static final int MAX_WINDOW_PAGES = 64;
 
     /** Beyond this distance between accesses, copying the pages in between costs more than another system call. */
@@ -23,30 +25,32 @@ final class PageLoader {
         this.view = view;
     }
 
-    /** Returns a buffer in which {@code page} is valid, or throws {@link DamagedPageException}. The pages up to {@code lastPage} follow. */
-    PageBuffer loadPage(long page, long lastPage) {
+    /** Returns a buffer in which {@code page} is valid, or throws {@link DamagedPageException}. */
+    PageBuffer loadPage(long page) {
         for (PageBuffer buffer : view.buffers()) {
             if (buffer.containsPage(page)) {
                 return buffer;
             }
         }
         if (!window.containsPage(page) && !previousWindow.containsPage(page)) {
-            moveWindow(page, Math.min(MAX_WINDOW_PAGES, (int) (lastPage - page + 1)));
+            moveWindow(page);
         }
         PageBuffer buffer = window.containsPage(page) ? window : previousWindow;
         view.files().verifyPage(buffer, page);
         return buffer;
     }
 
-    private void moveWindow(long page, int neededPages) {
+    private void moveWindow(long page) {
         PageBuffer nearest = getGapPages(window, page) <= getGapPages(previousWindow, page) ? window : previousWindow;
         boolean backward = page < nearest.firstPage();
         long gapPages = getGapPages(nearest, page);
         windowPages =
                 gapPages <= MAX_SEQUENTIAL_GAP_PAGES ? Math.min(2 * windowPages, MAX_WINDOW_PAGES) : MIN_WINDOW_PAGES;
-        // Every window includes the next page too, into which a header may extend.
-        long endPage = page + Math.max(neededPages, backward ? MIN_WINDOW_PAGES : windowPages);
-        long firstPage = backward ? Math.max(view.firstPage(), page + MIN_WINDOW_PAGES - windowPages) : page;
+        // A backward window also includes the following pages, into which the frame may extend. No window spans two
+        // files.
+        long firstPage = page - 1 - (backward ? windowPages - MIN_WINDOW_PAGES : 0);
+        long endPage = Math.min(firstPage + windowPages, view.files().getSegmentEnd(page));
+        firstPage = Math.max(firstPage, view.files().getSegmentStart(page));
         previousWindow = window;
         window = view.files().readPages(firstPage, (int) (endPage - firstPage));
     }
