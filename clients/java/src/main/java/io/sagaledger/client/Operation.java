@@ -64,6 +64,8 @@ final class Operation<T> implements CancellableWork {
         }
     }
 
+    private static final CompletionExecutor COMPLETIONS = new CompletionExecutor();
+
     private final byte[] json;
     private final Kind kind;
     private final ResultReader<T> reader;
@@ -118,7 +120,7 @@ final class Operation<T> implements CancellableWork {
     void readResult(JsonParser parser) throws IOException {
         T value = reader.readResult(parser);
         if (finishOperation(Phase.FINISHED)) {
-            Thread.startVirtualThread(() -> result.complete(value));
+            COMPLETIONS.execute(() -> result.complete(value));
         }
     }
 
@@ -191,11 +193,10 @@ final class Operation<T> implements CancellableWork {
         return System.nanoTime() - startNanos > retryTimeoutNanos;
     }
 
-    /** Completes the future on its own virtual thread, so that a continuation that blocks delays no other operation. */
     void failOperation(RuntimeException failure) {
         if (finishOperation(Phase.FINISHED)) {
             // With the wrapper, callbacks get the same exception from this future and from its dependent stages.
-            Thread.startVirtualThread(() -> result.completeExceptionally(new CompletionException(failure)));
+            COMPLETIONS.execute(() -> result.completeExceptionally(new CompletionException(failure)));
         }
     }
 

@@ -24,6 +24,7 @@ final class ClientLoad {
     private final ClientAccounts accounts;
     private final PrintWriter output;
     private final Recorder latenciesMicros = new Recorder(3);
+    private final Recorder recentLatenciesMicros = new Recorder(2);
     private final Semaphore results = new Semaphore(0);
     private final LongAdder failureCount = new LongAdder();
     private final LongAdder wrongResultCount = new LongAdder();
@@ -56,13 +57,7 @@ final class ClientLoad {
         long measuredCount = (long) ratePerSecond * durationSeconds;
         printRate("Transfers", measuredCount, startNanos, startCpuNanos);
         results.acquire(transferCount);
-        Histogram latencies = latenciesMicros.getIntervalHistogram();
-        output.printf(
-                Locale.ROOT,
-                "Latency: p50 %.0f ms, p99 %.0f ms, max %.0f ms%n",
-                latencies.getValueAtPercentile(50) / 1e3,
-                latencies.getValueAtPercentile(99) / 1e3,
-                latencies.getMaxValue() / 1e3);
+        printLatencies("Total", latenciesMicros);
     }
 
     /** Reads all events after {@code startCursor}. */
@@ -104,12 +99,15 @@ final class ClientLoad {
             NewTransfer request = accounts.planTransfer();
             sentKeyHashSum += request.key().hashCode();
             var _ = client.createTransfer(request).whenComplete((result, _) -> {
+                long latencyMicros = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - scheduledNanos);
+                recentLatenciesMicros.recordValue(latencyMicros);
                 if (measured) {
-                    latenciesMicros.recordValue(TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - scheduledNanos));
+                    latenciesMicros.recordValue(latencyMicros);
                 }
                 recordResult(request, result);
             });
         }
+        printLatencies(measured ? "Measured" : "Warm-up", recentLatenciesMicros);
     }
 
     private void recordResult(NewTransfer request, @Nullable Transfer result) {
@@ -119,6 +117,18 @@ final class ClientLoad {
             wrongResultCount.increment();
         }
         results.release();
+    }
+
+    private void printLatencies(String name, Recorder recorder) {
+        Histogram latencies = recorder.getIntervalHistogram();
+        output.printf(
+                Locale.ROOT,
+                "%s: %,d results, p50 %.0f ms, p99 %.0f ms, max %.0f ms%n",
+                name,
+                latencies.getTotalCount(),
+                latencies.getValueAtPercentile(50) / 1e3,
+                latencies.getValueAtPercentile(99) / 1e3,
+                latencies.getMaxValue() / 1e3);
     }
 
     private void printRate(String name, long count, long startNanos, long startCpuNanos) {
