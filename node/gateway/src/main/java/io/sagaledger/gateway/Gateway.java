@@ -92,7 +92,8 @@ public final class Gateway implements AutoCloseable {
         for (EventExecutor eventLoop : eventLoops) {
             FlushQueue flushQueue = new FlushQueue(eventLoop);
             HttpRouter dispatcher = new HttpRouter(context, eventLoop, flushQueue, extraRoutes);
-            var anonymousMemory = new AnonymousMemory(context.config().memoryBudget(), eventLoopCount);
+            var anonymousMemory =
+                    new AnonymousMemory(context.config().memoryBudget(), eventLoopCount, System::nanoTime);
             var interruptions = new InterruptionMonitor(
                     eventLoop, () -> context.backend().getClusterView().hasQuorum());
             services.put(

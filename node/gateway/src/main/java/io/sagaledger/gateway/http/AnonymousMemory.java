@@ -3,11 +3,16 @@ package io.sagaledger.gateway.http;
 import io.sagaledger.memory.MemoryBudget;
 import java.util.Comparator;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * The memory that one event loop spends for no participant: on connections that have presented no token, on requests whose
  * token awaits verification, and on public responses and refusals. Such callers cannot be told apart, so refusing new ones
  * would let one of them exclude all. Instead, connections are closed to make room: large holders first, then the oldest.
+ *
+ * <p>Up to half of the limit is protected for a while from younger holders. Otherwise a pool that opens more connections at once than fit
+ * would displace each of them with its own reconnections, and never finish a handshake.
  */
 public final class AnonymousMemory {
     private static final int PARTICIPANT_ID = Integer.MIN_VALUE;
@@ -15,19 +20,27 @@ public final class AnonymousMemory {
     /** Holders in one size class are ordered by age, so that a new connection's first request does not make it the largest. */
     private static final long SIZE_CLASS_BYTES = 128 << 10;
 
+    private static final long PROTECTION_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     private final MemoryBudget.Reservation reservation;
     private final MemoryBudget budget;
     private final int eventLoopCount;
+    private final LongSupplier nanoClock;
     private final TreeSet<Holder> evictionOrder =
             new TreeSet<>(Comparator.<Holder>comparingLong(holder -> -(holder.byteCount / SIZE_CLASS_BYTES))
+                    .thenComparingLong(holder -> holder.evictionOrderNanos)
                     .thenComparingLong(holder -> holder.sequence));
     private long liveBytes;
+
+    /** The part of {@code liveBytes} whose holders got protection. */
+    private long protectedBytes;
     /** The bytes of evicted connections, which Netty frees only after it has read the event loop's other sockets. */
     private long evictedBytes;
 
     private long nextSequence;
 
-    public AnonymousMemory(MemoryBudget budget, int eventLoopCount) {
+    public AnonymousMemory(MemoryBudget budget, int eventLoopCount, LongSupplier nanoClock) {
+        this.nanoClock = nanoClock;
         reservation = budget.createReservation(PARTICIPANT_ID);
         this.budget = budget;
         this.eventLoopCount = eventLoopCount;
@@ -41,7 +54,9 @@ public final class AnonymousMemory {
     final class Holder {
         private final Runnable closeAction;
         private long byteCount;
+        private long evictionOrderNanos;
         private long sequence;
+        private boolean hasProtection;
         private boolean evicted;
 
         private Holder(Runnable closeAction) {
@@ -50,12 +65,14 @@ public final class AnonymousMemory {
 
         /** May close any connection of the event loop, including this one. */
         void addBytes(long addedBytes) {
+            long limitBytes = budget.getCapacityBytes() / BUDGET_TO_LIMIT_RATIO / eventLoopCount;
             if (byteCount == 0) {
+                hasProtection = protectedBytes + addedBytes <= limitBytes / 2;
+                evictionOrderNanos = nanoClock.getAsLong() + (hasProtection ? PROTECTION_NANOS : 0);
                 sequence = nextSequence++;
             }
             reservation.forceReserve(addedBytes);
             changeByteCount(addedBytes);
-            long limitBytes = budget.getCapacityBytes() / BUDGET_TO_LIMIT_RATIO / eventLoopCount;
             while (liveBytes > limitBytes) {
                 boolean evictOthers = evicted || evictedBytes <= limitBytes;
                 (evictOthers ? evictionOrder.first() : this).evictConnection();
@@ -78,6 +95,7 @@ public final class AnonymousMemory {
             evictionOrder.remove(this);
             byteCount += deltaBytes;
             liveBytes += deltaBytes;
+            protectedBytes += hasProtection ? deltaBytes : 0;
             if (byteCount > 0) {
                 evictionOrder.add(this);
             }
@@ -87,6 +105,7 @@ public final class AnonymousMemory {
             evictionOrder.remove(this);
             evicted = true;
             liveBytes -= byteCount;
+            protectedBytes -= hasProtection ? byteCount : 0;
             evictedBytes += byteCount;
             closeAction.run();
         }

@@ -148,6 +148,12 @@ public final class ConnectionInitializer extends ChannelInitializer<Channel> {
             public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
                 connection.exceptionCaught(context, cause);
             }
+
+            // Netty would log a warning for each connection that any caller opens and closes.
+            @Override
+            protected void handshakeFailure(ChannelHandlerContext context, Throwable cause) {
+                connection.exceptionCaught(context, cause);
+            }
         };
     }
 

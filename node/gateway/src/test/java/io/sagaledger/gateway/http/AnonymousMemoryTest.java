@@ -3,13 +3,18 @@ package io.sagaledger.gateway.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.memory.MemoryBudget;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class AnonymousMemoryTest {
     private final MemoryBudget budget = new MemoryBudget(1_600 << 10);
-    private final AnonymousMemory memory = new AnonymousMemory(budget, 1);
+    private long nowNanos;
+
+    private final AnonymousMemory memory = new AnonymousMemory(budget, 1, () -> nowNanos);
     private final List<String> closedNames = new ArrayList<>();
 
     @Test
@@ -40,7 +45,55 @@ class AnonymousMemoryTest {
         assertThat(closedNames).containsExactly("first", "second", "newest");
     }
 
+    /** The client needs three turns of its event loop to authenticate a connection, and at once replaces one that is closed. */
+    @Test
+    void admitsAPoolThatOpensMoreConnectionsAtOnceThanFit() {
+        var pool = new ArrayDeque<PooledConnection>();
+        IntStream.range(0, 200).forEach(_ -> pool.add(new PooledConnection()));
+
+        for (int turn = 0; turn < 100_000 && !pool.isEmpty(); turn++) {
+            nowNanos += TimeUnit.MILLISECONDS.toNanos(1);
+            PooledConnection connection = pool.remove();
+            if (connection.closed) {
+                pool.add(new PooledConnection());
+            } else if (++connection.turnCount < 3) {
+                pool.add(connection);
+            } else {
+                connection.holder.releaseBytes(PooledConnection.BYTES);
+            }
+        }
+
+        assertThat(pool).isEmpty();
+    }
+
+    @Test
+    void keepsANewConnectionDuringAFloodUntilHalfOfTheLimitHasArrivedAfterIt() {
+        IntStream.range(0, 100).forEach(_ -> new PooledConnection());
+        var connection = new PooledConnection();
+
+        IntStream.range(0, 19).forEach(_ -> new PooledConnection());
+
+        assertThat(connection.closed).isFalse();
+    }
+
+    private final class PooledConnection {
+        static final long BYTES = 10 << 10;
+        final AnonymousMemory.Holder holder = memory.createHolder(this::close);
+        boolean closed;
+        int turnCount;
+
+        PooledConnection() {
+            holder.addBytes(BYTES);
+        }
+
+        private void close() {
+            closed = true;
+            holder.releaseBytes(BYTES);
+        }
+    }
+
     private AnonymousMemory.Holder addHolder(String name, long kibibytes) {
+        nowNanos += TimeUnit.MINUTES.toNanos(1);
         AnonymousMemory.Holder holder = memory.createHolder(() -> closedNames.add(name));
         holder.addBytes(kibibytes << 10);
         return holder;
