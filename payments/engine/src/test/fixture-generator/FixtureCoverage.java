@@ -1,0 +1,41 @@
+package io.sagaledger.engine.replay;
+
+import io.sagaledger.engine.message.Message;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.Step;
+import io.sagaledger.model.TransferKind;
+import io.sagaledger.model.TransferState;
+import io.sagaledger.model.api.Operations;
+import io.sagaledger.replica.channel.ChannelControl;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+
+/** Lists what the recorded runs must contain. */
+final class FixtureCoverage {
+    private FixtureCoverage() {}
+
+    static void checkCoverage(Map<String, Integer> coverage) {
+        List<String> required = new ArrayList<>(List.of("partial capture", "refund of a refund", "refund total from history", "shrunk tables",
+                "snapshot with cancel notices", "snapshot after resumption with loss=true", "snapshot after resumption with loss=false",
+                "message after suspension",
+                "snapshot with debitMissing=true", "snapshot with debitMissing=false", "reused credit", "problem QUOTA_EXCEEDED",
+                "no room for open sagas", "no room for accounts", "no room for history", "no room for recent refunds"));
+        Arrays.stream(Reason.values()).forEach(reason -> required.add("reason " + reason));
+        Arrays.stream(Step.Name.values()).forEach(name -> required.add("step " + name));
+        Arrays.stream(TransferState.values()).forEach(state -> required.add("state " + state));
+        Arrays.stream(TransferKind.values()).forEach(kind -> required.add("completed " + kind));
+        List.of("RETRY", "CUT", "TIMERS").forEach(type -> required.add("command " + type));
+        List.of("APPROVING", "HELD", "CREDITING").forEach(state -> required.add("snapshot with " + state));
+        for (Class<?> parent : List.of(Message.class, ChannelControl.class)) {
+            Arrays.stream(parent.getPermittedSubclasses()).forEach(type -> required.add("snapshot after " + type.getSimpleName()));
+        }
+        Operations.ALL.stream().filter(spec -> spec.workClass().isWrite()).forEach(spec -> required.add("write " + spec));
+        coverage.forEach((item, count) -> System.out.println(count + "\t" + item));
+        required.removeAll(coverage.keySet());
+        if (!required.isEmpty()) {
+            throw new IllegalStateException("the runs do not cover " + required);
+        }
+    }
+}
