@@ -30,6 +30,6 @@ which can have started earlier, so a new gateway refused its first updates.
 |---|---|
 | A table on the heap | Updating 40 M accounts would hold an estimated 2 GB for a day. |
 | The last key in the account row | Enlarges the hot row, and forgets the unfreeze as soon as the freeze applies. |
-| An indexed history record (chosen) | Uses the owner's key lookup, `key_hours` and backups as they are. A participant's keyed update is refused when its share of the disk is full. |
+| An indexed history record (chosen) | Uses the owner's key lookup, `key_hours` and backups as they are. A participant's keyed update is refused when its share of the disk is full, unless it [restricts the account](account-controls.md#a-full-disk-share). |
 
 A retry answers with the present state, as that of a transfer does, so no response is stored.

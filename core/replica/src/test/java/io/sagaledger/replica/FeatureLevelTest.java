@@ -12,11 +12,8 @@ import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.admission.ForwardedWrite;
 import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.replica.log.RuntimeState;
-import io.sagaledger.replica.machine.Idempotency;
-import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
-import io.sagaledger.replica.machine.Sharding;
 import io.sagaledger.replica.machine.WorkClass;
 import io.sagaledger.replica.routing.Call;
 import io.sagaledger.replica.worker.HostContext;
@@ -207,7 +204,7 @@ class FeatureLevelTest {
     }
 
     /** A write whose code {@link Stubs#PROTOCOL} cannot decode. */
-    private record WriteOfLevel(int level) implements MachineRequest {
+    private record WriteOfLevel(int level) implements SingleShardRequest {
         @Override
         public int getMinFeatureLevel() {
             return level;
@@ -216,16 +213,6 @@ class FeatureLevelTest {
         @Override
         public WorkClass getWorkClass() {
             return WorkClass.CONTROL_WRITE;
-        }
-
-        @Override
-        public Idempotency getIdempotency() {
-            return Idempotency.NATURAL;
-        }
-
-        @Override
-        public int getShard(Sharding sharding) {
-            return 0;
         }
 
         @Override

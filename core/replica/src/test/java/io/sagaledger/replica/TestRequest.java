@@ -7,13 +7,12 @@ import io.sagaledger.codec.RecordFormat;
 import io.sagaledger.codec.Row;
 import io.sagaledger.codec.RowLayout;
 import io.sagaledger.replica.machine.CutRequest;
-import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.Sharding;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.Set;
 
 /** A request of the test application, encoded as the code 1, the length 1 and {@code value}. */
-public record TestRequest(int value, boolean capturesSnapshot) implements CutRequest {
+public record TestRequest(int value, boolean capturesSnapshot) implements SingleShardRequest, CutRequest {
     static final RecordFormat<TestRequest> FORMAT = new RecordFormat<>() {
         @Override
         public RowLayout getLayout(int typeCode) {
@@ -41,16 +40,6 @@ public record TestRequest(int value, boolean capturesSnapshot) implements CutReq
     @Override
     public WorkClass getWorkClass() {
         return WorkClass.NEW_WRITE;
-    }
-
-    @Override
-    public Idempotency getIdempotency() {
-        return Idempotency.NATURAL;
-    }
-
-    @Override
-    public int getShard(Sharding sharding) {
-        return 0;
     }
 
     @Override

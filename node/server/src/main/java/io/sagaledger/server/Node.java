@@ -276,10 +276,21 @@ public final class Node implements AutoCloseable {
                                 memory.getLimitBytes(Part.KEY_FILTERS)),
                         PaymentProtocol.createKeyHashPredictor(config.cluster().keyHashSeed())),
                 ports);
+        startDiskPolling(openedStorage);
         new FixedSettingsFile(ports.fileSystem()).checkSettings(config.cluster());
         featureLevel.loadLevel(ports.fileSystem());
         divergenceMarkers.deleteMarkedReplicas(openedStorage);
         return openedStorage;
+    }
+
+    /** Polls once before any replica starts, because one that is behind requests a snapshot at once. */
+    private void startDiskPolling(NodeStorage storage) {
+        Runnable poll = () -> {
+            diskSpace.pollVolume();
+            storage.setDownloadsPaused(diskSpace.isFull());
+        };
+        poll.run();
+        threads.scheduleTask(HealthMonitor.POLL_INTERVAL, poll);
     }
 
     private void startReplicas(NodeStorage storage) throws IOException {
@@ -334,8 +345,7 @@ public final class Node implements AutoCloseable {
             threads.consensus.postTask(state -> state.setLossUnrepaired(unrepaired));
         });
         threads.scheduleTask(STORAGE_TICK_INTERVAL, storage::onTick);
-        diskSpace.pollVolume();
-        threads.scheduleTask(HealthMonitor.POLL_INTERVAL, diskSpace::pollVolume);
+
         metrics.registerCycleInterval(threads::getBatchIntervalNanos);
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, () -> updateMemoryLimits(storage, frames));
         metrics.registerCapacity(capacity);

@@ -235,6 +235,11 @@ public final class NodeStorage implements Closeable {
         }
     }
 
+    /** Stops or continues requesting data from peers. A snapshot includes the missing history, which can exceed any reserve of the volume. */
+    public void setDownloadsPaused(boolean paused) {
+        snapshotCopies.setDownloadsPaused(paused);
+    }
+
     /** Runs the pacing and retries of snapshot copies without blocking. Call it every 10 to 100 ms. */
     public void onTick() {
         if (!scope.isActive()) {

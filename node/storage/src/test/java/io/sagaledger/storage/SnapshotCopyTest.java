@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sagaledger.storage.checkpoint.CheckpointFiles;
 import io.sagaledger.storage.file.Checksums;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,6 +45,22 @@ class SnapshotCopyTest {
         for (String path : paths) {
             assertThat(receiver.node.disk.getContent(path)).isEqualTo(source.node.disk.getContent(path));
         }
+    }
+
+    @Test
+    void requestsNothingWhileDownloadsArePausedAndThenCompletes() {
+        AtomicReference<Boolean> outcome = receiver.startInstallation(0);
+        cluster.runUntil(() -> cluster.sentBytes > source.node.store.getNextOffset() / 4);
+
+        receiver.node.storage.setDownloadsPaused(true);
+        cluster.runFor(Duration.ofSeconds(10));
+        assertThat(outcome).hasNullValue();
+        assertThat(cluster.sentBytes).isLessThan(source.node.store.getNextOffset());
+
+        receiver.node.storage.setDownloadsPaused(false);
+        cluster.runUntil(() -> outcome.get() != null);
+        assertThat(outcome).hasValue(true);
+        receiver.verifyHistory();
     }
 
     @Test

@@ -116,6 +116,11 @@ class FencedWriteTest {
         assertThat(cluster.getAccount(PAYER).participantControls())
                 .isEqualTo(new AccountControls(AccountStatus.FROZEN, limits));
         assertThat(cluster.getOwner(0).history.getNextOffset()).isEqualTo(historyOffset);
+        PaymentMachine owner = cluster.getOwner(0).machine;
+        assertThat(owner.checkCapacity(bank, fenceWrite(REOPEN, "reopen"), 0))
+                .as("refusal before the log")
+                .isNotNull();
+        assertThat(owner.checkCapacity(bank, fenceWrite(FREEZE, "freeze"), 0)).isNull();
     }
 
     @Test

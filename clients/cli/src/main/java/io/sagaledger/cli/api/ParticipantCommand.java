@@ -37,27 +37,36 @@ public final class ParticipantCommand {
         }
     }
 
-    @Command(name = "put", description = "Create a participant, or replace its approval URL.")
+    static final class ApprovalOptions {
+        @Option(names = "--approval-url", paramLabel = "URL", description = "The endpoint that approves its debits.")
+        private @Nullable String url;
+
+        @Option(names = "--no-approval", description = "Remove the approval URL.")
+        private boolean noApproval;
+
+        /** Throws if both options are given. */
+        boolean changesUrl() {
+            if (noApproval && url != null) {
+                throw new IllegalArgumentException("--approval-url and --no-approval are mutually exclusive");
+            }
+            return noApproval || url != null;
+        }
+    }
+
+    @Command(
+            name = "put",
+            description = "Create a participant, or replace its approval URL. Without an option, it keeps the URL.")
     int putParticipant(
             @Mixin ApiInvocation api,
             @Parameters(paramLabel = "NAME") String name,
-            @Option(
-                            names = "--approval-url",
-                            paramLabel = "URL",
-                            description = "The endpoint that approves its debits. Default: the current one, if any.")
-                    @Nullable
-                    String approvalUrl,
-            @Option(names = "--no-approval", description = "Remove the approval URL.") boolean noApproval,
+            @Mixin ApprovalOptions approval,
             @Mixin KeyOption key)
             throws IOException {
-        if (noApproval && approvalUrl != null) {
-            throw new IllegalArgumentException("--approval-url and --no-approval are mutually exclusive");
-        }
-        boolean keepsUrl = approvalUrl == null && !noApproval;
+        boolean keepsUrl = !approval.changesUrl();
         return api.runOperation(
                 client -> keepsUrl
                         ? key.applyTo(client).putParticipant(name)
-                        : key.applyTo(client).putParticipant(name, approvalUrl),
+                        : key.applyTo(client).putParticipant(name, approval.url),
                 ParticipantCommand::formatParticipant,
                 _ -> true);
     }
@@ -66,20 +75,14 @@ public final class ParticipantCommand {
     int updateParticipant(
             @Mixin ApiInvocation api,
             @Parameters(paramLabel = "NAME") String name,
-            @Option(
-                            names = "--approval-url",
-                            paramLabel = "URL",
-                            description = "The endpoint that approves its debits.")
-                    @Nullable
-                    String approvalUrl,
-            @Option(names = "--no-approval", description = "Remove the approval URL.") boolean noApproval,
+            @Mixin ApprovalOptions approval,
             @Mixin KeyOption key)
             throws IOException {
-        if (noApproval == (approvalUrl != null)) {
+        if (!approval.changesUrl()) {
             throw new IllegalArgumentException("exactly one of --approval-url and --no-approval is required");
         }
         return api.runOperation(
-                client -> key.applyTo(client).setApprovalUrl(name, approvalUrl),
+                client -> key.applyTo(client).setApprovalUrl(name, approval.url),
                 ParticipantCommand::formatParticipant,
                 _ -> true);
     }

@@ -71,6 +71,7 @@ final class Downloader {
     private long windowUsedBytes;
     private double budgetBytes;
     private long budgetNanos;
+    private boolean paused;
 
     Downloader(StorageConfig config, StoragePorts ports, Executor historyQueue) {
         this.sizes = config.sizes();
@@ -121,6 +122,10 @@ final class Downloader {
         }
     }
 
+    synchronized void setPaused(boolean newPaused) {
+        paused = newPaused;
+    }
+
     synchronized void runTimers() {
         long nowNanos = monotonicNanos.getAsLong();
         for (PendingRequest request : List.copyOf(requestsById.values())) {
@@ -162,7 +167,7 @@ final class Downloader {
 
     private void requestChunks() {
         refillBudget();
-        while (!readyDownloads.isEmpty() && windowUsedBytes < sizes.copyWindowBytes() && budgetBytes >= 0) {
+        while (!paused && !readyDownloads.isEmpty() && windowUsedBytes < sizes.copyWindowBytes() && budgetBytes >= 0) {
             Progress progress = readyDownloads.removeFirst();
             if (progress.download.scope().isActive()) {
                 requestNextChunk(progress);

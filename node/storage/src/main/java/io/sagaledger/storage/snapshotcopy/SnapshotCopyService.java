@@ -70,6 +70,10 @@ public final class SnapshotCopyService {
         downloader.runTimers();
     }
 
+    public void setDownloadsPaused(boolean paused) {
+        downloader.setPaused(paused);
+    }
+
     private void queueRequest(int requestingNode, SnapshotCopyMessage.Request request) {
         RequestKey key = new RequestKey(requestingNode, request.requestId());
         if (queuedRequests.size() < MAX_QUEUED_REQUESTS && queuedRequests.add(key)) {

@@ -4,13 +4,17 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.saga.SagaTable;
 import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.Ledger;
+import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.Deposit;
+import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.account.Withdraw;
+import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ShardCapacity;
 import org.jspecify.annotations.Nullable;
@@ -71,8 +75,24 @@ public final class CapacityGuard {
                         : checkAccount(principal, participantId);
                 yield problem != null && state.ledger.findAccount(creation.account()) == null ? problem : null;
             }
+            case FencedWrite fenced
+            when fenced.key() != null && !principal.isOperator() && !isRestriction(fenced.write()) ->
+                checkHistory(principal, participantId, unappliedCount);
             default -> null;
         };
+    }
+
+    /** Returns whether a participant's {@code write} neither reopens its account nor loosens a limit. */
+    public boolean isRestriction(Request write) {
+        if (!(write instanceof UpdateAccount update)) {
+            return false;
+        }
+        Account account = state.ledger.findAccount(update.account());
+        return account != null
+                && update.status() != AccountStatus.OPEN
+                && (update.limits() == null
+                        || update.limits()
+                                .isWithin(account.getParticipantControls().limits()));
     }
 
     /** Checks a new saga of a payer of {@code participantId}. */

@@ -3,14 +3,11 @@ package io.sagaledger.engine.handler;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.history.UpdateKeyRecord;
 import io.sagaledger.engine.state.MachineState;
-import io.sagaledger.ledger.Account;
-import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
-import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.HistoryReader;
@@ -59,7 +56,7 @@ final class FencedWrites {
         if (problem != null) {
             // Recording the key would let one participant fill the disk. A repetition can only restrict the account
             // again.
-            return isRestriction(fenced.write())
+            return state.capacity.isRestriction(fenced.write())
                     ? executor.apply(caller, fenced.write())
                     : new ApplyResult.Ready(problem);
         }
@@ -69,19 +66,6 @@ final class FencedWrites {
             state.capacity.recordTransfer(principal.participantId(), key.length());
         }
         return result;
-    }
-
-    /** Returns whether a participant's {@code write} neither reopens its account nor loosens a limit. */
-    private boolean isRestriction(Request write) {
-        if (!(write instanceof UpdateAccount update)) {
-            return false;
-        }
-        Account account = state.ledger.findAccount(update.account());
-        return account != null
-                && update.status() != AccountStatus.OPEN
-                && (update.limits() == null
-                        || update.limits()
-                                .isWithin(account.getParticipantControls().limits()));
     }
 
     /** Answers an authorized write whose key was in use with the present state of what it changed. */
