@@ -3,6 +3,7 @@ package io.sagaledger.engine;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.Snapshot;
+import io.sagaledger.engine.context.SagaConfig;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.Retention;
 import io.sagaledger.model.Settings;

@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.IntArrayList;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.Snapshot;
+import io.sagaledger.engine.context.SagaConfig;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.MessageCodec;
 import io.sagaledger.engine.state.MachineState;

@@ -7,7 +7,8 @@ import static io.sagaledger.engine.TestCluster.assertProblem;
 import static io.sagaledger.engine.TestCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sagaledger.engine.state.CancelNotices;
+import io.sagaledger.engine.context.ApprovalTask;
+import io.sagaledger.engine.table.CancelNotices;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;

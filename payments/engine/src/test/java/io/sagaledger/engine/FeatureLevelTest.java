@@ -6,10 +6,10 @@ import static io.sagaledger.engine.TestCluster.assertProblem;
 import static io.sagaledger.engine.TestCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.engine.context.SagaConfig;
 import io.sagaledger.engine.handler.KeyLookup;
 import io.sagaledger.engine.handler.OperationHandlers;
 import io.sagaledger.engine.history.HistoryAppender;
-import io.sagaledger.engine.saga.SagaEngine;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;
@@ -158,7 +158,7 @@ class FeatureLevelTest {
         var state = new MachineState(new SagaConfig(0, TestCluster.SHARDING, 0), _ -> {});
         var history = new HistoryAppender(state.context, new MemoryHistory());
         var handlers =
-                new OperationHandlers(state, history, new SagaEngine(state, history), new KeyLookup(state, history));
+                new OperationHandlers(state, history, state.createEngine(history), new KeyLookup(state, history));
 
         assertThat(Operations.ALL)
                 .filteredOn(spec -> !handlers.hasHandler(spec))

@@ -7,6 +7,7 @@ import static io.sagaledger.engine.TestCluster.assertProblem;
 import static io.sagaledger.engine.TestCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.engine.context.ApprovalTask;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Limits;

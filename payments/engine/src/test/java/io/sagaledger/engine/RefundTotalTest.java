@@ -7,6 +7,7 @@ import static io.sagaledger.engine.TestCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.codec.ChunkReader;
+import io.sagaledger.engine.context.SagaConfig;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.Snapshot;
+import io.sagaledger.engine.context.ApprovalTask;
+import io.sagaledger.engine.context.SagaConfig;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.Response;
 import io.sagaledger.replica.machine.ApplyResult;

@@ -9,7 +9,7 @@ import static io.sagaledger.engine.TestCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import io.sagaledger.engine.state.RefundCounters;
+import io.sagaledger.engine.table.RefundCounters;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;

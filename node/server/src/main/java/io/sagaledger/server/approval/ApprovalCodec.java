@@ -4,7 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.sagaledger.consensus.NodeIds;
-import io.sagaledger.engine.ApprovalTask;
+import io.sagaledger.engine.context.ApprovalTask;
 import io.sagaledger.engine.runtime.ApprovalBatch;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

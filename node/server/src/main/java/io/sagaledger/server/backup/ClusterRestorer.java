@@ -3,7 +3,7 @@ package io.sagaledger.server.backup;
 import io.sagaledger.consensus.Generations;
 import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.consensus.NodeIds;
-import io.sagaledger.engine.SagaConfig;
+import io.sagaledger.engine.context.SagaConfig;
 import io.sagaledger.engine.runtime.RestoredState;
 import io.sagaledger.gateway.HistoryOrigin.RestorePoint;
 import io.sagaledger.model.Retention;

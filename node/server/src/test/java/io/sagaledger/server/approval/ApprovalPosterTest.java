@@ -15,7 +15,7 @@ import io.netty.resolver.AddressResolverGroup;
 import io.netty.resolver.InetNameResolver;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Promise;
-import io.sagaledger.engine.ApprovalTask;
+import io.sagaledger.engine.context.ApprovalTask;
 import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.model.Settings;

@@ -2,8 +2,11 @@ package io.sagaledger.engine.capacity;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.saga.SagaTable;
-import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.engine.table.CancelNotices;
+import io.sagaledger.engine.table.RefundCounters;
+import io.sagaledger.engine.table.UsageCounter;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.Ledger;
 import io.sagaledger.model.AccountStatus;
@@ -38,17 +41,30 @@ public final class CapacityGuard {
     /** The records, entries and index entry of a transfer without its texts. */
     private static final int HISTORY_BYTES = 160;
 
-    private final MachineState state;
+    private final MachineContext context;
+    private final Ledger ledger;
+    private final SagaTable sagas;
+    private final RefundCounters refunds;
+    private final CancelNotices cancelNotices;
     private final RecentHistory recentHistory = new RecentHistory();
     private ShardCapacity capacity = ShardCapacity.UNLIMITED;
 
-    public CapacityGuard(MachineState state) {
-        this.state = state;
+    public CapacityGuard(
+            MachineContext context,
+            Ledger ledger,
+            SagaTable sagas,
+            RefundCounters refunds,
+            CancelNotices cancelNotices) {
+        this.context = context;
+        this.ledger = ledger;
+        this.sagas = sagas;
+        this.refunds = refunds;
+        this.cancelNotices = cancelNotices;
     }
 
     public void setCapacity(ShardCapacity newCapacity) {
         capacity = newCapacity;
-        state.context.getStateHash().add(capacity.heapBytes(), capacity.diskBytes());
+        context.getStateHash().add(capacity.heapBytes(), capacity.diskBytes());
     }
 
     /** Returns the heap that the tables have allocated, including what ended sagas have left behind. */
@@ -73,7 +89,7 @@ public final class CapacityGuard {
                 Response.Problem problem = capacity.diskBytes() == 0
                         ? createDiskProblem("accounts")
                         : checkAccount(principal, participantId);
-                yield problem != null && state.ledger.findAccount(creation.account()) == null ? problem : null;
+                yield problem != null && ledger.findAccount(creation.account()) == null ? problem : null;
             }
             case FencedWrite fenced
             when fenced.key() != null && !principal.isOperator() && !isRestriction(fenced.write()) ->
@@ -87,7 +103,7 @@ public final class CapacityGuard {
         if (!(write instanceof UpdateAccount update)) {
             return false;
         }
-        Account account = state.ledger.findAccount(update.account());
+        Account account = ledger.findAccount(update.account());
         return account != null
                 && update.status() != AccountStatus.OPEN
                 && (update.limits() == null
@@ -101,7 +117,7 @@ public final class CapacityGuard {
     }
 
     private Response.@Nullable Problem checkSaga(Principal principal, int participantId, long unappliedCount) {
-        UsageCounter counts = state.sagas.getSagaCounts();
+        UsageCounter counts = sagas.getSagaCounts();
         if (!hasShare(
                 principal,
                 counts.get(participantId) + unappliedCount,
@@ -115,7 +131,6 @@ public final class CapacityGuard {
 
     /** Rows and texts have separate tables, so the freed space of one is of no use to the other. */
     private boolean hasSagaMemory(Principal principal, int participantId, long unappliedBytes) {
-        SagaTable sagas = state.sagas;
         long unallocatedBytes = Math.max(capacity.heapBytes() - getPermanentBytes(), capacity.reservedHeapBytes())
                 - getAllocatedSagaBytes();
         long unusedRowBytes = (sagas.getAllocatedCount() - sagas.getSagaCounts().getTotal()) * SAGA_ROW_BYTES;
@@ -123,7 +138,7 @@ public final class CapacityGuard {
                 sagas.getAllocatedDetailBytes() - sagas.getDetailBytes().getTotal();
         long ownRowBytes = sagas.getSagaCounts().get(participantId) * SAGA_ROW_BYTES;
         long ownDetailBytes = sagas.getDetailBytes().get(participantId);
-        long ownNoticeBytes = state.cancelNotices.getCounts().get(participantId) * CANCEL_NOTICE_BYTES;
+        long ownNoticeBytes = cancelNotices.getCounts().get(participantId) * CANCEL_NOTICE_BYTES;
         return hasShare(
                         principal,
                         ownRowBytes + ownDetailBytes + ownNoticeBytes + unappliedBytes,
@@ -134,14 +149,14 @@ public final class CapacityGuard {
 
     /** Checks a new account of {@code participantId}, or new limits of one. */
     public Response.@Nullable Problem checkAccount(Principal principal, int participantId) {
-        long ownBytes = state.ledger.getAccountCount(participantId) * ACCOUNT_BYTES
-                + state.ledger.getProfileCount(participantId) * PROFILE_BYTES;
+        long ownBytes = ledger.getAccountCount(participantId) * ACCOUNT_BYTES
+                + ledger.getProfileCount(participantId) * PROFILE_BYTES;
         return hasShare(principal, ownBytes, getFreePermanentBytes()) ? null : createMemoryProblem("accounts");
     }
 
     /** Checks the counter that a transfer's first refund creates. A small room for counters remains even on a full shard. */
     public Response.@Nullable Problem checkRefundCounter(Principal principal, int participantId) {
-        UsageCounter counters = state.refunds.getCounts();
+        UsageCounter counters = refunds.getCounts();
         long freeBytes = Math.max(
                 getFreePermanentBytes(), capacity.reservedHeapBytes() / 2 - counters.getTotal() * REFUND_COUNTER_BYTES);
         return hasShare(principal, counters.get(participantId) * REFUND_COUNTER_BYTES, freeBytes)
@@ -151,13 +166,13 @@ public final class CapacityGuard {
 
     /** Checks a write that adds history. A participant's share is measured over the last one to two hours. */
     public Response.@Nullable Problem checkHistory(Principal principal, int participantId) {
-        recentHistory.advanceTime(state.context.getTimeMillis());
+        recentHistory.advanceTime(context.getTimeMillis());
         return checkHistory(principal, participantId, 0);
     }
 
     private Response.@Nullable Problem checkHistory(Principal principal, int participantId, long unappliedCount) {
         long unappliedBytes = unappliedCount * HISTORY_BYTES;
-        long ownBytes = recentHistory.getBytes(participantId, state.context.getTimeMillis());
+        long ownBytes = recentHistory.getBytes(participantId, context.getTimeMillis());
         return hasShare(principal, ownBytes + unappliedBytes, capacity.diskBytes() - unappliedBytes)
                 ? null
                 : createDiskProblem("history");
@@ -165,7 +180,7 @@ public final class CapacityGuard {
 
     /** Counts a transfer that passed {@link #checkHistory}, with texts of {@code detailBytes}. */
     public void recordTransfer(int participantId, int detailBytes) {
-        if (state.context.getRules().countsRecentHistory()) {
+        if (context.getRules().countsRecentHistory()) {
             recentHistory.addBytes(participantId, HISTORY_BYTES + detailBytes);
         }
     }
@@ -181,18 +196,17 @@ public final class CapacityGuard {
     }
 
     private long getPermanentBytes() {
-        Ledger ledger = state.ledger;
         return (long) ledger.getAccountCount() * ACCOUNT_BYTES
                 + (long) ledger.getProfileCount() * PROFILE_BYTES
                 + (long) ledger.getCreationTermsCount() * CREATION_TERMS_BYTES
                 + (long) ledger.getCurrencyCount() * CURRENCY_BYTES
-                + state.refunds.getCounts().getTotal() * REFUND_COUNTER_BYTES;
+                + refunds.getCounts().getTotal() * REFUND_COUNTER_BYTES;
     }
 
     public long getAllocatedSagaBytes() {
-        return (long) state.sagas.getAllocatedCount() * SAGA_ROW_BYTES
-                + state.sagas.getAllocatedDetailBytes()
-                + state.cancelNotices.getCounts().getTotal() * CANCEL_NOTICE_BYTES;
+        return (long) sagas.getAllocatedCount() * SAGA_ROW_BYTES
+                + sagas.getAllocatedDetailBytes()
+                + cancelNotices.getCounts().getTotal() * CANCEL_NOTICE_BYTES;
     }
 
     private Response.Problem createDiskProblem(String resource) {
@@ -206,8 +220,8 @@ public final class CapacityGuard {
     private Response.Problem createProblem(String limit, String resource) {
         return new Response.Problem(
                 ErrorCode.CAPACITY_EXCEEDED,
-                "Shard " + state.context.getShard() + " has no room for more " + resource
-                        + " of this participant within " + limit + ". The request had no effect.");
+                "Shard " + context.getShard() + " has no room for more " + resource + " of this participant within "
+                        + limit + ". The request had no effect.");
     }
 
     public void writeTo(ByteWriter writer) {

@@ -4,13 +4,17 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.CodeTable;
 import io.sagaledger.codec.Coded;
+import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.message.Message;
-import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.engine.message.QuotaId;
+import io.sagaledger.engine.saga.SagaTable;
+import io.sagaledger.ledger.Ledger;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Quotas;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.settings.ReplicatedSettings;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
@@ -68,16 +72,22 @@ public final class QuotaAllowances {
         }
     }
 
-    private final MachineState state;
+    private final MachineContext context;
+    private final ReplicatedSettings settings;
+    private final Ledger ledger;
+    private final SagaTable sagas;
     private final Map<Long, Allowance> allowancesByKey = new TreeMap<>();
 
-    public QuotaAllowances(MachineState state) {
-        this.state = state;
+    public QuotaAllowances(MachineContext context, ReplicatedSettings settings, Ledger ledger, SagaTable sagas) {
+        this.context = context;
+        this.settings = settings;
+        this.ledger = ledger;
+        this.sagas = sagas;
     }
 
     /** Returns null if the participant may have one more of {@code resource}, and otherwise the result of the write. */
     public @Nullable ApplyResult checkQuota(int participantId, QuotaId.Resource resource) {
-        Settings.Participant participant = state.settings.findParticipantWithQuotas(participantId);
+        Settings.Participant participant = settings.findParticipantWithQuotas(participantId);
         if (participant == null || resource.getLimit(participant.quotas()) == Quotas.UNLIMITED) {
             return null;
         }
@@ -133,25 +143,25 @@ public final class QuotaAllowances {
 
     private long getUsage(QuotaId id) {
         return id.resource() == QuotaId.Resource.ACCOUNTS
-                ? state.ledger.getAccountCount(id.participantId())
-                : state.sagas.getSagaCounts().get(id.participantId());
+                ? ledger.getAccountCount(id.participantId())
+                : sagas.getSagaCounts().get(id.participantId());
     }
 
     private boolean isInPhase(Allowance allowance, Phase phase, long lifetimeMillis) {
-        return allowance.phase() == phase && state.context.getTimeMillis() < allowance.sinceMillis() + lifetimeMillis;
+        return allowance.phase() == phase && context.getTimeMillis() < allowance.sinceMillis() + lifetimeMillis;
     }
 
     private void enterPhase(QuotaId id, long maxUsage, Phase phase) {
-        storeAllowance(new Allowance(id, maxUsage, phase, state.context.getTimeMillis(), getUsage(id)));
+        storeAllowance(new Allowance(id, maxUsage, phase, context.getTimeMillis(), getUsage(id)));
     }
 
     private void storeAllowance(Allowance allowance) {
         allowancesByKey.put(allowance.id().getKey(), allowance);
-        state.context.getStateHash().add(allowance.maxUsage(), allowance.phase().getCode());
+        context.getStateHash().add(allowance.maxUsage(), allowance.phase().getCode());
     }
 
     private void sendToPool(Message message) {
-        state.context.sendMessage(state.context.getSharding().getControlShard(), message);
+        context.sendMessage(context.getSharding().getControlShard(), message);
     }
 
     public void writeTo(ByteWriter writer) {

@@ -2,12 +2,13 @@ package io.sagaledger.engine.capacity;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.engine.context.LevelRules;
+import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.message.Message;
-import io.sagaledger.engine.state.LevelRules;
-import io.sagaledger.engine.state.MachineContext;
-import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.engine.message.QuotaId;
 import io.sagaledger.model.Quotas;
 import io.sagaledger.model.Settings;
+import io.sagaledger.settings.ReplicatedSettings;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
@@ -24,7 +25,7 @@ public final class QuotaPools {
     /** A forced recovery can lose a part of a recall. */
     private static final long RECALL_TIMEOUT_MILLIS = 5_000;
 
-    private final MachineState state;
+    private final ReplicatedSettings settings;
     private final MachineContext context;
     private final Map<Long, Pool> poolsByKey = new TreeMap<>();
 
@@ -77,9 +78,9 @@ public final class QuotaPools {
         }
     }
 
-    public QuotaPools(MachineState state) {
-        this.state = state;
-        this.context = state.context;
+    public QuotaPools(MachineContext context, ReplicatedSettings settings) {
+        this.context = context;
+        this.settings = settings;
     }
 
     public void applyRequest(int sourceShard, Message.QuotaRequest request) {
@@ -149,7 +150,7 @@ public final class QuotaPools {
 
     /** Returns null if the quota has changed. The shard then gets that change, and asks again. */
     private @Nullable Pool findCurrentPool(QuotaId id) {
-        Settings.Participant participant = state.settings.findParticipantWithQuotas(id.participantId());
+        Settings.Participant participant = settings.findParticipantWithQuotas(id.participantId());
         if (participant == null || participant.quotasVersion() != id.version()) {
             return null;
         }
@@ -161,7 +162,7 @@ public final class QuotaPools {
     }
 
     private void grantWaitingShards(Pool pool) {
-        Quotas quotas = Objects.requireNonNull(state.settings.findParticipantWithQuotas(pool.id.participantId()))
+        Quotas quotas = Objects.requireNonNull(settings.findParticipantWithQuotas(pool.id.participantId()))
                 .quotas();
         long freeCount = pool.id.resource().getLimit(quotas)
                 - Arrays.stream(pool.maxUsages).sum();

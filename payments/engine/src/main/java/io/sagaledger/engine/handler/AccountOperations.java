@@ -1,11 +1,11 @@
 package io.sagaledger.engine.handler;
 
-import io.sagaledger.engine.capacity.QuotaId;
+import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.history.EntryQuery;
 import io.sagaledger.engine.history.HistoryAppender;
-import io.sagaledger.engine.issuance.IssuanceClaim;
+import io.sagaledger.engine.message.IssuanceClaim;
+import io.sagaledger.engine.message.QuotaId;
 import io.sagaledger.engine.saga.SagaEngine;
-import io.sagaledger.engine.state.MachineContext;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.Ledger;

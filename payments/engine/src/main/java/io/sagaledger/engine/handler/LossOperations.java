@@ -1,7 +1,7 @@
 package io.sagaledger.engine.handler;
 
-import io.sagaledger.engine.state.Loss;
 import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.engine.table.Loss;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Response;

@@ -1,5 +1,6 @@
 package io.sagaledger.engine.handler;
 
+import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.history.TransferRecords;
 import io.sagaledger.engine.saga.PartyFilter;
@@ -7,7 +8,6 @@ import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.saga.SagaEngine;
 import io.sagaledger.engine.saga.StepKind;
 import io.sagaledger.engine.saga.StepResult;
-import io.sagaledger.engine.state.MachineContext;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Problems;

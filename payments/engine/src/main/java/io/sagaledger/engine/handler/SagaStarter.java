@@ -1,17 +1,17 @@
 package io.sagaledger.engine.handler;
 
-import io.sagaledger.engine.capacity.QuotaId;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.history.SagaDetails;
-import io.sagaledger.engine.level1.Level1Definitions;
+import io.sagaledger.engine.message.QuotaId;
 import io.sagaledger.engine.reconciliation.LostDebits;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.saga.SagaDefinition;
 import io.sagaledger.engine.saga.SagaEngine;
-import io.sagaledger.engine.state.CancelNotices;
 import io.sagaledger.engine.state.MachineState;
-import io.sagaledger.engine.state.RefundCounters;
+import io.sagaledger.engine.step.Level1Definitions;
 import io.sagaledger.engine.step.SagaDefinitions;
+import io.sagaledger.engine.table.CancelNotices;
+import io.sagaledger.engine.table.RefundCounters;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.Money;
 import io.sagaledger.model.ErrorCode;

@@ -1,7 +1,7 @@
 package io.sagaledger.engine.handler;
 
+import io.sagaledger.engine.context.SettingsChannel;
 import io.sagaledger.engine.state.MachineState;
-import io.sagaledger.engine.state.SettingsChannel;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;

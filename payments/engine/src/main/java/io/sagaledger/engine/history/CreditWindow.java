@@ -1,6 +1,6 @@
 package io.sagaledger.engine.history;
 
-import io.sagaledger.engine.state.Stamp;
+import io.sagaledger.engine.message.Stamp;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;

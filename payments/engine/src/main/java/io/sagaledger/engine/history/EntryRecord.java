@@ -1,7 +1,7 @@
 package io.sagaledger.engine.history;
 
 import io.sagaledger.codec.MalformedDataException;
-import io.sagaledger.engine.state.Stamp;
+import io.sagaledger.engine.message.Stamp;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;

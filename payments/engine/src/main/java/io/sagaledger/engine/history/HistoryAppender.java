@@ -1,7 +1,7 @@
 package io.sagaledger.engine.history;
 
 import io.sagaledger.codec.ByteWriter;
-import io.sagaledger.engine.state.MachineContext;
+import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.TransferId;

@@ -2,7 +2,7 @@ package io.sagaledger.engine.history;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
-import io.sagaledger.engine.state.Stamp;
+import io.sagaledger.engine.message.Stamp;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Step;

@@ -2,7 +2,7 @@ package io.sagaledger.engine.history;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
-import io.sagaledger.engine.state.MachineContext;
+import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.replica.machine.HistoryReader;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package io.sagaledger.engine.history;
 
 import io.sagaledger.codec.RowField;
-import io.sagaledger.engine.state.KeyHasher;
+import io.sagaledger.engine.context.KeyHasher;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Step;
 import io.sagaledger.replica.machine.KeyHashPredictor;

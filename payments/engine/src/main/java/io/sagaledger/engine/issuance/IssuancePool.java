@@ -2,8 +2,9 @@ package io.sagaledger.engine.issuance;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.engine.context.MachineContext;
+import io.sagaledger.engine.message.IssuanceClaim;
 import io.sagaledger.engine.message.Message;
-import io.sagaledger.engine.state.MachineContext;
 import io.sagaledger.ledger.Money;
 import io.sagaledger.replica.machine.Sharding;
 import java.util.ArrayList;

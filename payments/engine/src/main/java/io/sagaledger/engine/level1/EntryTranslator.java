@@ -2,6 +2,7 @@ package io.sagaledger.engine.level1;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.engine.message.Level1Requests;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.operation.transfer.RecordCancelDelivered;
 import io.sagaledger.replica.machine.CommandSink;

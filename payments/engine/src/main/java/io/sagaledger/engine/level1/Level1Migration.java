@@ -3,6 +3,7 @@ package io.sagaledger.engine.level1;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.saga.SagaEngine;
 import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.engine.step.Level1Definitions;
 import io.sagaledger.engine.step.SagaDefinitions;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferState;

@@ -2,7 +2,6 @@ package io.sagaledger.engine.message;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.MalformedDataException;
-import io.sagaledger.engine.state.Stamp;
 import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Step;

@@ -1,8 +1,6 @@
 package io.sagaledger.engine.message;
 
 import io.sagaledger.codec.Row;
-import io.sagaledger.engine.capacity.QuotaId;
-import io.sagaledger.engine.issuance.IssuanceClaim;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Settings;

@@ -2,7 +2,6 @@ package io.sagaledger.engine.message;
 
 import io.sagaledger.codec.Row;
 import io.sagaledger.codec.RowLayout;
-import io.sagaledger.engine.state.Stamp;
 import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;

@@ -3,7 +3,7 @@ package io.sagaledger.engine.reconciliation;
 import io.sagaledger.engine.history.CreditWindow;
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.history.TransferRecords;
-import io.sagaledger.engine.state.Loss;
+import io.sagaledger.engine.table.Loss;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Step;
 import io.sagaledger.replica.machine.HistoryReader;

@@ -2,8 +2,8 @@ package io.sagaledger.engine.reconciliation;
 
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.message.Message;
-import io.sagaledger.engine.state.Loss;
 import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.engine.table.Loss;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.CurrencyCodes;

@@ -1,14 +1,15 @@
 package io.sagaledger.engine.reconciliation;
 
 import io.sagaledger.codec.ByteReader;
+import io.sagaledger.engine.context.LevelRules;
+import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.history.CreditWindow;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.saga.SagaEngine;
-import io.sagaledger.engine.state.LevelRules;
-import io.sagaledger.engine.state.Loss;
-import io.sagaledger.engine.state.MachineContext;
 import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.engine.step.SurvivingCredits;
+import io.sagaledger.engine.table.Loss;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Response;
@@ -214,7 +215,7 @@ public final class PaymentReconciler implements ChannelReconciler {
     private void completeCreditedSagas(int peerShard) {
         for (Loss loss : state.losses.listByPeer(peerShard, known -> known.state() == Loss.State.OPEN)) {
             Saga saga = state.sagas.findByKeyHash(loss.transfer().id().keyHash());
-            if (saga != null && LostDebits.matchesSaga(loss, saga, context)) {
+            if (saga != null && SurvivingCredits.matchesSaga(loss, saga, context)) {
                 engine.skipToStep(saga, Step.Name.CREDIT);
             }
         }

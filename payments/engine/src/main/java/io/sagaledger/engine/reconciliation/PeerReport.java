@@ -2,8 +2,8 @@ package io.sagaledger.engine.reconciliation;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
-import io.sagaledger.engine.state.LevelRules;
-import io.sagaledger.engine.state.Loss;
+import io.sagaledger.engine.context.LevelRules;
+import io.sagaledger.engine.table.Loss;
 import io.sagaledger.model.Settings;
 import java.util.List;
 import java.util.Map;

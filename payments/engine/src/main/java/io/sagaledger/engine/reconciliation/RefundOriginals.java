@@ -1,7 +1,7 @@
 package io.sagaledger.engine.reconciliation;
 
-import io.sagaledger.engine.state.Loss;
 import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.engine.table.Loss;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;

@@ -1,6 +1,6 @@
 package io.sagaledger.engine.runtime;
 
-import io.sagaledger.engine.ApprovalTask;
+import io.sagaledger.engine.context.ApprovalTask;
 import io.sagaledger.model.Settings;
 import java.util.List;
 

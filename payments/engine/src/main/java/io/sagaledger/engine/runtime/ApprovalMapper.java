@@ -1,6 +1,6 @@
 package io.sagaledger.engine.runtime;
 
-import io.sagaledger.engine.ApprovalTask;
+import io.sagaledger.engine.context.ApprovalTask;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.operation.transfer.RecordCancelDelivered;

@@ -2,12 +2,13 @@ package io.sagaledger.engine.runtime;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ChunkReader;
+import io.sagaledger.engine.CutCombiner;
 import io.sagaledger.engine.PaymentMachine;
-import io.sagaledger.engine.SagaConfig;
+import io.sagaledger.engine.context.KeyHasher;
+import io.sagaledger.engine.context.SagaConfig;
 import io.sagaledger.engine.history.StoredTransferRow;
 import io.sagaledger.engine.level1.EntryTranslator;
 import io.sagaledger.engine.message.MessageCodec;
-import io.sagaledger.engine.state.KeyHasher;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.ledger.table.ScratchSpace;
 import io.sagaledger.model.ErrorCode;

@@ -3,7 +3,7 @@ package io.sagaledger.engine.runtime;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.Snapshot;
 import io.sagaledger.engine.DetachedState;
-import io.sagaledger.engine.SagaConfig;
+import io.sagaledger.engine.context.SagaConfig;
 import io.sagaledger.replica.FeatureLevelConfig;
 import io.sagaledger.replica.log.RuntimeState;
 import java.util.function.Supplier;

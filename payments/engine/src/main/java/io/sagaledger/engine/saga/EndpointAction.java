@@ -1,6 +1,6 @@
 package io.sagaledger.engine.saga;
 
-import io.sagaledger.engine.ApprovalTask;
+import io.sagaledger.engine.context.ApprovalTask;
 
 /** The action of a step for which the shard's owner, and each later one, calls a participant's endpoint. */
 public interface EndpointAction extends StepAction {

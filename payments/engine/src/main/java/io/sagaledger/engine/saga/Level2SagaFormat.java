@@ -2,10 +2,10 @@ package io.sagaledger.engine.saga;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ChunkReader;
+import io.sagaledger.codec.CodeTable;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.engine.history.TransferRow;
-import io.sagaledger.engine.state.Stamp;
-import io.sagaledger.engine.step.SagaDefinitions;
+import io.sagaledger.engine.message.Stamp;
 import io.sagaledger.ledger.Ledger;
 import io.sagaledger.ledger.table.RowMap;
 import io.sagaledger.ledger.table.SlotTable;
@@ -43,9 +43,14 @@ public class Level2SagaFormat {
     private static final int APPROVAL_REQUESTED = 1 << 16;
     private static final int BASIS_POINTS_SHIFT = 17;
 
+    private final CodeTable<SagaDefinition> definitions;
     private int firstActiveSlot;
     private int activeCount;
     private int inheritedCount;
+
+    public Level2SagaFormat(CodeTable<SagaDefinition> definitions) {
+        this.definitions = definitions;
+    }
 
     protected int readColumnCount(ChunkReader chunks) {
         int columnCount = chunks.beginItem().readVarInt();
@@ -65,7 +70,7 @@ public class Level2SagaFormat {
         Saga saga = createSaga(
                 values,
                 ledger,
-                SagaDefinitions.CODES.get(progress & BYTE_MASK),
+                definitions.get(progress & BYTE_MASK),
                 (progress >>> Byte.SIZE) & BYTE_MASK,
                 progress >>> BASIS_POINTS_SHIFT);
         saga.setPayerParticipantId((int) (values[PARTICIPANTS] >> Integer.SIZE));
@@ -76,9 +81,9 @@ public class Level2SagaFormat {
     }
 
     /** Returns a saga with the fields that levels 1 and 2 store alike. */
-    protected static Saga createSaga(
+    protected final Saga createSaga(
             long[] values, Ledger ledger, SagaDefinition definition, int stepIndex, int basisPoints) {
-        Saga saga = new Saga()
+        Saga saga = new Saga(definitions)
                 .initialize(
                         new TransferId(0, values[SEQUENCE], values[KEY_HASH]),
                         definition,

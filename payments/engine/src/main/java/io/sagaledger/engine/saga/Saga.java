@@ -1,10 +1,10 @@
 package io.sagaledger.engine.saga;
 
+import io.sagaledger.codec.CodeTable;
 import io.sagaledger.codec.Row;
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.history.TransferRow;
-import io.sagaledger.engine.state.Stamp;
-import io.sagaledger.engine.step.SagaDefinitions;
+import io.sagaledger.engine.message.Stamp;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.table.SlotTable;
 import io.sagaledger.model.Request;
@@ -26,6 +26,11 @@ public final class Saga extends TransferRecord {
     public @Nullable Account settledPayer;
 
     int slot = SlotTable.NO_SLOT;
+    private final CodeTable<SagaDefinition> definitions;
+
+    Saga(CodeTable<SagaDefinition> definitions) {
+        this.definitions = definitions;
+    }
 
     /** Makes this a saga that has no parties, key or steps, and is not stored. */
     public Saga initialize(TransferId id, SagaDefinition definition, long currencyNumber, long amount) {
@@ -59,7 +64,7 @@ public final class Saga extends TransferRecord {
     }
 
     public SagaDefinition getDefinition() {
-        return SagaDefinitions.CODES.get((int) TransferRow.DEFINITION.get(values));
+        return definitions.get((int) TransferRow.DEFINITION.get(values));
     }
 
     /** Only the start and the migration of an upgrade call this. */

@@ -1,13 +1,12 @@
 package io.sagaledger.engine.saga;
 
 import io.sagaledger.codec.MalformedDataException;
-import io.sagaledger.engine.ApprovalTask;
-import io.sagaledger.engine.history.HistoryAppender;
+import io.sagaledger.engine.context.ApprovalTask;
+import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.message.StepReply;
 import io.sagaledger.engine.message.StepRequest;
-import io.sagaledger.engine.state.MachineContext;
-import io.sagaledger.engine.state.MachineState;
-import io.sagaledger.engine.step.SagaDefinitions;
+import io.sagaledger.engine.table.Level1Keys;
+import io.sagaledger.engine.table.PartialReplies;
 import io.sagaledger.ledger.table.SlotTable;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Step;
@@ -23,12 +22,16 @@ import java.util.Objects;
 public final class SagaEngine {
     private final MachineContext context;
     private final SagaTable sagas;
+    private final PartialReplies partialReplies;
+    private final Level1Keys level1Keys;
     private final StepContext stepContext;
 
-    public SagaEngine(MachineState state, HistoryAppender history) {
-        context = state.context;
-        sagas = state.sagas;
-        stepContext = new StepContext(state, history);
+    public SagaEngine(SagaTable sagas, PartialReplies partialReplies, Level1Keys level1Keys, StepContext stepContext) {
+        this.sagas = sagas;
+        this.partialReplies = partialReplies;
+        this.level1Keys = level1Keys;
+        this.stepContext = stepContext;
+        context = stepContext.machine();
     }
 
     /** Executes steps from the current one until the saga waits or ends. */
@@ -97,7 +100,7 @@ public final class SagaEngine {
 
     /** Executes a remote step for a saga of {@code sourceShard}. */
     public void applyRequest(int sourceShard, StepRequest request) {
-        SagaDefinition definition = SagaDefinitions.CODES.get(request.getDefinitionCode());
+        SagaDefinition definition = sagas.getDefinition(request.getDefinitionCode());
         if (!(definition.getStep(definition.getStepIndex(request.getStep())).action() instanceof RemoteAction action)) {
             throw new MalformedDataException("step=%s of %s is not remote".formatted(request.getStep(), definition));
         }
@@ -109,7 +112,7 @@ public final class SagaEngine {
         sagas.forEachActiveSaga((step, _) -> step.kind() == StepKind.REMOTE, saga -> {
             int[] shards = ((RemoteAction) saga.getCurrentStep().action()).selectShards(saga, context.getSharding());
             if (Arrays.stream(shards).anyMatch(selected -> selected == shard)
-                    && !stepContext.state().partialReplies.hasReplied(saga.getSequence(), shard)) {
+                    && !partialReplies.hasReplied(saga.getSequence(), shard)) {
                 context.sendMessage(shard, createRequest(saga));
             }
         });
@@ -142,8 +145,8 @@ public final class SagaEngine {
     }
 
     /** A saga can expire while it waits for a step before its pivot. A pivot's reply without a saga would lose money. */
-    private static void checkSagaCanEndWithout(StepReply reply) {
-        SagaDefinition definition = SagaDefinitions.CODES.get(reply.getDefinitionCode());
+    private void checkSagaCanEndWithout(StepReply reply) {
+        SagaDefinition definition = sagas.getDefinition(reply.getDefinitionCode());
         if (!definition.isBeforePivot(definition.getStepIndex(reply.getStep()))) {
             throw new IllegalStateException("%s matches no saga in flight".formatted(reply));
         }
@@ -199,10 +202,7 @@ public final class SagaEngine {
     }
 
     private StepResult countReply(Saga saga, int sourceShard, StepReply reply) {
-        stepContext
-                .state()
-                .partialReplies
-                .recordReply(saga.getSequence(), sourceShard, saga.getPendingReplyCount() == 1);
+        partialReplies.recordReply(saga.getSequence(), sourceShard, saga.getPendingReplyCount() == 1);
         StepResult result =
                 ((RemoteAction) saga.getCurrentStep().action()).applyReply(saga, sourceShard, reply, stepContext);
         saga.setPendingReplyCount(saga.getPendingReplyCount() - 1);
@@ -234,7 +234,7 @@ public final class SagaEngine {
                     .history()
                     .appendSettleEntry(saga.settledPayer, saga.getCapturedAmount() + saga.getFee(), recordOffset);
         }
-        stepContext.state().level1Keys.onSagaEnded(saga.getSequence(), context.getTimeMillis());
+        level1Keys.onSagaEnded(saga.getSequence(), context.getTimeMillis());
         storeSaga(saga, terminalState);
     }
 

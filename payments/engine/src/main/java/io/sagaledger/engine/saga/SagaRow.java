@@ -2,7 +2,6 @@ package io.sagaledger.engine.saga;
 
 import io.sagaledger.codec.Row;
 import io.sagaledger.engine.history.TransferRow;
-import io.sagaledger.engine.step.SagaDefinitions;
 import io.sagaledger.ledger.table.SlotTable;
 import io.sagaledger.model.TransferState;
 
@@ -19,20 +18,8 @@ final class SagaRow {
         return TransferRow.DEFINITION.get(row) == 0;
     }
 
-    static SagaDefinition getDefinition(Row row) {
-        return SagaDefinitions.CODES.get((int) TransferRow.DEFINITION.get(row));
-    }
-
-    static StepDefinition getStep(Row row) {
-        return getDefinition(row).getStep((int) TransferRow.STEP_INDEX.get(row));
-    }
-
     static TransferState getState(Row row) {
         return TransferState.CODES.get((int) TransferRow.STATE.get(row));
-    }
-
-    static boolean canExpire(Row row) {
-        return getDefinition(row).isBeforePivot((int) TransferRow.STEP_INDEX.get(row));
     }
 
     static int getPayerParticipantId(Row row) {

@@ -4,14 +4,15 @@ import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongArrayList;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ChunkReader;
+import io.sagaledger.codec.CodeTable;
 import io.sagaledger.codec.Row;
 import io.sagaledger.codec.SnapshotPart;
-import io.sagaledger.engine.capacity.UsageCounter;
+import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.history.SagaDetails;
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.history.TransferRow;
-import io.sagaledger.engine.state.MachineContext;
-import io.sagaledger.engine.state.RefundCounters;
+import io.sagaledger.engine.table.RefundCounters;
+import io.sagaledger.engine.table.UsageCounter;
 import io.sagaledger.ledger.DeepAudit;
 import io.sagaledger.ledger.Ledger;
 import io.sagaledger.ledger.table.BlobTable;
@@ -39,6 +40,7 @@ public final class SagaTable {
     private static final int MIN_SHRINK_SLOT_COUNT = 64;
     private static final long MIN_SHRINK_DETAIL_BYTES = 16 << 10;
 
+    private final CodeTable<SagaDefinition> definitions;
     private final MachineContext context;
     private final Ledger ledger;
     private final RefundCounters refunds;
@@ -60,7 +62,7 @@ public final class SagaTable {
     /** The most that {@code detailBytes} has been since the last compaction. Unlike the size of {@code details}, it is replicated. */
     private long allocatedDetailBytes;
 
-    private Saga reusedSaga = new Saga();
+    private Saga reusedSaga;
 
     /** By the payer's participant. */
     private final UsageCounter sagaCounts = new UsageCounter();
@@ -73,7 +75,10 @@ public final class SagaTable {
         boolean matchesStep(StepDefinition step, long payer);
     }
 
-    public SagaTable(MachineContext context, Ledger ledger, RefundCounters refunds) {
+    public SagaTable(
+            CodeTable<SagaDefinition> definitions, MachineContext context, Ledger ledger, RefundCounters refunds) {
+        this.definitions = definitions;
+        reusedSaga = new Saga(definitions);
         this.refunds = refunds;
         this.context = context;
         this.ledger = ledger;
@@ -159,7 +164,7 @@ public final class SagaTable {
     }
 
     public Saga loadSaga(int slot) {
-        return loadSaga(slot, new Saga());
+        return loadSaga(slot, new Saga(definitions));
     }
 
     private Saga loadSaga(int slot, Saga target) {
@@ -177,7 +182,7 @@ public final class SagaTable {
     /** Returns the step for which a saga waits, or null if it is not in flight. */
     public @Nullable StepDefinition findCurrentStep(TransferId id) {
         int slot = findSlot(id);
-        return slot == SlotTable.NO_SLOT ? null : SagaRow.getStep(rows.get(slot));
+        return slot == SlotTable.NO_SLOT ? null : getStep(rows.get(slot));
     }
 
     private int findSlot(TransferId id) {
@@ -210,7 +215,7 @@ public final class SagaTable {
     public void forEachActiveSaga(StepFilter filter, Consumer<Saga> action) {
         for (int slot : activeSagas.listSlots()) {
             Row row = rows.get(slot);
-            if (filter.matchesStep(SagaRow.getStep(row), TransferRow.PAYER.get(row))) {
+            if (filter.matchesStep(getStep(row), TransferRow.PAYER.get(row))) {
                 action.accept(loadSaga(slot));
             }
         }
@@ -259,7 +264,7 @@ public final class SagaTable {
             if (SagaRow.getDetailsHandle(row) != SlotTable.NO_SLOT) {
                 detailHandles.add(SagaRow.getDetailsHandle(row));
             }
-            if (SagaRow.canExpire(row)) {
+            if (canExpire(row)) {
                 expiringSlots.add(slot);
             }
         }
@@ -289,7 +294,7 @@ public final class SagaTable {
 
     /** Keeps the working copy in the young generation, where storing a reference needs no memory fence. */
     public void renewWorkingCopy() {
-        reusedSaga = new Saga();
+        reusedSaga = new Saga(definitions);
     }
 
     public void onNewEpoch() {
@@ -430,7 +435,7 @@ public final class SagaTable {
         Row row = rows.get(saga.slot);
         TransferState previousState = SagaRow.getState(row);
         stateCounts[previousState.getCode()]--;
-        updateIndexes(saga, row, SagaRow.canExpire(row), isActive(previousState));
+        updateIndexes(saga, row, canExpire(row), isActive(previousState));
         PartyIndex previousIndex = findPartyIndex(saga.getKind(), previousState);
         boolean reindexed = !Objects.equals(previousIndex, findPartyIndex(saga.getKind(), saga.getState()))
                 || SagaRow.getPayeeParticipantId(row) != saga.getPayeeParticipantId();
@@ -465,6 +470,19 @@ public final class SagaTable {
             activeSagas.remove(position);
         }
         TransferRow.ACTIVE_POSITION.set(saga.getValues(), position);
+    }
+
+    SagaDefinition getDefinition(int code) {
+        return definitions.get(code);
+    }
+
+    private StepDefinition getStep(Row row) {
+        return getDefinition((int) TransferRow.DEFINITION.get(row)).getStep((int) TransferRow.STEP_INDEX.get(row));
+    }
+
+    private boolean canExpire(Row row) {
+        return getDefinition((int) TransferRow.DEFINITION.get(row))
+                .isBeforePivot((int) TransferRow.STEP_INDEX.get(row));
     }
 
     private long getCount(TransferState state) {

@@ -1,18 +1,35 @@
 package io.sagaledger.engine.saga;
 
+import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.history.HistoryAppender;
-import io.sagaledger.engine.state.MachineState;
-import io.sagaledger.engine.state.Stamp;
+import io.sagaledger.engine.message.Stamp;
+import io.sagaledger.engine.table.CancelNotices;
+import io.sagaledger.engine.table.CollectedFees;
+import io.sagaledger.engine.table.FeeFlows;
+import io.sagaledger.engine.table.LossTable;
+import io.sagaledger.engine.table.RefundCounters;
 import io.sagaledger.ledger.Account;
+import io.sagaledger.ledger.Ledger;
+import io.sagaledger.settings.ReplicatedSettings;
 
-/** What a step may read and change besides its saga. */
-public record StepContext(MachineState state, HistoryAppender history) {
+/** What a step may read and change besides its saga. It reaches no other saga, and nothing that admits or stores one. */
+public record StepContext(
+        MachineContext machine,
+        Ledger ledger,
+        HistoryAppender history,
+        ReplicatedSettings settings,
+        CancelNotices cancelNotices,
+        RefundCounters refunds,
+        LossTable losses,
+        CollectedFees collectedFees,
+        FeeFlows sentFees,
+        FeeFlows receivedFees) {
     public Account getAccount(long id) {
-        return state.ledger.getAccount(id);
+        return ledger.getAccount(id);
     }
 
     /** Returns the owner and log time of the entry that is being applied. */
     public Stamp getStamp() {
-        return state.context.getStamp();
+        return machine.getStamp();
     }
 }

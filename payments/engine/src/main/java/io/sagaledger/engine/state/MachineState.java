@@ -7,16 +7,30 @@ import io.sagaledger.codec.ChunkWriter;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.codec.Snapshot;
 import io.sagaledger.codec.SnapshotPart;
-import io.sagaledger.engine.SagaConfig;
 import io.sagaledger.engine.capacity.CapacityGuard;
 import io.sagaledger.engine.capacity.QuotaAllowances;
 import io.sagaledger.engine.capacity.QuotaPools;
+import io.sagaledger.engine.context.KeyHasher;
+import io.sagaledger.engine.context.MachineContext;
+import io.sagaledger.engine.context.SagaConfig;
+import io.sagaledger.engine.context.SettingsChannel;
+import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.issuance.IssuanceAllowance;
 import io.sagaledger.engine.issuance.IssuancePool;
-import io.sagaledger.engine.level1.Level1Keys;
-import io.sagaledger.engine.level1.Level1SnapshotFormat;
 import io.sagaledger.engine.saga.Level2SagaFormat;
+import io.sagaledger.engine.saga.SagaEngine;
 import io.sagaledger.engine.saga.SagaTable;
+import io.sagaledger.engine.saga.StepContext;
+import io.sagaledger.engine.step.SagaDefinitions;
+import io.sagaledger.engine.table.BookingReceipts;
+import io.sagaledger.engine.table.CancelNotices;
+import io.sagaledger.engine.table.CollectedFees;
+import io.sagaledger.engine.table.FeeFlows;
+import io.sagaledger.engine.table.Level1Keys;
+import io.sagaledger.engine.table.Loss;
+import io.sagaledger.engine.table.LossTable;
+import io.sagaledger.engine.table.PartialReplies;
+import io.sagaledger.engine.table.RefundCounters;
 import io.sagaledger.ledger.Ledger;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.PackedKey;
@@ -67,16 +81,34 @@ public final class MachineState {
         context = new MachineContext(config, effects, keyHasher);
         defaultRetention = config.defaultRetention();
         refunds = new RefundCounters(context, ledger);
-        sagas = new SagaTable(context, ledger, refunds);
+        sagas = new SagaTable(SagaDefinitions.CODES, context, ledger, refunds);
         settings = new ReplicatedSettings(config.sharding().shardCount(), new SettingsChannel(context));
         cancelNotices = new CancelNotices(context);
         allowance = new IssuanceAllowance(context);
         collectedFees = new CollectedFees(context);
-        capacity = new CapacityGuard(this);
-        quotaAllowances = new QuotaAllowances(this);
-        quotaPools = new QuotaPools(this);
+        capacity = new CapacityGuard(context, ledger, sagas, refunds, cancelNotices);
+        quotaAllowances = new QuotaAllowances(context, settings, ledger, sagas);
+        quotaPools = new QuotaPools(context, settings);
         losses = new LossTable(context, config.scratchSpace());
         bookingReceipts = new BookingReceipts(context, config.scratchSpace());
+    }
+
+    public SagaEngine createEngine(HistoryAppender history) {
+        return new SagaEngine(
+                sagas,
+                partialReplies,
+                level1Keys,
+                new StepContext(
+                        context,
+                        ledger,
+                        history,
+                        settings,
+                        cancelNotices,
+                        refunds,
+                        losses,
+                        collectedFees,
+                        sentFees,
+                        receivedFees));
     }
 
     /** Returns the pools in the order of their currencies. */
@@ -252,7 +284,7 @@ public final class MachineState {
 
         @Override
         public void restoreSagas(ChunkReader chunks, SagaTable sagas) {
-            sagas.restore(chunks, new Level2SagaFormat());
+            sagas.restore(chunks, new Level2SagaFormat(SagaDefinitions.CODES));
         }
     }
 }

@@ -1,6 +1,6 @@
 package io.sagaledger.engine.step;
 
-import io.sagaledger.engine.ApprovalTask;
+import io.sagaledger.engine.context.ApprovalTask;
 import io.sagaledger.engine.saga.EndpointAction;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.saga.StepContext;
@@ -23,7 +23,7 @@ public final class ApproveStep implements EndpointAction {
 
     @Override
     public StepResult executeStep(Saga saga, StepContext context) {
-        saga.setApprovalRequested(context.state().settings.hasApprovalEndpoint(saga.getPayerParticipantId()));
+        saga.setApprovalRequested(context.settings().hasApprovalEndpoint(saga.getPayerParticipantId()));
         return saga.isApprovalRequested() ? StepResult.Progress.WAITING : StepResult.Progress.SKIPPED;
     }
 
@@ -33,8 +33,8 @@ public final class ApproveStep implements EndpointAction {
     }
 
     private static void sendCancelNotice(Saga saga, StepContext context) {
-        if (saga.isApprovalRequested() && context.state().settings.hasApprovalEndpoint(saga.getPayerParticipantId())) {
-            context.state().cancelNotices.sendNotice(createTask(saga, true));
+        if (saga.isApprovalRequested() && context.settings().hasApprovalEndpoint(saga.getPayerParticipantId())) {
+            context.cancelNotices().sendNotice(createTask(saga, true));
         }
     }
 

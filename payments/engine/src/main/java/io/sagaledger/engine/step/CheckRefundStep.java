@@ -6,7 +6,7 @@ import io.sagaledger.engine.saga.StepAction;
 import io.sagaledger.engine.saga.StepContext;
 import io.sagaledger.engine.saga.StepDefinition;
 import io.sagaledger.engine.saga.StepResult;
-import io.sagaledger.engine.state.RefundCounters;
+import io.sagaledger.engine.table.RefundCounters;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
@@ -24,7 +24,7 @@ public record CheckRefundStep(boolean operatorIgnoresFreeze) implements StepActi
     @Override
     public StepResult executeStep(Saga saga, StepContext context) {
         CreateRefund request = (CreateRefund) Objects.requireNonNull(saga.request);
-        RefundCounters refunds = context.state().refunds;
+        RefundCounters refunds = context.refunds();
         Reason refusal = refunds.exceedsCapturedAmount(request)
                 ? Reason.REFUND_EXCEEDS_CAPTURED
                 : CheckPayerStep.findRefusal(saga, context, operatorIgnoresFreeze && saga.startedByOperator);
@@ -35,6 +35,6 @@ public record CheckRefundStep(boolean operatorIgnoresFreeze) implements StepActi
     @Override
     public void compensateStep(Saga saga, StepContext context) {
         TransferId original = Objects.requireNonNull(saga.getDetails().refundOf());
-        context.state().refunds.restoreAmount(original, saga.getAmount());
+        context.refunds().restoreAmount(original, saga.getAmount());
     }
 }

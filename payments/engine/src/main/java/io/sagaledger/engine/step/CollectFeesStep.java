@@ -31,17 +31,17 @@ public final class CollectFeesStep implements RemoteAction {
     @Override
     public StepReply executeRequest(int sourceShard, StepRequest request, StepContext context) {
         String currency = CurrencyCodes.toCode(request.getCurrencyNumber());
-        long amount = context.state().ledger.withdrawAccruedFees(currency);
-        context.state().sentFees.addAmount(sourceShard, currency, amount);
+        long amount = context.ledger().withdrawAccruedFees(currency);
+        context.sentFees().addAmount(sourceShard, currency, amount);
         return request.createReply(amount, null, Response.Transfer.UNKNOWN_PARTICIPANT, context.getStamp());
     }
 
     @Override
     public StepResult applyReply(Saga saga, int sourceShard, StepReply reply, StepContext context) {
-        context.state().receivedFees.addAmount(sourceShard, saga.getCurrency(), reply.getMovedAmount());
+        context.receivedFees().addAmount(sourceShard, saga.getCurrency(), reply.getMovedAmount());
         saga.setAmount(saga.getAmount() + reply.getMovedAmount());
         saga.setCapturedAmount(saga.getAmount());
-        context.state().collectedFees.addAmount(saga.getCurrency(), reply.getMovedAmount());
+        context.collectedFees().addAmount(saga.getCurrency(), reply.getMovedAmount());
         return StepResult.Progress.DONE;
     }
 }

@@ -19,7 +19,7 @@ public final class CreditFeesStep {
     private static StepResult creditFees(Saga saga, StepContext context) {
         if (saga.getAmount() > 0) {
             Account payee = context.getAccount(saga.getPayee());
-            context.state().collectedFees.addAmount(saga.getCurrency(), -saga.getAmount());
+            context.collectedFees().addAmount(saga.getCurrency(), -saga.getAmount());
             payee.creditFunds(saga.getAmount());
             context.history().appendEntry(payee, AccountEntry.Type.CREDIT, saga.getAmount(), saga.getId());
         }

@@ -2,7 +2,6 @@ package io.sagaledger.engine.step;
 
 import io.sagaledger.engine.message.StepReply;
 import io.sagaledger.engine.message.StepRequest;
-import io.sagaledger.engine.reconciliation.LostDebits;
 import io.sagaledger.engine.saga.Compensation;
 import io.sagaledger.engine.saga.RemoteAction;
 import io.sagaledger.engine.saga.Saga;
@@ -25,7 +24,7 @@ public final class CreditStep implements RemoteAction {
 
     @Override
     public StepResult executeStep(Saga saga, StepContext context) {
-        if (!context.state().losses.isEmpty() && LostDebits.tryReuseCredit(saga, context.state())) {
+        if (!context.losses().isEmpty() && SurvivingCredits.tryReuseCredit(saga, context.losses(), context.machine())) {
             return StepResult.Progress.DONE;
         }
         if (saga.getCapturedAmount() == 0) {
@@ -36,7 +35,7 @@ public final class CreditStep implements RemoteAction {
 
     @Override
     public StepReply executeRequest(int sourceShard, StepRequest request, StepContext context) {
-        Account payee = context.state().ledger.findAccount(request.getPayee());
+        Account payee = context.ledger().findAccount(request.getPayee());
         StepReply reply = ResolvePayeeStep.checkPayee(request, payee, context);
         if (payee != null && reply.getRefusal() == null) {
             payee.creditFunds(request.getAmount());

@@ -29,7 +29,7 @@ public class ResolvePayeeStep implements RemoteAction {
 
     @Override
     public final StepReply executeRequest(int sourceShard, StepRequest request, StepContext context) {
-        return checkPayee(request, context.state().ledger.findAccount(request.getPayee()), context);
+        return checkPayee(request, context.ledger().findAccount(request.getPayee()), context);
     }
 
     /** Returns the reply to a request to credit {@code payee}, which is null if it does not exist. */

@@ -1,7 +1,6 @@
 package io.sagaledger.engine.step;
 
 import io.sagaledger.codec.CodeTable;
-import io.sagaledger.engine.level1.Level1Definitions;
 import io.sagaledger.engine.saga.SagaDefinition;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferKind;

@@ -3,8 +3,8 @@ package io.sagaledger.engine.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.codec.ByteReader;
-import io.sagaledger.engine.state.KeyHasher;
-import io.sagaledger.engine.state.Stamp;
+import io.sagaledger.engine.context.KeyHasher;
+import io.sagaledger.engine.message.Stamp;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;

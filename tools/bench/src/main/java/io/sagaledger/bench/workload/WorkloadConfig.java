@@ -38,7 +38,7 @@ public record WorkloadConfig(
 
     /** Returns 1 for a participant's most frequent payer under {@code payerSkew}, 2 for the next, and so on. */
     long getPayerRank(long accountId) {
-        return (accounts.getOffset(accountId) - 1) / participantCount + 1;
+        return (accounts.getOffset(accountId) - 1L) / participantCount + 1;
     }
 
     /** Returns the participant's payer of that rank. The hot account is not a payer. */

@@ -1,9 +1,10 @@
-package io.sagaledger.engine.state;
+package io.sagaledger.engine.table;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.SnapshotPart;
+import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.ledger.table.ScratchSpace;
 import io.sagaledger.ledger.table.ScratchTable;
 import io.sagaledger.model.Losses;
@@ -45,7 +46,7 @@ public final class LossTable {
     /** When no refund can refer to a repeated or retried transfer any more. */
     private long repairExpiryMillis = Long.MAX_VALUE;
 
-    LossTable(MachineContext context, ScratchSpace space) {
+    public LossTable(MachineContext context, ScratchSpace space) {
         losses = new ScratchTable<>(space, Loss::writeTo, Loss::readFrom);
         this.context = context;
     }
@@ -210,7 +211,7 @@ public final class LossTable {
     }
 
     /** Writes the totals. Level 2 stores the losses with them, missing credits first. */
-    void writeTo(ByteWriter writer) {
+    public void writeTo(ByteWriter writer) {
         getTotals().writeTo(writer);
         writer.writeBytes(reconcilingShards.toByteArray());
         writer.writeList(
@@ -223,7 +224,7 @@ public final class LossTable {
                 Loss::writeLevel2);
     }
 
-    void restore(ByteReader reader) {
+    public void restore(ByteReader reader) {
         Losses totals = Losses.readFrom(reader);
         reconcilingShards.or(BitSet.valueOf(reader.readBytes()));
         listedCount = totals.count();
@@ -233,7 +234,7 @@ public final class LossTable {
     }
 
     /** Captures what {@link #writeTo} omits, which is nothing before level 3. */
-    SnapshotPart takeSnapshot() {
+    public SnapshotPart takeSnapshot() {
         if (!context.getRules().repairsLosses()) {
             return _ -> {};
         }
@@ -243,7 +244,7 @@ public final class LossTable {
                 newAccounts.takeSnapshot());
     }
 
-    void restoreLosses(ChunkReader chunks) {
+    public void restoreLosses(ChunkReader chunks) {
         if (!context.getRules().repairsLosses()) {
             return;
         }

@@ -1,4 +1,4 @@
-package io.sagaledger.engine.state;
+package io.sagaledger.engine.context;
 
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.message.Message;

@@ -1,4 +1,4 @@
-package io.sagaledger.engine.level1;
+package io.sagaledger.engine.table;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
@@ -23,7 +23,7 @@ public final class Level1Keys {
         return sequence <= lastSequence;
     }
 
-    void onLevelEnded(long lastLevel1Sequence, long sagaCount, long timeMillis) {
+    public void onLevelEnded(long lastLevel1Sequence, long sagaCount, long timeMillis) {
         lastSequence = lastLevel1Sequence;
         inFlightCount = sagaCount;
         lastEndMillis = timeMillis;

@@ -1,4 +1,4 @@
-package io.sagaledger.engine;
+package io.sagaledger.engine.context;
 
 import io.sagaledger.ledger.table.ScratchSpace;
 import io.sagaledger.model.Retention;

@@ -1,4 +1,4 @@
-package io.sagaledger.engine.runtime;
+package io.sagaledger.engine;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.engine.message.Message;
@@ -26,7 +26,7 @@ public final class CutCombiner {
     private final List<MachineResponse> parts;
     private final List<StepReply> repliesInTransit;
 
-    CutCombiner(List<MachineResponse> parts, List<ByteReader> messagesInTransit) {
+    public CutCombiner(List<MachineResponse> parts, List<ByteReader> messagesInTransit) {
         this.parts = parts;
         repliesInTransit = messagesInTransit.stream()
                 .map(message -> (StepReply) MessageCodec.readMessage(message))
@@ -46,7 +46,7 @@ public final class CutCombiner {
         };
     }
 
-    Response buildResponse(CutRequest query) {
+    public Response buildResponse(CutRequest query) {
         return switch (query) {
             case GetAccounts(long[] ids) -> buildAccounts(ids);
             case GetAccruedFees(String currency) -> buildAccruedFees(currency);

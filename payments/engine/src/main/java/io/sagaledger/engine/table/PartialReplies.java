@@ -1,4 +1,4 @@
-package io.sagaledger.engine.state;
+package io.sagaledger.engine.table;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
@@ -23,14 +23,14 @@ public final class PartialReplies {
         return shards != null && shards.get(shard);
     }
 
-    void writeTo(ByteWriter writer) {
+    public void writeTo(ByteWriter writer) {
         writer.writeList(shardsBySequence.entrySet(), (entry, target) -> {
             target.writeVarLong(entry.getKey());
             target.writeBytes(entry.getValue().toByteArray());
         });
     }
 
-    void restore(ByteReader reader) {
+    public void restore(ByteReader reader) {
         for (int remaining = reader.readCount(); remaining > 0; remaining--) {
             shardsBySequence.put(reader.readVarLong(), BitSet.valueOf(reader.readBytes()));
         }

@@ -1,4 +1,4 @@
-package io.sagaledger.engine.state;
+package io.sagaledger.engine.context;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;

@@ -1,4 +1,4 @@
-package io.sagaledger.engine.state;
+package io.sagaledger.engine.table;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;

@@ -1,4 +1,4 @@
-package io.sagaledger.engine.state;
+package io.sagaledger.engine.table;
 
 import com.carrotsearch.hppc.LongIntHashMap;
 import io.sagaledger.codec.ByteReader;
@@ -7,7 +7,7 @@ import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.codec.Row;
 import io.sagaledger.codec.SnapshotPart;
-import io.sagaledger.engine.capacity.UsageCounter;
+import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.history.RefundTotalRecord;
 import io.sagaledger.ledger.Account;
@@ -83,7 +83,7 @@ public final class RefundCounters {
     }
 
     /** Also invalidates every total that a gateway has read, which can include lost refunds. */
-    void skipVersionsThrough(long lastSkippedVersion) {
+    public void skipVersionsThrough(long lastSkippedVersion) {
         version = Math.max(version, lastSkippedVersion) + 1;
         evictedVersion = version;
         generationVersion = version;
@@ -196,7 +196,7 @@ public final class RefundCounters {
         counters.forEachRow(counter -> countCounter(counter.get(PAYER), 1));
     }
 
-    void writeHeader(ByteWriter writer) {
+    public void writeHeader(ByteWriter writer) {
         writer.writeVarLong(version);
         writer.writeVarLong(evictedVersion);
         if (context.getRules().skipsLostIdentifiers()) {
@@ -204,7 +204,7 @@ public final class RefundCounters {
         }
     }
 
-    void restoreHeader(ByteReader reader) {
+    public void restoreHeader(ByteReader reader) {
         version = reader.readVarLong();
         evictedVersion = reader.readVarLong();
         generationVersion = context.getRules().skipsLostIdentifiers() ? reader.readVarLong() : 0;

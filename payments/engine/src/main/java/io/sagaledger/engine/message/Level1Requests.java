@@ -1,4 +1,4 @@
-package io.sagaledger.engine.level1;
+package io.sagaledger.engine.message;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.MalformedDataException;

@@ -1,4 +1,4 @@
-package io.sagaledger.engine.level1;
+package io.sagaledger.engine.state;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ChunkReader;
@@ -6,8 +6,8 @@ import io.sagaledger.engine.saga.Level2SagaFormat;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.saga.SagaDefinition;
 import io.sagaledger.engine.saga.SagaTable;
-import io.sagaledger.engine.state.MachineState;
-import io.sagaledger.engine.state.SnapshotFormat;
+import io.sagaledger.engine.step.Level1Definitions;
+import io.sagaledger.engine.step.SagaDefinitions;
 import io.sagaledger.ledger.Ledger;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.Step;
@@ -49,6 +49,10 @@ public final class Level1SnapshotFormat implements SnapshotFormat {
         private static final int KIND_SHIFT = 4;
         private static final int APPROVAL_REQUESTED = 1 << 8;
         private static final int BASIS_POINTS_SHIFT = 9;
+
+        SagaFormat() {
+            super(SagaDefinitions.CODES);
+        }
 
         @Override
         protected int readColumnCount(ChunkReader chunks) {

@@ -1,4 +1,4 @@
-package io.sagaledger.engine;
+package io.sagaledger.engine.context;
 
 import io.sagaledger.model.TransferId;
 import io.sagaledger.replica.machine.EndpointCall;

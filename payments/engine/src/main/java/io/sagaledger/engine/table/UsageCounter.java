@@ -1,4 +1,4 @@
-package io.sagaledger.engine.capacity;
+package io.sagaledger.engine.table;
 
 import com.carrotsearch.hppc.IntLongHashMap;
 

@@ -1,10 +1,10 @@
-package io.sagaledger.engine.state;
+package io.sagaledger.engine.table;
 
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.Row;
 import io.sagaledger.codec.SnapshotPart;
-import io.sagaledger.engine.ApprovalTask;
-import io.sagaledger.engine.capacity.UsageCounter;
+import io.sagaledger.engine.context.ApprovalTask;
+import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.ledger.table.RowMap;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.replica.machine.Effect;

@@ -1,9 +1,11 @@
-package io.sagaledger.engine.state;
+package io.sagaledger.engine.table;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.SnapshotPart;
+import io.sagaledger.engine.context.MachineContext;
+import io.sagaledger.engine.message.Stamp;
 import io.sagaledger.ledger.table.ScratchSpace;
 import io.sagaledger.ledger.table.ScratchTable;
 import io.sagaledger.model.Reason;
@@ -40,7 +42,7 @@ public final class BookingReceipts {
         }
     }
 
-    BookingReceipts(MachineContext context, ScratchSpace space) {
+    public BookingReceipts(MachineContext context, ScratchSpace space) {
         this.context = context;
         receipts = new ScratchTable<>(space, Receipt::writeTo, Receipt::readFrom);
     }
@@ -56,11 +58,11 @@ public final class BookingReceipts {
         receipts.addValue(context.hashKey(receipt.account(), receipt.key()), receipt);
     }
 
-    SnapshotPart takeSnapshot() {
+    public SnapshotPart takeSnapshot() {
         return context.getRules().repairsLosses() ? receipts.takeSnapshot() : _ -> {};
     }
 
-    void restore(ChunkReader chunks) {
+    public void restore(ChunkReader chunks) {
         if (context.getRules().repairsLosses()) {
             receipts.restore(chunks, this::addReceipt);
         }

@@ -1,7 +1,8 @@
-package io.sagaledger.engine.state;
+package io.sagaledger.engine.table;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.engine.context.MachineContext;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -10,7 +11,7 @@ public final class CollectedFees {
     private final MachineContext context;
     private final Map<String, Long> amountsByCurrency = new TreeMap<>();
 
-    CollectedFees(MachineContext context) {
+    public CollectedFees(MachineContext context) {
         this.context = context;
     }
 
@@ -28,11 +29,11 @@ public final class CollectedFees {
         context.getStateHash().add(currency.hashCode(), amount);
     }
 
-    void writeTo(ByteWriter writer) {
+    public void writeTo(ByteWriter writer) {
         writer.writeMap(amountsByCurrency, (amount, target) -> target.writeVarLong(amount));
     }
 
-    void restore(ByteReader reader) {
+    public void restore(ByteReader reader) {
         amountsByCurrency.putAll(reader.readMap(ByteReader::readVarLong));
     }
 }

@@ -1,4 +1,4 @@
-package io.sagaledger.engine.level1;
+package io.sagaledger.engine.step;
 
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.engine.message.StepReply;
@@ -9,15 +9,6 @@ import io.sagaledger.engine.saga.StepContext;
 import io.sagaledger.engine.saga.StepDefinition;
 import io.sagaledger.engine.saga.StepKind;
 import io.sagaledger.engine.saga.StepResult;
-import io.sagaledger.engine.step.AcceptStep;
-import io.sagaledger.engine.step.ApproveStep;
-import io.sagaledger.engine.step.CheckPayerStep;
-import io.sagaledger.engine.step.CheckRefundStep;
-import io.sagaledger.engine.step.CreditStep;
-import io.sagaledger.engine.step.HoldFundsStep;
-import io.sagaledger.engine.step.ResolvePayeeStep;
-import io.sagaledger.engine.step.SagaDefinitions;
-import io.sagaledger.engine.step.SettleStep;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferKind;

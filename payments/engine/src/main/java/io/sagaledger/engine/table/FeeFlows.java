@@ -1,4 +1,4 @@
-package io.sagaledger.engine.state;
+package io.sagaledger.engine.table;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
@@ -17,14 +17,14 @@ public final class FeeFlows {
         return new TreeMap<>(totalsByShard.getOrDefault(peerShard, Map.of()));
     }
 
-    void writeTo(ByteWriter writer) {
+    public void writeTo(ByteWriter writer) {
         writer.writeList(totalsByShard.entrySet(), (entry, target) -> {
             target.writeVarLong(entry.getKey());
             target.writeMap(entry.getValue(), (total, totals) -> totals.writeVarLong(total));
         });
     }
 
-    void restore(ByteReader reader) {
+    public void restore(ByteReader reader) {
         for (int remaining = reader.readCount(); remaining > 0; remaining--) {
             totalsByShard.put(reader.readVarInt(), new TreeMap<>(reader.readMap(ByteReader::readVarLong)));
         }

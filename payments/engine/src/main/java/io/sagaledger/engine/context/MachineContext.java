@@ -1,10 +1,10 @@
-package io.sagaledger.engine.state;
+package io.sagaledger.engine.context;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
-import io.sagaledger.engine.SagaConfig;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.MessageCodec;
+import io.sagaledger.engine.message.Stamp;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.replica.machine.Effect;
 import io.sagaledger.replica.machine.Sharding;

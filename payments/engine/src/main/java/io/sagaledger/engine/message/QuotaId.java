@@ -1,4 +1,4 @@
-package io.sagaledger.engine.capacity;
+package io.sagaledger.engine.message;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
@@ -29,13 +29,13 @@ public record QuotaId(int participantId, Resource resource, long version) {
             return code;
         }
 
-        long getLimit(Quotas quotas) {
+        public long getLimit(Quotas quotas) {
             return this == ACCOUNTS ? quotas.accounts() : quotas.openSagas();
         }
     }
 
     /** Returns a key that all versions of this quota share. */
-    long getKey() {
+    public long getKey() {
         return ((long) participantId << Byte.SIZE) | resource.getCode();
     }
 
