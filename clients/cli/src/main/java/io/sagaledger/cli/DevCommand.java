@@ -100,8 +100,8 @@ final class DevCommand {
 
     @Command(
             name = "fault",
-            description = "Apply kill, stop, restart, pause, resume, wipe, partition, " + LinkCondition.ACTIONS
-                    + " or heal to sites (s2) or nodes (s2n1).")
+            description = "Apply kill, power-off, stop, restart, pause, resume, wipe, partition, "
+                    + LinkCondition.ACTIONS + " or heal to sites (s2) or nodes (s2n1).")
     void injectFault(
             @Option(names = "--directory", paramLabel = "DIRECTORY", required = true) Path directory,
             @Parameters(paramLabel = "ACTION", index = "0") String action,

@@ -82,7 +82,7 @@ final class GenerationTracker {
     }
 
     /** Returns the last entry that this or an earlier process knew to be committed. */
-    private EntryId getCommittedId() {
+    EntryId getCommittedId() {
         long index = Math.clamp(state.getCommitIndex(), log.getBaseIndex(), log.getLastIndex());
         return persisted.committed().index() > index && log.contains(persisted.committed())
                 ? persisted.committed()

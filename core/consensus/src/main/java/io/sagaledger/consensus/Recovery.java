@@ -146,6 +146,9 @@ final class Recovery {
         RecoveryQuorum quorum = evaluateQuorum(state.getDiskState());
         if (quorum == RecoveryQuorum.PROBABLE && probableSinceNanos == 0) {
             probableSinceNanos = node.time.getNanos();
+            // The state machine replays the log during the wait. Before these replies, a newer generation could have
+            // abandoned it.
+            state.advanceCommitIndex(state.generations.getCommittedId().index());
         }
         if (quorum != RecoveryQuorum.COMPLETE && !mayOmitAbsentSites(quorum)) {
             return;

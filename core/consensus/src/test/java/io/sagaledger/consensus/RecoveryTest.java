@@ -106,6 +106,20 @@ class RecoveryTest {
     }
 
     @Test
+    void appliesCommittedEntriesWhileItWaitsForAbsentSite() {
+        cluster.commitEntries(0, 5);
+        cluster.runFor(1_000);
+        long committedIndex = members.getFirst().delivered.get(0).index();
+        cluster.isolateNodes(4);
+        members.forEach(node -> node.restartWithDisk(node.disk, DiskState.UNVERIFIED));
+
+        cluster.runFor(1_000);
+
+        assertThat(List.of(0, 1, 2, 3)).allMatch(this::isRecovering);
+        assertThat(members.subList(0, 4)).allMatch(node -> node.delivered.get(0).index() == committedIndex);
+    }
+
+    @Test
     void repairsMissingCheckpointFromSnapshot() {
         cluster.commitEntries(0, 300);
         cluster.runUntil(cluster::isConverged);

@@ -20,6 +20,10 @@ public final class ClusterFaults {
     public void injectFault(String action, List<String> targets) throws IOException, InterruptedException {
         switch (action) {
             case "kill" -> killNodes(targets);
+            case "power-off" -> {
+                killNodes(targets);
+                deleteWitnesses(targets);
+            }
             case "stop" -> JavaProcesses.stopGracefully(cluster.findProcesses(targets));
             case "restart" -> restartNodes(targets);
             case "pause" -> pauseNodes(targets);
@@ -32,7 +36,7 @@ public final class ClusterFaults {
                         targets,
                         LinkCondition.parseAction(action)
                                 .orElseThrow(() -> new IllegalArgumentException(
-                                        "action=%s is not one of kill, stop, restart, pause, resume, wipe, partition, heal, %s"
+                                        "action=%s is not one of kill, power-off, stop, restart, pause, resume, wipe, partition, heal, %s"
                                                 .formatted(action, LinkCondition.ACTIONS))));
         }
     }

@@ -12,8 +12,8 @@ import java.util.Set;
  */
 public record Fault(double atSeconds, String action, List<String> targets) {
     private static final List<String> ACTIONS =
-            List.of("kill", "restart", "pause", "resume", "wipe", "partition", "heal");
-    private static final Set<String> OUTAGE_ACTIONS = Set.of("kill", "pause", "partition");
+            List.of("kill", "power-off", "restart", "pause", "resume", "wipe", "partition", "heal");
+    private static final Set<String> OUTAGE_ACTIONS = Set.of("kill", "power-off", "pause", "partition");
     private static final Set<String> RECOVERY_ACTIONS = Set.of("restart", "resume", "heal");
 
     public Fault {
@@ -61,7 +61,7 @@ public record Fault(double atSeconds, String action, List<String> targets) {
     }
 
     boolean killsProcesses() {
-        return action.equals("kill") || action.equals("restart");
+        return action.equals("kill") || action.equals("power-off") || action.equals("restart");
     }
 
     boolean partitionsSingleNode() {

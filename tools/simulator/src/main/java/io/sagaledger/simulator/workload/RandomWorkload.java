@@ -137,8 +137,11 @@ public final class RandomWorkload {
     private void onResponse(Operation operation) {
         Request request = operation.getRequest();
         if (request instanceof UpdateAccount update && update.status() != null) {
-            // Every restriction is lifted soon, so that the workload keeps completing transfers.
-            if (update.status() != AccountStatus.OPEN || !(operation.getResponse() instanceof Response.Account)) {
+            // Every restriction is lifted soon, so that the workload keeps completing transfers. Only the principal
+            // that set it can lift it.
+            if (update.status() != AccountStatus.OPEN
+                    || !(operation.getResponse() instanceof Response.Account account
+                            && account.status() == AccountStatus.OPEN)) {
                 scheduleRequest(random.nextLong(SECOND), new UpdateAccount(update.account(), AccountStatus.OPEN, null));
             }
         } else if (!operation.hasResult()) {
