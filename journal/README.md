@@ -37,12 +37,14 @@ Each file records one design decision: the problem, the options, their numbers a
 | [Repairing what a forced recovery lost](loss-repair.md) |
 | [Identifiers after a loss](lost-identifiers.md) |
 | [One memory budget for the gateway](memory-budget.md) |
+| [One memory plan](memory-plan.md) |
 | [One metrics library](metrics.md) |
 | [A node's class path and version](node-class-path.md) |
 | [Failover of clients, proxies and approval posts](outgoing-connections.md) |
 | [Overload](overload.md) |
 | [Ownership: lease and epoch](ownership.md) |
 | [One queue per participant](participant-queues.md) |
+| [Admission by commit delay](commit-delay.md) |
 | [What still grew with participants and holds](participants-and-hold-lists.md) |
 | [Checking the corrected payment rules](payment-rule-checks.md) |
 | [The peer transport on lossy and full links](peer-transport.md) |

@@ -51,10 +51,7 @@ With that final controller, `transfers` at 400,000/s from 16 participants finish
   4 s, because the write windows hide a backlog from the workers' delay. The growth rate is now linear, and the served rate bounds the share.
 - A tolerance of 5 s for compilation refused 19,000 transfers on a cold cluster at 60,000/s.
 
-## Open
+## What followed
 
-- A flood beyond the capacity gets four times its former throughput, but the others' p99 does not return below 550 ms. The workers' delay is still 0 when that
-  p99 is 700 ms. The former limit on utilization saw this, at the price of the payroll.
-- A rising load also keeps the compiler busy, which delays the first 429. In one ramp it came about 5 s after the capacity was passed.
-- `HeapPlan` and `MemoryBudget` still promise more than the heap. By calculation, fitting the budget into what full tables leave would make
-  checkpoints more than twice as frequent.
+A flood beyond the capacity got four times its former throughput, but the others' p99 did not return below 550 ms, and in one ramp the first 429 came
+about 5 s after the capacity was passed. The controller was therefore [replaced](commit-delay.md); `bf649048` is its last version.

@@ -1,0 +1,63 @@
+# Admission by commit delay
+
+## Problem
+
+The first controller for the [participants' queues](participant-queues.md) watched the workers' queues. Their delay was still 0 when other
+participants' p99 was 700 ms, because the wait is spread over about 20 hops. Its integrator needed seconds to follow the capacity. A cold cluster refused
+197,000 requests, a streamed payroll 15,000 to 39,000, and the first 429 of an overload came after 5 s.
+
+## Design
+
+| Topic | Choice | Rejected, by reasoning |
+|---|---|---|
+| Input | The least latency from forwarding to apply in 60 ms, less its baseline; the median of a worker's replicas | The mean, which counts packet loss. Utilization alone, which slows a payroll that harms nobody. |
+| A slow network | The limit on a dominant participant counts only the delay that the workers' utilization explains | A remembered usual rate |
+| Output | The served rate times (target / delay)^0.2, divided max-min fairly. It has no memory, so nodes need not agree on proposals. | Only windows at the replicas: a refusal would cost a parse and a hop, and everybody would have the flood's latency |
+| Which streams wait | Those of a queue with over a quarter of the cluster's load, and all while a backlog may be temporary | All of a dominant participant for 10 s: a longer payroll then loses most of its remaining lines |
+| A cold cluster | A busy compiler counts only in a node's first 30 s of load | Counting it always, which hid every steep overload |
+| A hot payee | `ChannelWindow` at each source | Limiting everybody by the slowest worker, which denies service on the other shards |
+| Replays | Spaced by the measured CPU time of their pages | A limit on pages in flight, which a slow shard would exhaust |
+
+Only the encoding of pages is charged by measured CPU time. A write has a fixed cost plus its bytes, because a worker applies the writes of all
+participants in one pass. A price from the workers' total time would be mostly wakeups at low load, and would make a flood of reads look cheap.
+
+## Results
+
+Single runs of 5 x 1 nodes with 20 shards and `wan` delays, on 16 cores of a busy host. A second bank sends 10 transfers/s, with an idle median of 0.27 s.
+
+| | Time | Refused | The second bank's median, maximum |
+|---|---|---|---|
+| Payroll of 1 M from one payer: streamed on a cold cluster; with a length | 7.0; 6.7 s | None | 0.49, 1.46; 0.39, 1.47 s |
+| From 100,000 payers: streamed; with a length | 5.2; 5.2 s | None | 0.39, 1.13; 0.53, 1.22 s |
+| 32 replays per node, 1,428 MB/s in all | | | 1.60, 3.86 s |
+| The same with spacing, 495 MB/s | | | 0.27, 0.37 s |
+
+`peak` rose from 150,000 to 500,000/s in 9 s and later fell to 120,000/s. Before the first refusal at most 244,000/s finished. During the overload
+170,000 to 284,000/s did, 238,000/s on average, and refusals ended as the offered rate passed 200,000/s. The start had no refusal.
+
+`noisy-neighbor` had 30,000/s and a flood of writes. The others had no miss.
+
+| Limit on a dominant participant | Flood offered; served per s | Others' p99, ms | First second; median second |
+|---|---|---|---|
+| 25 ms, after 0.25 s | 300,000; 173,000 | 768 | 886; 518 |
+| 20 ms, at once | 400,000; 224,000 | 632 | 764; 479 |
+
+## Wrong guesses
+
+- Ignoring a site's slowest worker, to protect against a hot shard, delayed the limit by 1.3 s with two workers per site. The signal is now the
+  geometric mean of the two slowest.
+- Reports listed 64 participants. With 100 equal ones the served rate was undercounted, and the model's goodput fell to 37%. A report now has the total.
+- Decisions could run 2 s ahead of the share without counting as throttled, so the limit on a flood of decisions ended and restarted.
+- A dominant participant was limited after 0.25 s of delay. The others' p99 in the flood's first second was 886 ms, so the limit now starts at once.
+
+## Count
+
+| | e83cf72 | Now |
+|---|---|---|
+| Classes that decide to refuse or slow work for load | 13 | 11 |
+| Feedback laws for the cluster | 2, in three instances and more for hot workers | 1, in two instances |
+| Named constants of admission, from the gateway to the channels | 42 | 41 |
+
+Both have `MemoryBudget`, `Authenticator`, `RequestDispatcher`, `WriteWindow`, `AdmissionQueue`, `Owner` and `CutParticipant`. `OverloadFilter`, `Admission`,
+`AdmissionController`, `RefusalController`, `RunawayLimiter` and the bound in `KeyDeduplicator` became `ParticipantQueue`, `ShareController`, `DelayLimit` and
+`ChannelWindow`. The constants hardly fell, because waiting, costs and retries are new.
