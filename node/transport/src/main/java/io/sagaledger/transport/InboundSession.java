@@ -63,7 +63,8 @@ final class InboundSession {
         }
     }
 
-    void flushPackets() {
+    void onStreamReadComplete() {
+        receiver.onStreamReadComplete(System.nanoTime());
         sockets.flushPackets();
     }
 

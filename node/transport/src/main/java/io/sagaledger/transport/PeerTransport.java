@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
@@ -37,7 +38,7 @@ public final class PeerTransport implements AutoCloseable {
     private final DatagramEndpoint endpoint = new DatagramEndpoint();
     private final Dialer dialer;
     /** Only the shard lane carries traffic to a number of peers that grows with the cluster. */
-    private final WritePacer shardPacer;
+    private final Executor shardPacer;
 
     private final BulkPacer bulkPacer = new BulkPacer(System.nanoTime());
 
@@ -70,7 +71,9 @@ public final class PeerTransport implements AutoCloseable {
         this.group = group;
         eventLoop = group.next();
         dialer = new Dialer(config, eventLoop, endpoint, node -> Objects.requireNonNull(addresses.get(node)));
-        shardPacer = new WritePacer(eventLoop, config.shardWriteIntervalNanos());
+        shardPacer = config.shardWriteIntervalNanos() == 0
+                ? eventLoop
+                : new WritePacer(eventLoop, config.shardWriteIntervalNanos());
         eventLoop.scheduleWithFixedDelay(
                 this::maintainConnections,
                 MAINTENANCE_INTERVAL_MILLIS,

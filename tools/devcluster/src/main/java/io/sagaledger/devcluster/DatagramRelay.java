@@ -7,21 +7,30 @@ import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.transport.DatagramHeader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Forwards each datagram over its {@link ProxiedLink} to the peer port of the node that its header names. */
 final class DatagramRelay extends SimpleChannelInboundHandler<DatagramPacket> {
-    /** Due times are rounded up to this, so that one timer wakeup serves many datagrams. */
+    /** Due datagrams are sent at this interval, so that one wakeup and one system call serve many. */
     private static final long TIMER_RESOLUTION_NANOS = 1_000_000;
 
     private static final long ADDRESS_LIFETIME_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    private record DelayedDatagram(long dueNanos, long sequence, DatagramPacket datagram) {}
+
+    /** Ordered by absolute time, so that a pause of this thread cannot reorder a link's datagrams. */
+    private final PriorityQueue<DelayedDatagram> delayedDatagrams = new PriorityQueue<>(
+            Comparator.comparingLong(DelayedDatagram::dueNanos).thenComparingLong(DelayedDatagram::sequence));
+
     private final ProxiedLinks links;
     private final Supplier<Map<Integer, String>> nodesByPeerPort;
     private final Map<String, InetSocketAddress> addressesByNode = new HashMap<>();
+    private long receivedCount;
     private long addressExpiryNanos = System.nanoTime();
 
     DatagramRelay(ProxiedLinks links, Supplier<Map<Integer, String>> nodesByPeerPort) {
@@ -46,16 +55,22 @@ final class DatagramRelay extends SimpleChannelInboundHandler<DatagramPacket> {
         if (dueNanos != ProxiedLink.NEVER) {
             // A copy, because the datagram is a slice of the large buffer of one read.
             var forwarded = new DatagramPacket(datagram.content().copy(), destination);
-            long delayNanos =
-                    Math.ceilDiv(dueNanos, TIMER_RESOLUTION_NANOS) * TIMER_RESOLUTION_NANOS - System.nanoTime();
-            var _ = context.executor()
-                    .schedule(
-                            () -> {
-                                var _ = context.writeAndFlush(forwarded);
-                            },
-                            delayNanos,
-                            TimeUnit.NANOSECONDS);
+            delayedDatagrams.add(new DelayedDatagram(dueNanos, receivedCount++, forwarded));
         }
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+        var _ = context.executor()
+                .scheduleAtFixedRate(() -> sendDueDatagrams(context), 0, TIMER_RESOLUTION_NANOS, TimeUnit.NANOSECONDS);
+    }
+
+    private void sendDueDatagrams(ChannelHandlerContext context) {
+        long nowNanos = System.nanoTime();
+        while (!delayedDatagrams.isEmpty() && delayedDatagrams.element().dueNanos() <= nowNanos) {
+            var _ = context.write(delayedDatagrams.remove().datagram());
+        }
+        context.flush();
     }
 
     private void refreshAddresses(long nowNanos) {

@@ -206,6 +206,10 @@ final class CongestionWindow {
     }
 
     private void decreaseWindow(double targetBytes, long nowNanos) {
+        if (round.peakFlightBytes < MIN_BYTES) {
+            // No window would slow this sender now, and a small one would delay its next burst.
+            return;
+        }
         windowBytes = Math.clamp(targetBytes, MIN_BYTES, windowBytes);
         if (!isLinkFull(nowNanos)) {
             fullNanos = nowNanos - decreaseNanos < fullNanos + MIN_FULL_NANOS

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The receiving end of a session. It has no timer: it acknowledges only when a packet arrives, so that every acknowledgement
+ * The receiving end of a session. It has no timer: it acknowledges only when packets arrive, so that every acknowledgement
  * measures the round trip, and the sender sends a probe if it needs one sooner.
  */
 public final class SessionReceiver {
@@ -28,6 +28,7 @@ public final class SessionReceiver {
     private final ByteWriter buffer = new ByteWriter();
     private long nextStreamAckNanos;
     private long nextDatagramAckNanos;
+    private boolean hasNewStreamPacket;
     private long unacknowledgedBytes;
     private long recoveredPacketCount;
 
@@ -46,7 +47,12 @@ public final class SessionReceiver {
         unacknowledgedBytes += packet.getRemaining();
         if (packet.duplicate().readByte() != PacketType.PARITY) {
             readNumberedPacket(carrier, packet);
-            acknowledgeIfDue(carrier, nowNanos);
+            if (carrier == Carrier.STREAM) {
+                hasNewStreamPacket = true;
+            } else if (nowNanos - nextDatagramAckNanos >= 0) {
+                nextDatagramAckNanos = nowNanos + DATAGRAM_ACK_INTERVAL_NANOS;
+                sendAcknowledgement(Carrier.DATAGRAM, nowNanos);
+            }
             return;
         }
         packet.skipBytes(1);
@@ -91,19 +97,21 @@ public final class SessionReceiver {
         return laneCode;
     }
 
-    /** Answers on the carrier of the packet, which tells the sender that this carrier works in both directions. */
-    private void acknowledgeIfDue(Carrier carrier, long nowNanos) {
-        if (carrier == Carrier.DATAGRAM && nowNanos - nextDatagramAckNanos >= 0) {
-            nextDatagramAckNanos = nowNanos + DATAGRAM_ACK_INTERVAL_NANOS;
-            sendAcknowledgement(carrier, nowNanos);
-        } else if (carrier == Carrier.STREAM
+    /**
+     * Ends a read of the stream. Only its last packet is timed, because the earlier ones waited for this process, which the sender would
+     * take for a queue in the network.
+     */
+    public void onStreamReadComplete(long nowNanos) {
+        if (hasNewStreamPacket
                 && (nowNanos - nextStreamAckNanos >= 0 || unacknowledgedBytes >= MAX_UNACKNOWLEDGED_BYTES)
                 && sink.isStreamWritable()) {
             nextStreamAckNanos = nowNanos + STREAM_ACK_INTERVAL_NANOS;
-            sendAcknowledgement(carrier, nowNanos);
+            sendAcknowledgement(Carrier.STREAM, nowNanos);
         }
+        hasNewStreamPacket = false;
     }
 
+    /** An answer on the carrier of the packet tells the sender that this carrier works in both directions. */
     private void sendAcknowledgement(Carrier carrier, long nowNanos) {
         buffer.clear();
         new Acknowledgement(packetNumbers, recoveredPacketCount, nowNanos).writeTo(buffer);

@@ -154,6 +154,30 @@ class SessionTest {
     }
 
     @Test
+    void keepsFullRateWhileReceiverReadsSeldom() {
+        runLoad(3_000);
+        session.receiverPollNanos = 150 * MILLISECOND;
+
+        runLoad(10_000);
+
+        assertThat(getLatencyMillis(DATA_LANE, 1)).isLessThanOrEqualTo(80 + 150);
+    }
+
+    @Test
+    void keepsWindowThroughDelayOfIdleLink() {
+        session.extraStreamNanos = 70 * MILLISECOND;
+        session.extraDatagramNanos = 70 * MILLISECOND;
+        session.runFor(1_100);
+        session.extraStreamNanos = 0;
+        session.extraDatagramNanos = 0;
+        session.runFor(1_000);
+
+        runLoad(5_000);
+
+        assertThat(getLatencyMillis(DATA_LANE, 1)).isEqualTo(80);
+    }
+
+    @Test
     void regainsFullRateAfterRouteBecomesLonger() {
         runLoad(5_000);
         session.oneWayNanos += 100 * MILLISECOND;

@@ -50,6 +50,9 @@ final class SimulatedSession {
     long bytesPerSecond;
 
     long maxQueueNanos = 2_000 * MILLISECOND;
+    /** The receiver reads its sockets only at multiples of this, or at once if it is 0. */
+    long receiverPollNanos;
+
     long datagramBytes;
     long streamBytes;
 
@@ -189,7 +192,7 @@ final class SimulatedSession {
 
         private void transmitPacket(Carrier carrier, byte[] bytes) {
             int sendStreamIndex = streamIndex;
-            Consumer<Long> deliverAt = nanos -> scheduleEvent(nanos, () -> {
+            Consumer<Long> deliverAt = nanos -> scheduleEvent(getReadNanos(nanos), () -> {
                 if (carrier == Carrier.DATAGRAM || sendStreamIndex == streamIndex) {
                     deliverPacket(carrier, bytes);
                 }
@@ -214,6 +217,12 @@ final class SimulatedSession {
             }
         }
 
+        private long getReadNanos(long arrivalNanos) {
+            return fromSender && receiverPollNanos > 0
+                    ? Math.ceilDiv(arrivalNanos, receiverPollNanos) * receiverPollNanos
+                    : arrivalNanos;
+        }
+
         /** Returns when the packet has left the bottleneck. */
         private long passBottleneck(Carrier carrier, int packetBytes) {
             if (!fromSender) {
@@ -230,6 +239,7 @@ final class SimulatedSession {
         private void deliverPacket(Carrier carrier, byte[] bytes) {
             if (fromSender) {
                 receiver.onPacket(carrier, new ByteReader(bytes), getReceiverNanos());
+                scheduleEvent(nowNanos, () -> receiver.onStreamReadComplete(getReceiverNanos()));
             } else {
                 sender.onAcknowledgement(carrier, new ByteReader(bytes), nowNanos);
                 flushSender();
