@@ -63,7 +63,7 @@ Each file records one design decision: the problem, the options, their numbers a
 | [The whole-cluster simulator](simulator.md) |
 | [A site whose links alone are full](slow-sites.md) |
 | [The memory of waiting snapshots](snapshot-memory.md) |
-| [One cycle per node when cores are scarce](shared-cycle.md) |
+| [Ordered cycles when cores are scarce](shared-cycle.md) |
 | [State machine: tables, snapshots and apply cost](state-machine.md) |
 | [Storage](storage.md) |
 | [The takeover storm and the return of a site](takeover.md) |

@@ -31,6 +31,7 @@ final class DegradationDetector {
     private boolean lossUnrepaired;
     private long normalQualityNanos;
     private long peerBacklogNanos;
+    private long comparisonNanos;
     private long contactNanos;
     private long backoffNanos;
     private long faultNanos;
@@ -49,8 +50,18 @@ final class DegradationDetector {
             // An outage that outlasts the backoff is no cycle, and delays nothing.
             recordFault(contactNanos);
         }
-        contactNanos =
-                links.stream().mapToLong(ConsensusLink::getReceiveNanos).max().orElse(0);
+        contactNanos = 0;
+        for (ConsensusLink link : links) {
+            contactNanos = Math.max(contactNanos, link.getReceiveNanos());
+        }
+        // The measurements change with heartbeats, so a comparison at every tick would only cost CPU time.
+        if (time.hasElapsed(comparisonNanos, Timeouts.HEARTBEAT_NANOS)) {
+            comparisonNanos = time.getNanos();
+            compareWithPeers(links);
+        }
+    }
+
+    private void compareWithPeers(Collection<ConsensusLink> links) {
         List<LinkMonitor> connected = links.stream()
                 .filter(ConsensusLink::isConnected)
                 .map(ConsensusLink::getMonitor)

@@ -3,14 +3,15 @@ package io.sagaledger.server.thread;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Chooses the least time between two cycles, and whether one thread runs them all. A longer interval spreads each wakeup, frame and
- * fsync over more transfers, and adds latency, so it is used only while threads wait for a core or a worker is busy.
+ * Chooses the least time between two cycles, and how many {@link CycleThread}s run them. A longer interval spreads each wakeup, frame
+ * and fsync over more transfers, and adds latency, so it is used only while threads wait for a core or a worker is busy.
  */
 final class CyclePolicy {
-    private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+    /** Each millisecond adds about 8 to a transfer. */
+    private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    /** The interval grows while a thread waits for a core for more than this fraction of the time, and shrinks below it. */
-    private static final double TARGET_WAIT_FRACTION = 0.2;
+    /** The interval grows while a thread waits for a core for longer than this per interval, and shrinks below it. */
+    private static final double TARGET_WAIT_NANOS = 600_000;
 
     private static final double MAX_GROWTH_PER_SAMPLE = 1.25;
     private static final double MAX_DECAY_PER_SAMPLE = 0.95;
@@ -22,8 +23,8 @@ final class CyclePolicy {
     private static final double UTILIZATION_GAIN = 0.2;
 
     // Each pair of thresholds has a gap, so that the threads do not alternate between the modes.
-    private static final double START_SHARING_FACTOR = 2;
-    private static final double STOP_SHARING_FACTOR = 1.25;
+    private static final double START_CYCLES_FACTOR = 2;
+    private static final double STOP_CYCLES_FACTOR = 1.25;
     private static final double START_SHARING_CORES = 0.7;
     private static final double STOP_SHARING_CORES = 0.8;
 
@@ -31,21 +32,23 @@ final class CyclePolicy {
      * What the threads did in one sampling period, as fractions of it.
      *
      * @param waitFraction the longest time that one thread was runnable without a core
-     * @param workerUtilization the CPU time of the busiest worker thread
+     * @param workerUtilization the CPU time of the busiest thread that runs a worker
      * @param coreCount the CPU time of all threads that run cycles
      */
     record Sample(double waitFraction, double workerUtilization, double coreCount) {}
 
     private final long minimumNanos;
+    private final int workerCount;
     private final double maxFactor;
     private double scarcityFactor = 1;
     private double workerUtilization;
     private double coreCount;
     private volatile double utilization;
     private volatile long intervalNanos;
-    private volatile boolean shared;
+    private volatile int cycleCount;
 
-    CyclePolicy(long minimumNanos) {
+    CyclePolicy(long minimumNanos, int workerCount) {
+        this.workerCount = workerCount;
         this.minimumNanos = minimumNanos;
         maxFactor = minimumNanos == 0 ? 1 : Math.max(1, (double) MAX_INTERVAL_NANOS / minimumNanos);
         intervalNanos = minimumNanos;
@@ -53,19 +56,24 @@ final class CyclePolicy {
 
     /** Must be called by one thread, about ten times per second. */
     void recordSample(Sample sample) {
-        double excess = sample.waitFraction() / TARGET_WAIT_FRACTION - 1;
+        double excess = sample.waitFraction() * intervalNanos / TARGET_WAIT_NANOS - 1;
         double change = Math.min(1 + excess * (1 - MAX_DECAY_PER_SAMPLE) * (excess > 0 ? 4 : 1), MAX_GROWTH_PER_SAMPLE);
         scarcityFactor = Math.clamp(scarcityFactor * change, 1, maxFactor);
         workerUtilization += (sample.workerUtilization() - workerUtilization) * UTILIZATION_GAIN;
         coreCount += (sample.coreCount() - coreCount) * UTILIZATION_GAIN;
-        double busyFraction = sample.waitFraction() + (shared ? sample.coreCount() : sample.workerUtilization());
+        double busyFraction = sample.waitFraction() + sample.workerUtilization();
         utilization = Math.min(1, (getUtilization() + busyFraction) / 2);
         double utilizationFactor =
                 Math.min(Math.pow(workerUtilization / UTILIZATION_AT_MINIMUM, 3), MAX_UTILIZATION_FACTOR);
         intervalNanos = (long) (minimumNanos * Math.clamp(utilizationFactor, scarcityFactor, maxFactor));
-        shared = shared
-                ? scarcityFactor > STOP_SHARING_FACTOR && coreCount < STOP_SHARING_CORES
-                : scarcityFactor >= START_SHARING_FACTOR && coreCount < START_SHARING_CORES;
+        cycleCount = selectCycleCount();
+    }
+
+    private int selectCycleCount() {
+        if (scarcityFactor < (cycleCount == 0 ? START_CYCLES_FACTOR : STOP_CYCLES_FACTOR)) {
+            return 0;
+        }
+        return coreCount < (cycleCount == 1 ? STOP_SHARING_CORES : START_SHARING_CORES) ? 1 : workerCount;
     }
 
     /** Returns the recent fraction of time in which the busiest thread that runs a worker had a core or waited for one. */
@@ -77,8 +85,8 @@ final class CyclePolicy {
         return intervalNanos;
     }
 
-    /** Returns whether the {@link SharedCycle} should replace the threads of the peer loop and the workers. */
-    boolean isShared() {
-        return shared;
+    /** Returns how many cycle threads replace the threads of the peer loop and the workers: none, one, or one per worker. */
+    int getCycleCount() {
+        return cycleCount;
     }
 }

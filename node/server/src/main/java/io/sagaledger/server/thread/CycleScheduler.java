@@ -7,12 +7,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Runs the peer sockets, consensus and the workers. Normally the sockets and consensus have one thread, and each worker another. When
- * cores are scarce, the {@link SharedCycle} runs them all in order with one wakeup. If that cycle is overdue, as behind a long or hung
- * apply, the other threads resume everything but the worker that it is running.
+ * cores are scarce, {@link CycleThread}s replace those. Each reads the sockets before it runs its workers and writes them afterwards, so
+ * neither input nor output waits for another thread. If a cycle is overdue, as behind a long or hung apply, the other threads resume
+ * everything but the worker that it is running.
  *
  * @param <C> the state of consensus
  */
@@ -25,7 +27,7 @@ final class CycleScheduler<C> {
     private final List<? extends Actor<?>> workers;
     private final List<ActorThread> workerThreads;
     private final PeerLoop peerLoop;
-    private final SharedCycle sharedCycle;
+    private final List<CycleThread> cycles;
     private volatile boolean workerSuspended;
     private long peerCycleNanos;
     private long sampleNanos = System.nanoTime();
@@ -42,7 +44,10 @@ final class CycleScheduler<C> {
         this.flushLog = flushLog;
         this.workers = workers;
         peerLoop = new PeerLoop(threadFactories.apply("consensus"), this::runPeerIteration);
-        sharedCycle = new SharedCycle(policy, threadFactories.apply("cycle"), this::runSharedCycle);
+        ThreadFactory cycleFactory = threadFactories.apply("cycle");
+        cycles = IntStream.range(0, workers.size())
+                .mapToObj(index -> new CycleThread(policy, index, cycleFactory, () -> runCycle(index)))
+                .toList();
         ThreadFactory workerFactory = threadFactories.apply("worker");
         workerThreads = workers.stream()
                 .map(worker -> new ActorThread(worker, workerFactory, policy::getIntervalNanos, this::trySuspendWorker))
@@ -53,13 +58,15 @@ final class CycleScheduler<C> {
         consensus.setWakeAction(peerLoop::wakeThread);
         peerLoop.submit(() -> {}).syncUninterruptibly();
         workerThreads.forEach(ActorThread::startThread);
-        sharedCycle.startThread();
+        cycles.forEach(CycleThread::startThread);
     }
 
     /** Stops consensus and the workers. The event loop runs until it is shut down. */
     void stopThreads() throws InterruptedException {
         consensus.stop();
-        sharedCycle.stopThread();
+        for (CycleThread cycle : cycles) {
+            cycle.stopThread();
+        }
         for (ActorThread thread : workerThreads) {
             thread.stopThread();
         }
@@ -74,14 +81,13 @@ final class CycleScheduler<C> {
         long nowNanos = System.nanoTime();
         double elapsedNanos = Math.max(1, nowNanos - sampleNanos);
         sampleNanos = nowNanos;
-        List<ThreadUsage.Times> workerTimes = workerThreads.stream()
-                .map(thread -> thread.getUsage().takeTimes())
+        List<ThreadUsage.Times> workerTimes = Stream.concat(
+                        workerThreads.stream().map(ActorThread::getUsage),
+                        cycles.stream().map(CycleThread::getUsage))
+                .map(ThreadUsage::takeTimes)
                 .toList();
         List<ThreadUsage.Times> allTimes = Stream.concat(
-                        workerTimes.stream(),
-                        Stream.of(
-                                peerLoop.getUsage().takeTimes(),
-                                sharedCycle.getUsage().takeTimes()))
+                        workerTimes.stream(), Stream.of(peerLoop.getUsage().takeTimes()))
                 .toList();
         return new CyclePolicy.Sample(
                 allTimes.stream().mapToLong(ThreadUsage.Times::waitNanos).max().orElse(0) / elapsedNanos,
@@ -94,28 +100,40 @@ final class CycleScheduler<C> {
     }
 
     void applySample(CyclePolicy.Sample sample) {
-        boolean wasShared = policy.isShared();
+        int previousCount = policy.getCycleCount();
         policy.recordSample(sample);
-        if (policy.isShared() && !wasShared) {
-            sharedCycle.wakeThread();
+        if (policy.getCycleCount() > previousCount) {
+            cycles.forEach(CycleThread::wakeThread);
         }
     }
 
-    private void runSharedCycle() {
+    private void runCycle(int cycleIndex) {
+        int cycleCount = Math.max(1, policy.getCycleCount());
         peerLoop.runIfFree(() -> {
             peerLoop.pollSockets(0);
             consensus.runTasksThen(flushLog);
         });
         // The WAL syncs meanwhile, so the entries that have just arrived are often acknowledged in this cycle.
-        workers.forEach(Actor::tryRunCycle);
+        for (int index = cycleIndex; index < workers.size(); index += cycleCount) {
+            workers.get(index).tryRunCycle();
+        }
         peerLoop.runIfFree(() -> {
             consensus.tryRunCycle();
             peerLoop.runQueuedTasks();
         });
     }
 
+    /** Returns how long the actors' own threads may stay suspended. It is not positive while no cycle is used, or one is overdue. */
+    private long getSuspensionNanos() {
+        long suspensionNanos = Long.MAX_VALUE;
+        for (CycleThread cycle : cycles) {
+            suspensionNanos = Math.min(suspensionNanos, cycle.getRemainingNanos());
+        }
+        return suspensionNanos == Long.MAX_VALUE ? 0 : suspensionNanos;
+    }
+
     private boolean trySuspendWorker() {
-        if (sharedCycle.getRemainingNanos() <= 0) {
+        if (getSuspensionNanos() <= 0) {
             return false;
         }
         workerSuspended = true;
@@ -123,7 +141,7 @@ final class CycleScheduler<C> {
     }
 
     private void runPeerIteration() {
-        long suspensionNanos = sharedCycle.getRemainingNanos();
+        long suspensionNanos = getSuspensionNanos();
         if (suspensionNanos > 0) {
             LockSupport.parkNanos(suspensionNanos);
             return;

@@ -40,7 +40,7 @@ public final class NodeThreads {
 
     public NodeThreads(int workerCount, long batchIntervalNanos, Consumer<Throwable> onFatalError) {
         this.onFatalError = onFatalError;
-        policy = new CyclePolicy(batchIntervalNanos);
+        policy = new CyclePolicy(batchIntervalNanos, workerCount);
         consensus = new Actor<>();
         workers = Stream.generate(Actor<ShardHost>::new).limit(workerCount).toList();
         cycles = new CycleScheduler<>(policy, consensus, ConsensusNode::flushLog, workers, this::createThreadFactory);

@@ -9,7 +9,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The event loop of the peer sockets. It belongs to whichever thread has acquired it, so that the {@link SharedCycle} can read and
+ * The event loop of the peer sockets. It belongs to whichever thread has acquired it, so that a {@link CycleThread} can read and
  * write sockets without waking the loop's own thread.
  */
 final class PeerLoop extends SingleThreadIoEventLoop {

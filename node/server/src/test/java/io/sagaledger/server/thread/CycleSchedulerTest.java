@@ -10,15 +10,17 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class CycleSchedulerTest {
     private static final long MILLISECOND = 1_000_000;
     private static final CyclePolicy.Sample IDLE = new CyclePolicy.Sample(0.01, 0.1, 0.3);
-    private static final CyclePolicy.Sample SCARCE = new CyclePolicy.Sample(0.6, 0.1, 0.3);
-    private static final CyclePolicy.Sample SCARCE_AND_BUSY = new CyclePolicy.Sample(0.4, 0.5, 1.2);
+    private static final CyclePolicy.Sample SCARCE = new CyclePolicy.Sample(0.8, 0.1, 0.3);
+    private static final CyclePolicy.Sample SCARCE_AND_BUSY = new CyclePolicy.Sample(0.8, 0.5, 1.2);
 
-    private final CyclePolicy policy = new CyclePolicy(MILLISECOND);
+    private final CyclePolicy policy = new CyclePolicy(MILLISECOND, 2);
     private final Actor<int[]> consensus = new Actor<>();
     private final List<Actor<int[]>> workers = List.of(new Actor<>(), new Actor<>());
     private final List<Actor<int[]>> actors = List.of(consensus, workers.getFirst(), workers.getLast());
@@ -27,7 +29,7 @@ class CycleSchedulerTest {
             consensus,
             _ -> {},
             workers,
-            name -> Thread.ofPlatform().name(name).daemon().factory());
+            name -> Thread.ofPlatform().name(name, 0).daemon().factory());
 
     @BeforeEach
     void startThreads() {
@@ -44,29 +46,32 @@ class CycleSchedulerTest {
     }
 
     @Test
-    void sharesOneThreadOnlyWhileCoresAreScarceAndWorkersAreNotBusy() {
+    void runsCyclesOnlyWhileCoresAreScarceAndOnePerWorkerIfTheyAreBusy() {
         applySamples(SCARCE);
-        assertThat(policy.getIntervalNanos()).isEqualTo(8 * MILLISECOND);
-        actors.forEach(actor -> waitForThread(actor, "cycle"));
+        assertThat(policy.getIntervalNanos()).isEqualTo(10 * MILLISECOND);
+        actors.forEach(actor -> waitForThread(actor, "cycle0"));
 
         applySamples(SCARCE_AND_BUSY);
-        waitForThread(consensus, "consensus");
-        workers.forEach(worker -> waitForThread(worker, "worker"));
+        waitForThread(workers.getFirst(), "cycle0");
+        waitForThread(workers.getLast(), "cycle1");
+        waitForThread(consensus, "cycle");
 
         applySamples(IDLE);
         assertThat(policy.getIntervalNanos()).isEqualTo(MILLISECOND);
-        assertThat(policy.isShared()).isFalse();
+        waitForThread(consensus, "consensus");
+        workers.forEach(worker -> waitForThread(worker, "worker"));
     }
 
-    @Test
-    void keepsConsensusSocketsAndOtherWorkerRunningWhileWorkerHangsInSharedCycle() {
-        applySamples(SCARCE);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keepsConsensusSocketsAndOtherWorkerRunningWhileWorkerHangsInCycle(boolean busy) {
+        applySamples(busy ? SCARCE_AND_BUSY : SCARCE);
         var release = new CompletableFuture<Boolean>();
         boolean hung = false;
         while (!hung) {
             var onSharedThread = new CompletableFuture<Boolean>();
             workers.getFirst().postTask(_ -> {
-                onSharedThread.complete(Thread.currentThread().getName().equals("cycle"));
+                onSharedThread.complete(Thread.currentThread().getName().startsWith("cycle"));
                 if (onSharedThread.join()) {
                     release.join();
                 }
@@ -88,7 +93,8 @@ class CycleSchedulerTest {
     @Test
     void losesNoTaskOrWakeupWhileModeChanges() {
         for (int round = 0; round < 100; round++) {
-            applySamples(round % 2 == 0 ? SCARCE : IDLE);
+            applySamples(List.of(SCARCE, IDLE, SCARCE_AND_BUSY, SCARCE, SCARCE_AND_BUSY, IDLE)
+                    .get(round % 6));
             for (Actor<int[]> actor : actors) {
                 assertThat(actor.postQuery(counter -> counter[0]++).join()).isEqualTo(round);
             }
@@ -99,8 +105,8 @@ class CycleSchedulerTest {
         IntStream.range(0, 60).forEach(_ -> scheduler.applySample(sample));
     }
 
-    private static void waitForThread(Actor<?> actor, String expectedName) {
-        while (!actor.postQuery(_ -> Thread.currentThread().getName()).join().equals(expectedName)) {
+    private static void waitForThread(Actor<?> actor, String expectedPrefix) {
+        while (!actor.postQuery(_ -> Thread.currentThread().getName()).join().startsWith(expectedPrefix)) {
             Thread.onSpinWait();
         }
     }

@@ -4,20 +4,22 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
-/** The thread that runs a node's whole cycle once per interval while its {@link CyclePolicy} asks for that. Input never wakes it. */
-final class SharedCycle {
+/** Runs the sockets, consensus and some workers once per interval, while the {@link CyclePolicy} asks for that. Input never wakes it. */
+final class CycleThread {
     /** Half of the interval between two heartbeats. */
     private static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
     private final CyclePolicy policy;
+    private final int index;
     private final Runnable cycle;
     private final ThreadUsage usage = new ThreadUsage();
     private final Thread thread;
     private volatile long overdueNanos = System.nanoTime();
     private volatile boolean stopped;
 
-    SharedCycle(CyclePolicy policy, ThreadFactory factory, Runnable cycle) {
+    CycleThread(CyclePolicy policy, int index, ThreadFactory factory, Runnable cycle) {
         this.policy = policy;
+        this.index = index;
         this.cycle = cycle;
         thread = factory.newThread(this::runCycles);
     }
@@ -36,9 +38,13 @@ final class SharedCycle {
         thread.join();
     }
 
-    /** Returns how long the other threads may stay suspended. It is not positive while this thread is unused or its cycle overdue. */
+    /** Returns the time until the cycle is overdue, or {@link Long#MAX_VALUE} while this thread is unused. */
     long getRemainingNanos() {
-        return policy.isShared() ? overdueNanos - System.nanoTime() : 0;
+        return isUsed() ? overdueNanos - System.nanoTime() : Long.MAX_VALUE;
+    }
+
+    private boolean isUsed() {
+        return index < policy.getCycleCount();
     }
 
     ThreadUsage getUsage() {
@@ -48,7 +54,7 @@ final class SharedCycle {
     private void runCycles() {
         usage.attachCurrentThread();
         while (!stopped) {
-            if (policy.isShared()) {
+            if (isUsed()) {
                 long nextStartNanos = System.nanoTime() + policy.getIntervalNanos();
                 overdueNanos = nextStartNanos + OVERDUE_NANOS;
                 cycle.run();
