@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.server.config.ClusterInitializer;
 import io.sagaledger.server.config.NodeConfig;
 import io.sagaledger.storage.file.MappedWitness;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -27,6 +29,11 @@ class FormatFixtureTest {
             for (String line : Files.readAllLines(directory.resolve(FormatFixtureGenerator.IDENTITY_ENTRY))) {
                 cluster.replaceConfigLine(line);
             }
+            // The fixture's keys would otherwise have expired a day after it was written.
+            Files.writeString(
+                    directory.resolve(ClusterInitializer.CONFIG_FILE),
+                    "retention_hours: 876000\n",
+                    StandardOpenOption.APPEND);
             cluster.startAllNodes();
 
             // Both holds were open when the fixture was written, and their deadlines have passed since.
