@@ -3,7 +3,7 @@ package io.sagaledger.replica.machine;
 import io.sagaledger.codec.ByteReader;
 
 /**
- * A record as it was passed to {@link HistoryWriter}. Its reader owns it.
+ * A record as it was passed to {@link HistoryWriter}.
  *
  * @param keyHash 0 unless the record is {@code indexed}
  * @param rowType {@link #NO_ROW} for a record that has only {@code content}

@@ -23,7 +23,7 @@ public interface HistoryWriter {
     /** Returns the offset that the next record gets. */
     long getNextOffset();
 
-    /** Returns the newest records with {@code keyHash}, newest first, as far as they are still in memory. Never blocks. */
+    /** Returns the newest records with {@code keyHash}, newest first, as far as they are still in memory. They are valid until the next append. Never blocks. */
     default List<HistoryRecord> findRecentRecords(long keyHash) {
         return List.of();
     }
