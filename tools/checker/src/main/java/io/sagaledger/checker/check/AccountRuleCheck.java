@@ -3,6 +3,7 @@ package io.sagaledger.checker.check;
 import io.sagaledger.checker.history.Call;
 import io.sagaledger.checker.history.Caller;
 import io.sagaledger.checker.history.Operation;
+import io.sagaledger.checker.history.Request;
 import io.sagaledger.checker.history.Setup;
 import io.sagaledger.checker.history.Transfer;
 import java.util.List;
@@ -34,8 +35,10 @@ final class AccountRuleCheck implements Check {
                 violations.requireThat(
                         operatorFreezes.stream()
                                 .noneMatch(freeze -> freeze.request().account() == transfer.payer()
-                                        && freeze.startMicros() > history.findAcknowledgedMicros(transfer.id())
-                                        && freeze.endMicros() < call.startMicros()),
+                                        && freeze.endMicros() > history.findAcknowledgedMicros(transfer.id())
+                                        && freeze.endMicros() < call.startMicros()
+                                        && findFirstAttemptMicros(history, freeze)
+                                                > history.findAcknowledgedMicros(transfer.id())),
                         "a saga is still approving after the operator's freeze",
                         call,
                         transfer);
@@ -50,5 +53,16 @@ final class AccountRuleCheck implements Check {
                         transfer);
             }
         }
+    }
+
+    /** A retry changes nothing if an earlier attempt with its key took effect. */
+    private static long findFirstAttemptMicros(History history, Call update) {
+        Request request = update.request();
+        return history.calls.stream()
+                .filter(call -> !request.key().isEmpty()
+                        && call.request().operation() == request.operation()
+                        && call.request().toScopedKey().equals(request.toScopedKey()))
+                .mapToLong(Call::startMicros)
+                .reduce(update.startMicros(), Math::min);
     }
 }

@@ -126,6 +126,16 @@ class PaymentRuleChecksTest {
     }
 
     @Test
+    void countsKeyedFreezeFromItsFirstAttempt() {
+        Request freeze = FREEZE.withCaller(Caller.OPERATOR);
+        history.addCall(freeze.withKey("earlier"), "s1", 1, 504, PROBLEM);
+        addResponse(PAYER_READ, 11, APPROVING);
+        addResponse(freeze.withKey("earlier"), 12);
+        addResponse(PAYER_READ, 14, APPROVING);
+        assertViolationAfter("still approving", () -> addResponse(freeze.withKey("new"), 13));
+    }
+
+    @Test
     void detectsSagaThatAParticipantsFreezeEnds() {
         addResponse(FREEZE, 11);
         addResponse(
