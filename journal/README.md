@@ -6,6 +6,7 @@ Each file records one design decision: the problem, the options, their numbers a
 |---|
 | [The operator's and the participant's controls](account-controls.md) |
 | [Ahead-of-time cache](aot-cache.md) |
+| [Cache misses and memory fences on the workers](apply-misses.md) |
 | [Assumptions about the platform](assumptions.md) |
 | [Backup and restore](backup.md) |
 | [Baseline](baseline.md) |

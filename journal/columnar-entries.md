@@ -20,7 +20,7 @@ A saga is copied in and out of its row whole. A view into the table was rejected
 Slots are still reused last in, first out, because level 2 logs name them. The in-flight key index is derived from the rows and applies its
 changes in batches. The active list is a ring, so a removal touches no other row. Followers still allocate a few small objects per command.
 
-**The gain in CPU and bytes has not been measured.**
+It did not lower the CPU time per saga; [the next entry](apply-misses.md) has the measurement. Bytes written fell from 328 to about 265 B.
 
 ## What went wrong
 
