@@ -55,3 +55,9 @@ unacknowledged messages again within the site. That removed the followers' inbox
 takes 290 to 370 ms instead of 330, and a takeover gains one round trip inside the site.
 
 Deferring the copies at the sender instead was rejected: an acknowledgement takes up to 400 ms, so the sender cannot tell a late one from a missing one in time.
+
+## Changes within the noise
+
+Two alternating runs of `ApplyBenchmark` gave 1.4 to 2.0 us before and 1.5 to 2.1 after a prefetch loop with fewer instructions. It stays because it is no longer.
+Prefetching three levels of the deadline heap did not lower that heap's 0.7 to 1.0% of the profile, and was removed. The shards of a worker now share their
+entry decoder and block encoder, and a bitmap answers most questions for a saga's waiters; each was under 1% of the profile before, too little to measure alone.

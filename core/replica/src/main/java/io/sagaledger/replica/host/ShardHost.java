@@ -17,6 +17,7 @@ import io.sagaledger.replica.cut.BackupSource;
 import io.sagaledger.replica.cut.CutCoordinator;
 import io.sagaledger.replica.cut.SnapshotQueryQueue;
 import io.sagaledger.replica.endpoint.EndpointScheduler;
+import io.sagaledger.replica.log.EntryDecoder;
 import io.sagaledger.replica.log.ShardState;
 import io.sagaledger.replica.machine.CutRequest;
 import io.sagaledger.replica.machine.MachineProtocol;
@@ -59,6 +60,7 @@ public final class ShardHost implements ConsensusListener {
     private final HostContext context;
     private final ReplicaTable replicas;
     private final Router router;
+    private final EntryDecoder decoder;
     private final EndpointScheduler endpoints;
     private final InstallationPacer installations = new InstallationPacer();
     private final SnapshotQueryQueue snapshotQueries = new SnapshotQueryQueue(this::startCut);
@@ -70,13 +72,14 @@ public final class ShardHost implements ConsensusListener {
     public ShardHost(HostConfig config, Topology topology, MachineProtocol protocol, HostEnvironment environment) {
         context = new HostContext(config, topology, protocol, environment);
         replicas = new ReplicaTable(topology.sharding().getGroupCount());
+        decoder = new EntryDecoder(protocol);
         router = new Router(context, replicas);
         endpoints = new EndpointScheduler(context);
     }
 
     /** Starts a replica from the checkpoint in {@code store}. Precedes the consensus calls for {@code shard}. */
     public void addReplica(int shard, ShardStore store) {
-        replicas.add(new ShardReplica(context, shard, store, router, endpoints, installations));
+        replicas.add(new ShardReplica(context, shard, store, router, endpoints, installations, decoder));
     }
 
     /** Stops a replica. Its waiting calls fail over to other replicas. */

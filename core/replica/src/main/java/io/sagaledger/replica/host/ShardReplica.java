@@ -25,6 +25,7 @@ import io.sagaledger.replica.cut.CutParticipant;
 import io.sagaledger.replica.endpoint.EndpointScheduler;
 import io.sagaledger.replica.log.ApplyObserver;
 import io.sagaledger.replica.log.EntryApplier;
+import io.sagaledger.replica.log.EntryDecoder;
 import io.sagaledger.replica.log.RuntimeState;
 import io.sagaledger.replica.log.ShardState;
 import io.sagaledger.replica.log.StateHashComparator;
@@ -66,6 +67,7 @@ final class ShardReplica implements ReplicaView {
     private final int shard;
     private final ShardStore store;
     private final InstallationPacer installations;
+    private final EntryDecoder decoder;
     private final MachineConfig machineConfig;
     private final ApplyObserver observer = new Observer();
     private final ResultResolver results;
@@ -97,7 +99,9 @@ final class ShardReplica implements ReplicaView {
             ShardStore store,
             Router router,
             EndpointScheduler endpoints,
-            InstallationPacer installations) {
+            InstallationPacer installations,
+            EntryDecoder decoder) {
+        this.decoder = decoder;
         this.context = context;
         this.shard = shard;
         this.store = store;
@@ -370,7 +374,13 @@ final class ShardReplica implements ReplicaView {
 
     private void onStateReplaced() {
         applier = new EntryApplier(
-                context.getProtocol(), context.getConfig().featureLevels(), shard, context.getSite(), state, observer);
+                context.getProtocol(),
+                decoder,
+                context.getConfig().featureLevels(),
+                shard,
+                context.getSite(),
+                state,
+                observer);
         sender.onStateReplaced();
         publishSettings();
     }

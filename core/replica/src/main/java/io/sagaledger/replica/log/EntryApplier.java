@@ -63,6 +63,7 @@ public final class EntryApplier implements EntrySink {
 
     public EntryApplier(
             MachineProtocol protocol,
+            EntryDecoder decoder,
             FeatureLevelConfig featureLevels,
             int shard,
             int localSite,
@@ -76,7 +77,7 @@ public final class EntryApplier implements EntrySink {
         channels = state.getChannels();
         machine = state.getMachine();
         this.localSite = localSite;
-        decoder = new EntryDecoder(protocol, this);
+        this.decoder = decoder;
     }
 
     public void applyEntry(LogEntry entry) {
@@ -89,7 +90,7 @@ public final class EntryApplier implements EntrySink {
             channels.startGeneration(shard, entry.term(), previous.timeMillis());
         }
         try {
-            decoder.decodeEntry(entry.payload());
+            decoder.decodeEntry(entry.payload(), this);
         } catch (MalformedDataException cause) {
             throw new IllegalStateException(
                     "cannot apply the committed entry index=%d of shard=%d, which another release may have written: %s"

@@ -6,16 +6,16 @@ import io.sagaledger.replica.machine.CommandSink;
 import io.sagaledger.replica.machine.MachineProtocol;
 import io.sagaledger.replica.machine.Principal;
 
-/** Decodes the payload of a log entry of any feature level. */
-final class EntryDecoder {
+/** Decodes the payload of a log entry of any feature level. The shards of a worker share one, so that its buffers stay in the cache. */
+public final class EntryDecoder {
     private final MachineProtocol protocol;
-    private final EntrySink commands;
+
     private final MessageBlock messages;
     private final WriteBlock writes;
 
-    EntryDecoder(MachineProtocol protocol, EntrySink commands) {
+    public EntryDecoder(MachineProtocol protocol) {
         this.protocol = protocol;
-        this.commands = commands;
+
         messages = new MessageBlock(protocol);
         writes = new WriteBlock(protocol);
     }
@@ -24,18 +24,18 @@ final class EntryDecoder {
         return payload.length > 0 && Byte.toUnsignedInt(payload[0]) < CommandType.MIN_CODE;
     }
 
-    void decodeEntry(byte[] payload) {
+    void decodeEntry(byte[] payload, EntrySink commands) {
         ByteReader reader = new ByteReader(payload);
         if (isLevel1(payload)) {
             protocol.translateLevel1Entry(reader, commands);
             return;
         }
         while (reader.hasRemaining()) {
-            decodeCommand(CommandType.readFrom(reader), reader.readSlice());
+            decodeCommand(CommandType.readFrom(reader), reader.readSlice(), commands);
         }
     }
 
-    private void decodeCommand(CommandType type, ByteReader body) {
+    private void decodeCommand(CommandType type, ByteReader body, EntrySink commands) {
         switch (type) {
             case ACTIVATE_FEATURE_LEVEL -> commands.addFeatureLevelActivation(body.readVarInt());
             case MESSAGE_BLOCK -> messages.decodeBlock(body, commands);
@@ -45,7 +45,7 @@ final class EntryDecoder {
                     commands.addMessage(body.readVarInt(), body.readByte(), body.readSlice());
                 }
             }
-            case WRITES -> decodeWrites(body);
+            case WRITES -> decodeWrites(body, commands);
             case RETRY -> commands.addRetry(body.readByte(), body.readLong());
             case TIMERS -> commands.addTimers(body.readVarLong(), body.readVarInt());
             case CUT -> commands.addCut(body.readVarLong());
@@ -59,7 +59,7 @@ final class EntryDecoder {
         }
     }
 
-    private void decodeWrites(ByteReader body) {
+    private void decodeWrites(ByteReader body, EntrySink commands) {
         int originSite = body.readByte();
         long requestId = originSite == CommandSink.NO_ORIGIN ? 0 : body.readLong();
         while (body.hasRemaining()) {

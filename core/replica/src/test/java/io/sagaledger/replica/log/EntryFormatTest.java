@@ -146,7 +146,7 @@ class EntryFormatTest {
             }
             return null;
         });
-        new EntryDecoder(Stubs.PROTOCOL, sink).decodeEntry(HexFormat.of().parseHex(hex));
+        new EntryDecoder(Stubs.PROTOCOL).decodeEntry(HexFormat.of().parseHex(hex), sink);
         return commands;
     }
 

@@ -11,6 +11,7 @@ import io.sagaledger.storage.file.Checksums;
  */
 public final class BlockEncoder {
     private static final int MAX_COUNT = OpenBlock.MAX_RECORD_COUNT;
+    private static final int LONGS_PER_CACHE_LINE = 8;
 
     private final ColumnCodec codec = new ColumnCodec();
     private final ByteWriter directory = new ByteWriter();
@@ -32,10 +33,15 @@ public final class BlockEncoder {
     /** The maximum minus the minimum of each column of the present section. */
     private final long[] columnRanges = new long[RowBatch.MAX_COLUMN_COUNT];
 
+    /** Keeps the compiler from eliminating the prefetches. */
+    @SuppressWarnings("unused")
+    private long prefetchSink;
+
     /** Returns at least one byte per record, in a buffer that the next call reuses. */
     public ByteWriter encodeBlock(OpenBlock.Prefix records) {
         directory.clear();
         sections.clear();
+        prefetchValues(records);
         sortByShape(records);
         directory.writeVarLong(records.size());
         directory.writeVarLong(shapeCount);
@@ -52,6 +58,18 @@ public final class BlockEncoder {
         // The checksum of an event cursor covers only the last bytes of a block.
         block.writeInt(Checksums.computeChecksum(0, block.getArray(), 0, block.size()));
         return block;
+    }
+
+    /** The records have left the cache while the block filled. A sequential pass loads them faster than the first column would. */
+    private void prefetchValues(OpenBlock.Prefix records) {
+        long[] values = records.values();
+        long sum = 0;
+        for (int index = 0, end = records.getValueStart(records.size() - 1);
+                index < end;
+                index += LONGS_PER_CACHE_LINE) {
+            sum += values[index];
+        }
+        prefetchSink = sum;
     }
 
     private void sortByShape(OpenBlock.Prefix records) {

@@ -20,7 +20,8 @@ public final class HistoryLog {
     private final SegmentFiles files;
     private final int bufferBytes;
     private final ByteWriter frameHeader = new ByteWriter();
-    private final BlockEncoder encoder = new BlockEncoder();
+    /** The shards of a worker share an encoder, so that its buffers stay in the cache. */
+    private static final ThreadLocal<BlockEncoder> ENCODER = ThreadLocal.withInitial(BlockEncoder::new);
 
     /** Immutable, because views share it. */
     private List<HistoryState.SegmentEnd> segmentEnds = List.of();
@@ -148,7 +149,7 @@ public final class HistoryLog {
     }
 
     private void storeOpenBlock() {
-        ByteWriter block = encoder.encodeBlock(openBlock.getPrefix());
+        ByteWriter block = ENCODER.get().encodeBlock(openBlock.getPrefix());
         if (openBlockShared) {
             openBlock = openBlock.createSuccessor();
             openBlockShared = false;
@@ -232,7 +233,8 @@ public final class HistoryLog {
     public HistoryState captureState(long firstIncludedPage) {
         int pageStart = buffer.getPageStart(currentPage);
         byte[] tailPage = Arrays.copyOfRange(buffer.bytes(), pageStart, pageStart + Pages.PAGE_BYTES);
-        return new HistoryState(firstPage, getStreamEndOffset(), tailPage, segmentEnds, openBlock.toByteArray(encoder))
+        return new HistoryState(
+                        firstPage, getStreamEndOffset(), tailPage, segmentEnds, openBlock.toByteArray(ENCODER.get()))
                 .dropPagesBefore(firstIncludedPage);
     }
 

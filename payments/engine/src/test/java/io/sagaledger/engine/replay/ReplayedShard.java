@@ -19,6 +19,7 @@ import io.sagaledger.replica.FeatureLevelConfig;
 import io.sagaledger.replica.channel.ChannelState;
 import io.sagaledger.replica.log.ApplyObserver;
 import io.sagaledger.replica.log.EntryApplier;
+import io.sagaledger.replica.log.EntryDecoder;
 import io.sagaledger.replica.log.RuntimeState;
 import io.sagaledger.replica.log.ShardState;
 import io.sagaledger.replica.machine.ApplyResult;
@@ -78,7 +79,14 @@ final class ReplayedShard implements ApplyObserver, HistoryWriter {
     }
 
     private EntryApplier createApplier() {
-        return new EntryApplier(PaymentProtocol.INSTANCE, FeatureLevelConfig.DEFAULT, shard, 0, state, this);
+        return new EntryApplier(
+                PaymentProtocol.INSTANCE,
+                new EntryDecoder(PaymentProtocol.INSTANCE),
+                FeatureLevelConfig.DEFAULT,
+                shard,
+                0,
+                state,
+                this);
     }
 
     /** Returns equal values for all encodings of one message. */

@@ -15,10 +15,6 @@ public final class DeadlineQueue {
     private final RowList heap = new RowList(2);
     private final RowList heapIndexesBySlot = new RowList(1);
 
-    /** Keeps the compiler from eliminating the prefetches. */
-    @SuppressWarnings("unused")
-    private long prefetchSink;
-
     /** Returns the earliest deadline, or {@link Long#MAX_VALUE} if the queue is empty. */
     public long getFirstDeadline() {
         return heap.size() == 0 ? Long.MAX_VALUE : getDeadline(0);
@@ -65,7 +61,7 @@ public final class DeadlineQueue {
         for (int position = 0; position < slots.size(); position++) {
             indexes.add(heapIndexesBySlot.get(slots.get(position)).getInt(HEAP_INDEX));
         }
-        return heap.prefetchColumn(indexes, DEADLINE);
+        return heap.prefetchRows(indexes.buffer, indexes.size());
     }
 
     public SnapshotPart takeSnapshot() {
@@ -95,7 +91,7 @@ public final class DeadlineQueue {
     private int siftDown(int vacantIndex, long deadline) {
         int index = vacantIndex;
         while (2 * index + 1 < heap.size()) {
-            prefetchDescendants(index);
+
             int child = 2 * index + 1;
             if (child + 1 < heap.size() && getDeadline(child + 1) < getDeadline(child)) {
                 child++;
@@ -107,14 +103,6 @@ public final class DeadlineQueue {
             index = child;
         }
         return index;
-    }
-
-    /** Reads the 8 nodes three levels below {@code index}, so that the misses of consecutive levels overlap. */
-    private void prefetchDescendants(int index) {
-        long first = 8L * index + 7;
-        if (first + 7 < heap.size()) {
-            prefetchSink = getDeadline((int) first) + getDeadline((int) first + 4) + getDeadline((int) first + 7);
-        }
     }
 
     private long getDeadline(int index) {

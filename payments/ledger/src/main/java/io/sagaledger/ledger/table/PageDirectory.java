@@ -6,7 +6,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The copy-on-write pages of one table. */
 final class PageDirectory {
-    private static final int LONGS_PER_CACHE_LINE = 8;
 
     private long[][] pages = new long[1][];
     /** Non-null for a page that has not been accessed since the last snapshot. */
@@ -22,14 +21,9 @@ final class PageDirectory {
         return pages[index];
     }
 
-    /** Reads every cache line of the {@code length} elements from {@code first}. */
-    long prefetchRange(int index, int first, int length) {
-        long[] page = pages[index];
-        long sum = page[first] + page[first + length - 1];
-        for (int offset = LONGS_PER_CACHE_LINE; offset < length; offset += LONGS_PER_CACHE_LINE) {
-            sum += page[first + offset];
-        }
-        return sum;
+    /** Returns a page only for a prefetch, which needs no copy of it. */
+    long[] peekPage(int index) {
+        return pages[index];
     }
 
     /** Replaces a page, or appends one after the last. */

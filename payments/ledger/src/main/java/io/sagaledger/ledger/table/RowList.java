@@ -1,6 +1,5 @@
 package io.sagaledger.ledger.table;
 
-import com.carrotsearch.hppc.IntArrayList;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.Row;
 import java.util.Arrays;
@@ -15,6 +14,7 @@ public final class RowList {
     private static final int MAX_PAGE_LENGTH = 1 << 15;
 
     static final int INITIAL_PAGE_ROWS = 16;
+    private static final int LONGS_PER_CACHE_LINE = 8;
 
     private final PageDirectory pages = new PageDirectory();
     private final int columnCount;
@@ -39,26 +39,24 @@ public final class RowList {
         return capacity;
     }
 
-    /** See {@link RowMap#prefetchRows}. The first {@code count} indexes are hints, which may be stale, so those beyond the list are ignored. */
+    /** See {@link RowMap#prefetchRows}. The first {@code count} indexes are hints, which may be stale, and may be beyond the list. */
     long prefetchRows(int[] indexes, int count) {
         long sum = 0;
-        for (int position = 0; position < count; position++) {
-            int index = indexes[position];
-            if (index < size) {
-                sum += pages.prefetchRange(index >>> pageShift, getOffset(index), columnCount);
-            }
+        for (int first = 0; first < columnCount; first += 2 * LONGS_PER_CACHE_LINE) {
+            sum += prefetchColumns(indexes, count, first, Math.min(first + LONGS_PER_CACHE_LINE, columnCount - 1));
         }
-        return sum;
+        return columnCount > LONGS_PER_CACHE_LINE
+                ? sum + prefetchColumns(indexes, count, columnCount - 1, columnCount - 1)
+                : sum;
     }
 
-    /** Like {@link #prefetchRows}, for one column. */
-    long prefetchColumn(IntArrayList indexes, int column) {
+    /** The fewer instructions an iteration has, the more of them the CPU runs ahead. */
+    private long prefetchColumns(int[] indexes, int count, int firstColumn, int secondColumn) {
         long sum = 0;
-        for (int position = 0; position < indexes.size(); position++) {
-            int index = indexes.get(position);
-            if (index < size) {
-                sum += get(index).get(column);
-            }
+        for (int position = 0; position < count && size > 0; position++) {
+            int index = Math.min(indexes[position], size - 1);
+            long[] page = pages.peekPage(index >>> pageShift);
+            sum += page[getOffset(index) + firstColumn] + page[getOffset(index) + secondColumn];
         }
         return sum;
     }
