@@ -89,7 +89,7 @@ final class NodeConnection implements AutoCloseable {
                     throw readProblem(response.statusCode(), body);
                 }
                 try (JsonParser parser = ApiJson.MAPPER.createParser(body)) {
-                    reader.readBody(parser);
+                    reader.readBody(parser.disable(JsonParser.Feature.AUTO_CLOSE_SOURCE));
                     // Closing a body before its end closes the connection, even if another request has just taken it
                     // from the pool.
                     body.readNBytes(MAX_DISCARDED_BYTES);

@@ -49,6 +49,22 @@ class NodeConnectionTest {
         assertThat(clientPorts).hasSize(1);
     }
 
+    @Test
+    void staysReadyWhenTheReaderReachesTheEndOfTheBody() throws IOException {
+        try (var mock = new MockNode(request -> MockNode.COMPLETED);
+                var node = new NodeConnection(new ClientConfig(List.of(mock.getUrl()), "token"), mock.getUrl())) {
+            var request = new NodeConnection.Request("GET", "/v1/status", "", HttpRequest.BodyPublishers.noBody());
+
+            node.sendRequest(request, new Failover(5, Exchange::abortExchange), parser -> {
+                while (parser.nextToken() != null) {
+                    parser.skipChildren();
+                }
+            });
+
+            assertThat(node.isReady()).isTrue();
+        }
+    }
+
     /** Otherwise each page of a backlog of events would read the whole backlog. */
     @Test
     void stopsReadingALongEventStreamAfterThePage() throws IOException, InterruptedException {
