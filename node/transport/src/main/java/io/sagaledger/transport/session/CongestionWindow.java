@@ -175,6 +175,7 @@ final class CongestionWindow {
             // over.
             maxLossRate = previousLossRate + MAX_LOSS_RATE;
             restoreWindow(lossStartBytesPerNano, nowNanos);
+            lossStartBytesPerNano = 0;
             return;
         }
         decreaseWindow(Math.min(windowBytes, (double) round.peakFlightBytes) * LOSS_DECREASE_FACTOR, nowNanos);
@@ -192,8 +193,10 @@ final class CongestionWindow {
             return false;
         }
         double lossRate = (double) lostCount / (deliveredCount + lostCount);
-        boolean excessive = Math.min(lossRate, previousLossRate) > maxLossRate;
-        if (Math.max(lossRate, previousLossRate) <= maxLossRate) {
+        // Without hysteresis, random loss near the limit would keep the link full and never halve its rate.
+        double limit = lossStartBytesPerNano == 0 ? maxLossRate : maxLossRate - MAX_LOSS_RATE / 2;
+        boolean excessive = Math.min(lossRate, previousLossRate) > limit;
+        if (Math.max(lossRate, previousLossRate) <= limit) {
             lossStartBytesPerNano = 0;
         }
         if (Math.max(lossRate, previousLossRate) < MAX_LOSS_RATE / 2) {

@@ -8,7 +8,7 @@ final class PacketType {
     /** A packet number and one frame that is never retransmitted. */
     static final int UNRELIABLE_FRAME = 2;
 
-    /** The exclusive or of a group of data packets. */
+    /** One parity symbol of a group of data packets. */
     static final int PARITY = 3;
 
     /** In a data packet, this byte in the position of a fragment's lane code starts padding, which fills the packet. */

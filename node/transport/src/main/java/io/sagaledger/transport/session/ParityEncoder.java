@@ -1,9 +1,13 @@
 package io.sagaledger.transport.session;
 
 import io.sagaledger.codec.ByteWriter;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 
-/** Forward error correction: one parity packet repairs one loss in a group of datagrams, without a round trip. */
+/**
+ * Forward error correction with a Reed-Solomon code: a group of datagrams survives as many losses as it has parity packets, without a
+ * round trip. Each parity packet is one row of a Cauchy matrix times the group's symbols. A symbol is a packet after its length.
+ */
 final class ParityEncoder {
     /** The room that a data packet leaves, so that the parity of its group fits a datagram too. */
     static final int HEADER_BYTES = 24;
@@ -13,23 +17,27 @@ final class ParityEncoder {
 
     static final long MAX_GROUP_NANOS = 10 * SessionLimits.MILLISECOND_NANOS;
 
-    private static final int MIN_GROUP_SIZE = 3;
-    private static final int MAX_GROUP_SIZE = 16;
+    /** Also the limit on a group's parity packets. */
+    static final int MAX_GROUP_SIZE = 16;
 
-    /** Gives groups of 8 at 1% loss and of 4 at 4%. */
-    private static final double GROUP_SIZE_FACTOR = 0.8;
+    /** A failed group stalls its lanes for a round trip. At 100 groups per second, this stalls the longest link for 0.5% of the time. */
+    private static final double MAX_FAILURE_PROBABILITY = 3e-4;
 
-    private final byte[] parity = new byte[Carrier.DATAGRAM.getMaxPacketBytes()];
-    private int parityBytes;
-    private int lengthParity;
+    private final List<byte[]> symbols = new ArrayList<>();
     private long firstPacketNumber;
     private int packetMask;
     private long startNanos;
 
-    static void applyExclusiveOr(byte[] target, byte[] source, int length) {
-        for (int index = 0; index < length; index++) {
-            target[index] ^= source[index];
-        }
+    static int getCoefficient(int row, int column) {
+        return GaloisField.computeInverse((MAX_SPAN + row) ^ column);
+    }
+
+    static byte[] createSymbol(byte[] packet, int start, int length) {
+        byte[] symbol = new byte[Short.BYTES + length];
+        symbol[0] = (byte) length;
+        symbol[1] = (byte) (length >> Byte.SIZE);
+        System.arraycopy(packet, start, symbol, Short.BYTES, length);
+        return symbol;
     }
 
     void addPacket(long packetNumber, ByteWriter packet, long nowNanos) {
@@ -39,15 +47,12 @@ final class ParityEncoder {
         }
         if (packetNumber - firstPacketNumber < MAX_SPAN) {
             packetMask |= 1 << (packetNumber - firstPacketNumber);
-            applyExclusiveOr(parity, packet.getArray(), packet.size());
-            parityBytes = Math.max(parityBytes, packet.size());
-            lengthParity ^= packet.size();
+            symbols.add(createSymbol(packet.getArray(), 0, packet.size()));
         }
     }
 
-    boolean isGroupFull(double lossRate) {
-        return Integer.bitCount(packetMask)
-                >= Math.clamp(GROUP_SIZE_FACTOR / Math.sqrt(lossRate), MIN_GROUP_SIZE, MAX_GROUP_SIZE);
+    boolean isGroupFull() {
+        return symbols.size() == MAX_GROUP_SIZE;
     }
 
     /** Returns when the open group must end, or {@link Long#MAX_VALUE} if there is none. */
@@ -55,17 +60,46 @@ final class ParityEncoder {
         return packetMask == 0 ? Long.MAX_VALUE : startNanos + MAX_GROUP_NANOS;
     }
 
-    /** Overwrites {@code packet} with the parity of the open group, and ends that group. */
-    void finishGroup(ByteWriter packet) {
-        packet.clear();
-        packet.writeByte(PacketType.PARITY);
-        packet.writeVarLong(firstPacketNumber);
-        packet.writeInt(packetMask);
-        packet.writeVarLong(lengthParity);
-        packet.writeBytes(parity, 0, parityBytes);
-        Arrays.fill(parity, 0, parityBytes, (byte) 0);
-        parityBytes = 0;
-        lengthParity = 0;
+    /** Ends the open group, and sends the parity that {@code lossRate} needs. Overwrites {@code packet}. */
+    void finishGroup(double lossRate, ByteWriter packet, PacketSink sink) {
+        int symbolBytes =
+                symbols.stream().mapToInt(symbol -> symbol.length).max().orElseThrow();
+        int parityCount = computeParityCount(lossRate);
+        for (int row = 0; row < parityCount; row++) {
+            byte[] parity = new byte[symbolBytes];
+            for (int column = 0; column < symbols.size(); column++) {
+                GaloisField.addMultiple(parity, symbols.get(column), getCoefficient(row, column));
+            }
+            packet.clear();
+            packet.writeByte(PacketType.PARITY);
+            packet.writeVarLong(firstPacketNumber);
+            packet.writeInt(packetMask);
+            packet.writeVarLong(row);
+            packet.writeBytes(parity);
+            sink.sendPacket(Carrier.DATAGRAM, packet);
+        }
+        symbols.clear();
         packetMask = 0;
+    }
+
+    private int computeParityCount(double lossRate) {
+        int parityCount = 1;
+        while (parityCount < MAX_GROUP_SIZE
+                && computeFailureProbability(symbols.size() + parityCount, parityCount, lossRate)
+                        > MAX_FAILURE_PROBABILITY) {
+            parityCount++;
+        }
+        return parityCount;
+    }
+
+    /** Returns the probability that more than {@code maxLostCount} of {@code packetCount} packets are lost. */
+    private static double computeFailureProbability(int packetCount, int maxLostCount, double lossRate) {
+        double term = Math.pow(1 - lossRate, packetCount);
+        double successProbability = term;
+        for (int lostCount = 1; lostCount <= maxLostCount; lostCount++) {
+            term *= (packetCount - lostCount + 1) * lossRate / (lostCount * (1 - lossRate));
+            successProbability += term;
+        }
+        return 1 - successProbability;
     }
 }

@@ -3,7 +3,6 @@ package io.sagaledger.transport.session;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -56,9 +55,8 @@ public final class SessionReceiver {
             return;
         }
         packet.skipBytes(1);
-        byte[] recovered = parityDecoder.recoverPacket(packet);
-        if (recovered != null && readNumberedPacket(carrier, new ByteReader(recovered))) {
-            recoveredPacketCount++;
+        for (ByteReader recovered : parityDecoder.recoverPackets(packet)) {
+            recoveredPacketCount += readNumberedPacket(carrier, recovered) ? 1 : 0;
         }
     }
 
@@ -82,7 +80,7 @@ public final class SessionReceiver {
             default -> throw new MalformedDataException("packet type=%d is unknown".formatted(type));
         }
         if (carrier == Carrier.DATAGRAM) {
-            parityDecoder.addPacket(packetNumber, Arrays.copyOfRange(packet.getArray(), start, end));
+            parityDecoder.addPacket(packetNumber, packet.getArray(), start, end - start);
         }
         packetNumbers.addRange(packetNumber, packetNumber + 1);
         packetNumbers.retainLastRanges(MAX_ACK_RANGES);

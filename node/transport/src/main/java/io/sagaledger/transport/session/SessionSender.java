@@ -278,15 +278,14 @@ public final class SessionSender {
             if (!isLinkFull(nowNanos) && !sizeProbe) {
                 parity.addPacket(packetNumber, packet, nowNanos);
             }
-            if (parity.isGroupFull(lossRate)) {
+            if (parity.isGroupFull()) {
                 sendParity();
             }
         }
     }
 
     private void sendParity() {
-        parity.finishGroup(packet);
-        sink.sendPacket(Carrier.DATAGRAM, packet);
+        parity.finishGroup(lossRate, packet, sink);
     }
 
     /** Returns the time until the next probe, or {@link Long#MAX_VALUE} if the sender does not depend on an acknowledgement. */

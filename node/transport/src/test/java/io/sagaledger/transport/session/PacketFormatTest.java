@@ -18,7 +18,7 @@ class PacketFormatTest {
     private static final String PROBE = "0101";
     private static final String ACKNOWLEDGEMENT = "010001000000000000000000";
     private static final String DATA = "0102010002000200020708";
-    private static final String PARITY = "0302010000000b0b" + DATA;
+    private static final String PARITY = "030201000000000d" + "f3006cd86c00d800d800d81947";
     private static final String UNRELIABLE_FRAME = "020304000109";
     private static final long LATER_NANOS = 20 * SessionLimits.MILLISECOND_NANOS;
 

@@ -86,7 +86,14 @@ class SessionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0.001, 0.9, 81", "0.01, 0.7, 100", "0.05, 0.99, 600", "0.2, 0.5, 1500"})
+    @CsvSource({
+        "0.001, 0.9, 81",
+        "0.01, 0.97, 100",
+        "0.05, 0.9, 100",
+        "0.05, 0.99, 600",
+        "0.1, 0.7, 100",
+        "0.2, 0.5, 1500"
+    })
     void carriesWholeLoadThroughRandomLoss(double lossProbability, double quantile, long maxLatencyMillis) {
         session.lossProbability = lossProbability;
 
