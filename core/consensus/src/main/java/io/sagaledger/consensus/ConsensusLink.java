@@ -180,8 +180,8 @@ final class ConsensusLink {
                 envelopes);
     }
 
-    void onTick() {
-        pacer.onTick(monitor.getOutboundBacklogNanos());
+    void onTick(long spareBytesPerSecond) {
+        pacer.onTick(monitor.getOutboundBacklogNanos(), spareBytesPerSecond);
         // The backlog that catching up has caused remains its own until it has drained.
         if (pacer.isBusy() && !time.hasElapsed(catchUpNanos, BACKLOG_REPORT_NANOS)) {
             catchUpNanos = time.getNanos();

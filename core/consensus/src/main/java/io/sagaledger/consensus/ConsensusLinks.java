@@ -20,6 +20,7 @@ final class ConsensusLinks {
     private final DegradationDetector degradation;
     private final Map<Integer, ConsensusLink> links = new TreeMap<>();
     private final ByteWriter buffer = new ByteWriter();
+    private TransportStatus transportStatus = TransportStatus.INITIAL;
     private long summaryVersion = 1;
     private long sentSummaryVersion;
     private long overloadNanos;
@@ -53,8 +54,8 @@ final class ConsensusLinks {
         summaryVersion++;
     }
 
-    void setLossUnrepaired(boolean unrepaired) {
-        degradation.setLossUnrepaired(unrepaired);
+    void setTransportStatus(TransportStatus status) {
+        transportStatus = status;
     }
 
     boolean isNodeDegraded() {
@@ -66,9 +67,9 @@ final class ConsensusLinks {
     }
 
     void onTick() {
-        degradation.onTick(links.values());
+        degradation.onTick(links.values(), transportStatus);
         overloadNanos = degradation.isDegraded() ? 0 : computeQuorumBacklogNanos();
-        links.values().forEach(ConsensusLink::onTick);
+        links.values().forEach(link -> link.onTick(transportStatus.spareBytesPerSecond()));
     }
 
     /** Returns the backlog towards the second worst site, or towards the worst if a majority needs that one. */

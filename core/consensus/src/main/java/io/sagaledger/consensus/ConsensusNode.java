@@ -283,9 +283,8 @@ public final class ConsensusNode implements ConsensusCommands {
         node.setProcessHealth(health);
     }
 
-    /** Sets whether most links to other sites lose packets and have only TCP to repair that. */
-    public void setLossUnrepaired(boolean unrepaired) {
-        node.links.setLossUnrepaired(unrepaired);
+    public void setTransportStatus(TransportStatus status) {
+        node.links.setTransportStatus(status);
     }
 
     /** Drains this node until it stops, whatever {@link #setDrained} is given. */

@@ -28,7 +28,6 @@ final class DegradationDetector {
 
     private final NodeTime time;
     private NetworkQuality quality = NetworkQuality.UNKNOWN;
-    private boolean lossUnrepaired;
     private long normalQualityNanos;
     private long peerBacklogNanos;
     private long comparisonNanos;
@@ -40,11 +39,7 @@ final class DegradationDetector {
         this.time = time;
     }
 
-    void setLossUnrepaired(boolean unrepaired) {
-        lossUnrepaired = unrepaired;
-    }
-
-    void onTick(Collection<ConsensusLink> links) {
+    void onTick(Collection<ConsensusLink> links, TransportStatus transport) {
         // The contact as of the previous tick reveals a pause too, although frames have arrived since it ended.
         if (time.hasElapsed(contactNanos, Timeouts.FAILURE_NANOS)) {
             // An outage that outlasts the backoff is no cycle, and delays nothing.
@@ -66,7 +61,7 @@ final class DegradationDetector {
                 .filter(ConsensusLink::isConnected)
                 .map(ConsensusLink::getMonitor)
                 .toList();
-        updateQuality(connected);
+        updateQuality(connected, transport.hasUnrepairedLoss());
         if (!connected.isEmpty()
                 && computePeerMedian(connected, NetworkQuality::backlogMillis) > MAX_PEER_BACKLOG_MILLIS) {
             peerBacklogNanos = time.getNanos();
@@ -79,7 +74,7 @@ final class DegradationDetector {
     }
 
     /** Only the local network raises the round trip of the best link, or the backlog of the second best, which a commit needs. */
-    private void updateQuality(List<LinkMonitor> connected) {
+    private void updateQuality(List<LinkMonitor> connected, boolean lossUnrepaired) {
         List<NetworkQuality> qualities =
                 connected.stream().map(LinkMonitor::getLinkQuality).toList();
         quality = new NetworkQuality(

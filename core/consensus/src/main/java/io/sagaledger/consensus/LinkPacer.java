@@ -23,17 +23,21 @@ final class LinkPacer {
     /** 12 MB/s above the rate of new entries, so a follower gains on the log at any load. Four such links keep its workers busy. */
     private static final long CATCH_UP_BYTES_PER_TICK = 120_000;
 
+    private static final long TICKS_PER_SECOND = 1_000 * Timeouts.MILLISECOND_NANOS / ConsensusNode.TICK_INTERVAL_NANOS;
+
     private long backlogNanos;
     private long frameIntervalNanos;
     private long spareBytes = CATCH_UP_BYTES_PER_TICK;
     private long guaranteedBytes;
 
-    void onTick(long newBacklogNanos) {
+    /** {@code spareBytesPerSecond} is the node's estimate, which paces snapshot copies too. */
+    void onTick(long newBacklogNanos, long spareBytesPerSecond) {
         backlogNanos = newBacklogNanos;
         long requiredNanos =
                 Math.clamp((backlogNanos - MIN_BACKLOG_NANOS) / BACKLOG_PER_INTERVAL, 0, MAX_INTERVAL_NANOS);
         frameIntervalNanos = Math.max(frameIntervalNanos - DECREASE_PER_TICK_NANOS, requiredNanos);
-        spareBytes = Math.min(spareBytes + CATCH_UP_BYTES_PER_TICK, CATCH_UP_BYTES_PER_TICK);
+        long tickBytes = Math.min(spareBytesPerSecond / TICKS_PER_SECOND, CATCH_UP_BYTES_PER_TICK);
+        spareBytes = Math.min(spareBytes + tickBytes, tickBytes);
         guaranteedBytes = isBusy() ? Math.min(guaranteedBytes, 0) : 0;
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -72,10 +73,11 @@ class DegradedNetworkTest {
 
     @Test
     void movesGroupsFromTheOnlyNodeWhoseLossIsUnrepaired() {
-        cluster.getNode(SICK_NODE).consensus.setLossUnrepaired(true);
+        cluster.getMemberNodes(0).forEach(node -> setUnrepairedLoss(node, Set.of(SICK_NODE)));
+        setUnrepairedLoss(cluster.getNode(SICK_NODE), Set.of(0, 2, 3));
         assertSickNodeStaysWithoutGroups();
 
-        cluster.getMemberNodes(0).forEach(node -> node.consensus.setLossUnrepaired(true));
+        cluster.getMemberNodes(0).forEach(node -> setUnrepairedLoss(node, Set.of(0, 1, 2, 3, 4)));
 
         assertThat(cluster.runUntil(cluster::isBalanced)).isBetween(9_000L, 15_000L);
     }
@@ -119,6 +121,10 @@ class DegradedNetworkTest {
     private boolean isOwnedByOthers() {
         return cluster.holdsForAllGroups(
                 group -> cluster.findOwner(group) != NodeIds.NONE && cluster.findOwner(group) != SICK_NODE);
+    }
+
+    private static void setUnrepairedLoss(TestNode node, Set<Integer> peers) {
+        node.consensus.setTransportStatus(new TransportStatus(peers, Long.MAX_VALUE));
     }
 
     private List<Long> getTerms() {

@@ -9,7 +9,7 @@ class LinkPacerTest {
 
     @Test
     void exceedsTheRateOfNewEntriesOnABusyLink() {
-        pacer.onTick(LinkPacer.BUSY_BACKLOG_NANOS + 1);
+        pacer.onTick(LinkPacer.BUSY_BACKLOG_NANOS + 1, Long.MAX_VALUE);
         assertThat(pacer.getCatchUpBytes(false)).isZero();
         pacer.recordNewEntry(1_000);
         assertThat(pacer.getCatchUpBytes(false)).isEqualTo(1_250);
@@ -17,9 +17,16 @@ class LinkPacerTest {
 
     @Test
     void pausesOnACongestedLinkUnlessTheGroupLacksAMajority() {
-        pacer.onTick(LinkPacer.CONGESTED_BACKLOG_NANOS + 1);
+        pacer.onTick(LinkPacer.CONGESTED_BACKLOG_NANOS + 1, Long.MAX_VALUE);
         pacer.recordNewEntry(1_000);
         assertThat(pacer.getCatchUpBytes(false)).isZero();
         assertThat(pacer.getCatchUpBytes(true)).isPositive();
+    }
+
+    @Test
+    void usesOnlyTheNodesSpareBandwidthUnlessTheGroupLacksAMajority() {
+        pacer.onTick(0, 2_000_000);
+        assertThat(pacer.getCatchUpBytes(false)).isEqualTo(20_000);
+        assertThat(pacer.getCatchUpBytes(true)).isEqualTo(120_000);
     }
 }

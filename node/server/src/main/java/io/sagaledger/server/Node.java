@@ -10,6 +10,7 @@ import io.sagaledger.consensus.DiskState;
 import io.sagaledger.consensus.FrameSender;
 import io.sagaledger.consensus.Health;
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.consensus.TransportStatus;
 import io.sagaledger.engine.runtime.PaymentProtocol;
 import io.sagaledger.gateway.Gateway;
 import io.sagaledger.gateway.GatewayConfig;
@@ -341,8 +342,9 @@ public final class Node implements AutoCloseable {
 
         placement.startThread(agent);
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, () -> {
-            boolean unrepaired = transport.hasUnrepairedLoss();
-            threads.consensus.postTask(state -> state.setLossUnrepaired(unrepaired));
+            var status =
+                    new TransportStatus(transport.getPeersWithUnrepairedLoss(), transport.getSpareBytesPerSecond());
+            threads.consensus.postTask(state -> state.setTransportStatus(status));
         });
         threads.scheduleTask(STORAGE_TICK_INTERVAL, storage::onTick);
 

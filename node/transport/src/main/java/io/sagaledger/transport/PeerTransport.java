@@ -12,10 +12,12 @@ import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -181,14 +183,17 @@ public final class PeerTransport implements AutoCloseable {
                 .flatMap(peer -> Stream.of(ConnectionType.values()).map(peer::getLink));
     }
 
-    /** Returns whether most links to other sites lose packets, and have no datagrams to repair that without a round trip. */
-    public boolean hasUnrepairedLoss() {
-        long linkCount =
-                peers.keySet().stream().filter(config.wideAreaPeers()::test).count();
-        long unrepairedCount = peers.values().stream()
-                .filter(PeerConnections::hasUnrepairedLoss)
-                .count();
-        return 2 * unrepairedCount > linkCount;
+    /** Returns the peers whose links lose packets, and have no datagrams to repair that without a round trip. */
+    public Set<Integer> getPeersWithUnrepairedLoss() {
+        return peers.entrySet().stream()
+                .filter(peer -> peer.getValue().hasUnrepairedLoss())
+                .map(Map.Entry::getKey)
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns the estimate of the bandwidth to other sites that new entries and requests leave. */
+    public long getSpareBytesPerSecond() {
+        return bulkPacer.getBytesPerSecond();
     }
 
     public Metrics getMetrics() {

@@ -3,6 +3,7 @@ package io.sagaledger.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,9 +26,14 @@ class BulkPacerTest {
     }
 
     @Test
-    void keepsTheMinimumRateOnAFullLink() {
-        assertThat(runCopy(10e6, 11e6).bytesPerSecond())
-                .isBetween(0.95 * BulkPacer.MIN_BYTES_PER_SECOND, 1.05 * BulkPacer.MIN_BYTES_PER_SECOND);
+    void keepsTheMinimumRateWhileLinksAreFullAndRecoversWithoutCopies() {
+        var pacer = new BulkPacer(0);
+
+        IntStream.range(0, 50).forEach(_ -> pacer.adjustRate(50 * MILLISECOND_NANOS));
+        assertThat(pacer.getBytesPerSecond()).isEqualTo((long) BulkPacer.MIN_BYTES_PER_SECOND);
+
+        IntStream.range(0, 100).forEach(_ -> pacer.adjustRate(0));
+        assertThat(pacer.getBytesPerSecond()).isEqualTo((long) BulkPacer.IDLE_BYTES_PER_SECOND);
     }
 
     private static Result runCopy(double capacityBytesPerSecond, double otherBytesPerSecond) {

@@ -2,23 +2,46 @@ package io.sagaledger.cli.cluster;
 
 import io.sagaledger.cli.api.Table;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 
 /** The placement, with the state of each node that answered, by node id. */
 record ClusterReport(ClusterApi.Placement placement, Map<String, ClusterApi.LocalState> states) {
 
+    private static final long QUERY_POLL_MILLIS = 250;
+
     static ClusterReport fetchReport(ClusterApi client) throws IOException, InterruptedException {
         ClusterApi.Placement placement = client.getPlacement();
-        return new ClusterReport(
-                placement,
-                new TreeMap<>(placement.nodes().stream()
-                        .gather(Gatherers.mapConcurrent(placement.nodes().size(), client::findLocalState))
-                        .flatMap(Optional::stream)
-                        .collect(Collectors.toMap(ClusterApi.LocalState::id, state -> state))));
+        Map<String, ClusterApi.LocalState> states = new ConcurrentHashMap<>();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            Map<String, Future<?>> queries = new HashMap<>();
+            placement
+                    .nodes()
+                    .forEach(node -> queries.put(
+                            node.id(),
+                            executor.submit(() ->
+                                    client.findLocalState(node).ifPresent(state -> states.put(state.id(), state)))));
+            executor.shutdown();
+            // A node that its peers do not reach gets one more interval instead of the whole timeout.
+            boolean lastInterval = false;
+            while (!executor.awaitTermination(QUERY_POLL_MILLIS, TimeUnit.MILLISECONDS) && !lastInterval) {
+                queries.values().removeIf(Future::isDone);
+                lastInterval = 2 * states.size() > placement.nodes().size()
+                        && states.values().stream()
+                                .flatMap(state -> state.unreachablePeers().stream())
+                                .collect(Collectors.toSet())
+                                .containsAll(queries.keySet());
+            }
+            executor.shutdownNow();
+        }
+        return new ClusterReport(placement, new TreeMap<>(states));
     }
 
     /** Returns whether every node answers, no replica moves, and each one syncs, applies and reaches its peers. */
