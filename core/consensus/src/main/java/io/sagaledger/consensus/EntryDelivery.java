@@ -2,11 +2,10 @@ package io.sagaledger.consensus;
 
 import static io.sagaledger.consensus.NodeIds.SITE_COUNT;
 
+import java.util.function.LongSupplier;
+
 /** Supplies the state machine with committed entries, under flow control, or with a snapshot. */
 final class EntryDelivery {
-
-    private static final long CATCH_UP_AGE_MILLIS = 2_000;
-    private static final int CATCH_UP_WINDOW_DIVISOR = 64;
     private static final long SNAPSHOT_RETRY_NANOS = 500 * Timeouts.MILLISECOND_NANOS;
 
     /** The committed but unapplied bytes at which a replica stops accepting entries, in delivery windows. */
@@ -36,26 +35,25 @@ final class EntryDelivery {
         return appliedIndex;
     }
 
-    void deliverEntries() {
+    /** {@code windowBytes} limits the entries that are delivered and not applied. */
+    void deliverEntries(LongSupplier windowBytes) {
         if (delivered.index() < state.log.getBaseIndex()) {
             // The installed snapshot predates the local log, so only a newer one can close the gap.
             requestSnapshot(node.random.nextInt(SITE_COUNT));
         }
         while (!isAwaitingSnapshot()
                 && delivered.index() < state.getCommitIndex()
-                && state.log.countBytes(appliedIndex, delivered.index()) < getWindowBytes()) {
+                && state.log.countBytes(appliedIndex, delivered.index()) < windowBytes.getAsLong()) {
             LogEntry entry = state.log.getEntry(delivered.index() + 1);
             delivered = EntryId.of(entry);
             node.listener.onCommitted(state.group, entry);
         }
     }
 
-    /** A replica that catches up gets a small window, so that client requests do not queue behind its backlog. */
-    private long getWindowBytes() {
-        long ageMillis = node.clusterClock.getTimeMillis()
+    /** Returns the age of the next entry to deliver. */
+    long getDeliveryAgeMillis() {
+        return node.clusterClock.getTimeMillis()
                 - state.log.getEntry(delivered.index() + 1).timeMillis();
-        return Math.ceilDiv(
-                node.config.unappliedBytes(), ageMillis > CATCH_UP_AGE_MILLIS ? CATCH_UP_WINDOW_DIVISOR : 1);
     }
 
     void onApplied(long index) {
@@ -98,12 +96,6 @@ final class EntryDelivery {
         return snapshotPending || delivered.index() < state.log.getBaseIndex();
     }
 
-    boolean isLagging() {
-        return isAwaitingSnapshot()
-                || getBacklogBytes() > node.config.unappliedBytes()
-                || getApplyLagMillis() > Timeouts.MAX_CURRENT_LAG_MILLIS;
-    }
-
     long getApplyLagMillis() {
         return state.log.getTimeSpanMillis(appliedIndex, state.getCommitIndex());
     }
@@ -112,7 +104,7 @@ final class EntryDelivery {
         return getBacklogBytes() / MAX_BACKLOG_WINDOWS > node.config.unappliedBytes() || state.exceedsLogMemory();
     }
 
-    private long getBacklogBytes() {
+    long getBacklogBytes() {
         return state.log.countBytes(appliedIndex, state.getCommitIndex());
     }
 }

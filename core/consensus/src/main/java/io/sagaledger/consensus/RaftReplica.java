@@ -253,7 +253,7 @@ final class RaftReplica {
         }
         responder.sendSlices();
         publisher.publishChanges(leadership);
-        delivery.deliverEntries();
+        delivery.deliverEntries(monitor::getDeliveryWindowBytes);
         if (recovery == null && !delivery.isAwaitingSnapshot()) {
             reads.releaseBarriers(delivery.getDelivered());
         }
@@ -330,7 +330,7 @@ final class RaftReplica {
 
     boolean isCatchingUp() {
         return followerLease.hasConnectedLeader()
-                && (recovery != null || !receiver.isCaughtUp() || delivery.isLagging());
+                && (recovery != null || !receiver.isCaughtUp() || monitor.isApplyLagging());
     }
 
     RaftState getState() {

@@ -10,6 +10,8 @@ final class ReplicaMonitor {
     /** Exceeds a change of leader, including a repeated election. */
     private static final long LEADERLESS_TIMEOUT_NANOS = 2_500 * Timeouts.MILLISECOND_NANOS;
 
+    private static final int CATCH_UP_WINDOW_DIVISOR = 64;
+
     private final RaftState state;
     private final NodeTime time;
     private final FollowerLease followerLease;
@@ -47,6 +49,18 @@ final class ReplicaMonitor {
         return state.members.countConnectedSites() >= QUORUM_SIZE || followerLease.hasConnectedLeader();
     }
 
+    boolean isApplyLagging() {
+        return delivery.isAwaitingSnapshot()
+                || delivery.getBacklogBytes() > state.node.config.unappliedBytes()
+                || delivery.getApplyLagMillis() > Timeouts.MAX_CURRENT_LAG_MILLIS;
+    }
+
+    /** A replica that catches up gets a small window, so that client requests do not queue behind its backlog. */
+    long getDeliveryWindowBytes() {
+        boolean catchingUp = delivery.getDeliveryAgeMillis() > MAX_LAG_MILLIS;
+        return Math.ceilDiv(state.node.config.unappliedBytes(), catchingUp ? CATCH_UP_WINDOW_DIVISOR : 1);
+    }
+
     private Health computeReplicaHealth(long lagMillis) {
         if (state.isRecovering()) {
             return Health.RECOVERING;
@@ -61,9 +75,7 @@ final class ReplicaMonitor {
             return Health.DRAINED;
         }
         // The lower limit keeps peers that are nearly as far behind from counting as a current majority.
-        return delivery.isLagging() || delivery.getAppliedAgeMillis() > MAX_LAG_MILLIS / 2
-                ? Health.SLOW
-                : Health.HEALTHY;
+        return isApplyLagging() || delivery.getAppliedAgeMillis() > MAX_LAG_MILLIS / 2 ? Health.SLOW : Health.HEALTHY;
     }
 
     /**

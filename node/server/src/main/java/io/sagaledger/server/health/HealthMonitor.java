@@ -39,7 +39,7 @@ public final class HealthMonitor {
     private final Readiness readiness = new Readiness(System.nanoTime());
 
     private final Readiness catchUp = new Readiness(System.nanoTime());
-    private final ShardAvailability shards;
+    private final ShardProber shards;
     private boolean hadCurrentSettings;
     private volatile Health processHealth = Health.HEALTHY;
 
@@ -56,7 +56,7 @@ public final class HealthMonitor {
         this.descriptions = descriptions;
         this.requests = requests;
         this.membership = membership;
-        shards = new ShardAvailability(requests, getControlShard(), System.nanoTime());
+        shards = new ShardProber(requests, getControlShard());
     }
 
     public void pollHealth() {
@@ -69,7 +69,7 @@ public final class HealthMonitor {
         List.of(replicaHealth, clusterView, replicas, anyGroupHasQuorum, settingsCurrent)
                 .forEach(Poller::refreshResult);
         long nowNanos = System.nanoTime();
-        shards.pollShards(anyGroupHasQuorum.getLatestResult(), nowNanos);
+        shards.pollShards();
         if (!settingsCurrent.getLatestResult()
                 || streamUnservedShards().anyMatch(shard -> shard == getControlShard())) {
             shards.pollControlShard();
@@ -112,29 +112,32 @@ public final class HealthMonitor {
 
     /** Returns whether some account shard answers, and this node lacks nothing that another replica could give it. */
     private boolean servesAvailableShards(long nowNanos) {
-        return streamUnservedShards().allMatch(shard -> shards.isUnavailableInAllSites(shard, nowNanos))
-                && IntStream.range(0, getControlShard()).anyMatch(shard -> shards.isAvailable(shard, nowNanos))
+        return streamUnservedShards()
+                        .allMatch(
+                                shard -> readiness.isShardUnavailableInAllSites(shards.getAnswerNanos(shard), nowNanos))
+                && IntStream.range(0, getControlShard())
+                        .anyMatch(shard -> Readiness.isShardAvailable(shards.getAnswerNanos(shard), nowNanos))
                 && hasUsableSettings(nowNanos);
     }
 
     private boolean servesAllShards(long nowNanos) {
         return streamUnservedShards().findAny().isEmpty()
-                && IntStream.range(0, getControlShard()).allMatch(shard -> shards.isAvailable(shard, nowNanos))
+                && IntStream.range(0, getControlShard())
+                        .allMatch(shard -> Readiness.isShardAvailable(shards.getAnswerNanos(shard), nowNanos))
                 && settingsCurrent.getLatestResult();
     }
 
     /** Settings cannot change while the control shard is unavailable, and the log of every shard carries them too. */
     private boolean hasUsableSettings(long nowNanos) {
         return settingsCurrent.getLatestResult()
-                || (shards.isUnavailableInAllSites(getControlShard(), nowNanos)
-                        && (hadCurrentSettings
-                                || getReplicaStatuses().stream().anyMatch(ShardAvailability::isServing)));
+                || (readiness.isShardUnavailableInAllSites(shards.getAnswerNanos(getControlShard()), nowNanos)
+                        && (hadCurrentSettings || getReplicaStatuses().stream().anyMatch(ShardProber::isServing)));
     }
 
     /** Returns the shards whose local replica should serve and does not. */
     private IntStream streamUnservedShards() {
         return getReplicaStatuses().stream()
-                .filter(status -> !ShardAvailability.isServing(status) && !isMoving(status.shard()))
+                .filter(status -> !ShardProber.isServing(status) && !isMoving(status.shard()))
                 .mapToInt(ShardStatus::shard);
     }
 
@@ -182,7 +185,7 @@ public final class HealthMonitor {
                     if (response instanceof Response.CurrentSettings(Settings settings)) {
                         requests.updateSettings(settings);
                     }
-                    return ShardAvailability.isAnswered(response);
+                    return ShardProber.isAnswered(response);
                 });
     }
 

@@ -16,7 +16,11 @@ final class Readiness {
     /** Other sites can serve the shards of a node that is being rebuilt, so the rest of its site waits only this long for it. */
     static final long MAX_SITE_WAIT_NANOS = Duration.ofSeconds(10).toNanos();
 
+    /** Shorter than {@link #GRACE_NANOS}, so a node is still ready when it learns that a shard fails in every site. */
+    static final long SHARD_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+
     private long previousSampleNanos;
+    private long quorumSinceNanos;
     private long siteCurrentNanos = Long.MIN_VALUE;
     private long siteWaitEndNanos = Long.MIN_VALUE;
     private long staleUntilNanos = Long.MIN_VALUE;
@@ -24,6 +28,16 @@ final class Readiness {
 
     Readiness(long nowNanos) {
         previousSampleNanos = nowNanos;
+        quorumSinceNanos = nowNanos;
+    }
+
+    static boolean isShardAvailable(long answerNanos, long nowNanos) {
+        return answerNanos > nowNanos - SHARD_TIMEOUT_NANOS;
+    }
+
+    /** Returns whether no replica of a shard has answered for a while although this node reached a majority. */
+    boolean isShardUnavailableInAllSites(long answerNanos, long nowNanos) {
+        return !isShardAvailable(Math.max(answerNanos, quorumSinceNanos), nowNanos);
     }
 
     /** Postpones becoming ready, because requests would wait for the site's lagging replicas. A ready node stays ready. */
@@ -41,6 +55,7 @@ final class Readiness {
         }
         boolean waitsForSite = !isReady(nowNanos) && nowNanos < Math.min(siteCurrentNanos, siteWaitEndNanos);
         if (!hasQuorum) {
+            quorumSinceNanos = nowNanos;
             readyUntilNanos = Long.MIN_VALUE;
         } else if (servesShards && nowNanos >= staleUntilNanos && !waitsForSite) {
             readyUntilNanos = nowNanos + GRACE_NANOS;

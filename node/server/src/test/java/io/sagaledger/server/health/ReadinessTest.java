@@ -45,6 +45,17 @@ class ReadinessTest {
     }
 
     @Test
+    void blamesAllSitesForASilentShardOnlyAfterThisNodeHasHadAMajority() {
+        long timeoutNanos = Readiness.SHARD_TIMEOUT_NANOS;
+        readiness.recordSample(false, false, timeoutNanos);
+
+        assertThat(Readiness.isShardAvailable(0, timeoutNanos)).isFalse();
+        assertThat(readiness.isShardUnavailableInAllSites(0, 2 * timeoutNanos - 1))
+                .isFalse();
+        assertThat(readiness.isShardUnavailableInAllSites(0, 2 * timeoutNanos)).isTrue();
+    }
+
+    @Test
     void ignoresTheFirstSamplesAfterAPause() {
         readiness.recordSample(true, true, 0);
         long resumeNanos = 10 * Readiness.GRACE_NANOS;

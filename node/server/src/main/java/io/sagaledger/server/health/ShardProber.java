@@ -9,7 +9,6 @@ import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.server.dispatch.RequestDispatcher;
-import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,10 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Tracks when each shard last answered this node, from any site. One thread polls, and results arrive on any thread. */
-final class ShardAvailability {
-    /** Shorter than {@link Readiness#GRACE_NANOS}, so a node is still ready when it learns that a shard fails in every site. */
-    private static final long TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
-
+final class ShardProber {
     private final RequestDispatcher requests;
     private final int controlShard;
     private final AtomicLongArray answeredNanosByShard;
@@ -30,15 +26,12 @@ final class ShardAvailability {
     private final List<Poller<Boolean>> probes;
 
     private final Poller<List<ShardStatus>> siteReplicas = new Poller<>(List.of(), this::querySiteReplicas);
-    private long quorumSinceNanos;
 
-    ShardAvailability(RequestDispatcher requests, int controlShard, long nowNanos) {
+    ShardProber(RequestDispatcher requests, int controlShard) {
         this.requests = requests;
         this.controlShard = controlShard;
-        quorumSinceNanos = nowNanos;
-        answeredNanosByShard = new AtomicLongArray(LongStream.rangeClosed(0, controlShard)
-                .map(_ -> nowNanos - TIMEOUT_NANOS)
-                .toArray());
+        answeredNanosByShard = new AtomicLongArray(
+                LongStream.rangeClosed(0, controlShard).map(_ -> Long.MIN_VALUE).toArray());
         probes = IntStream.rangeClosed(0, controlShard)
                 .mapToObj(shard -> new Poller<>(false, () -> probeShard(shard)))
                 .toList();
@@ -54,15 +47,12 @@ final class ShardAvailability {
     }
 
     /** Reads the status of this site's replicas, and probes each account shard that none of them serves. */
-    void pollShards(boolean hasQuorum, long nowNanos) {
-        if (!hasQuorum) {
-            quorumSinceNanos = nowNanos;
-        }
+    void pollShards() {
         siteReplicas.refreshResult();
         BitSet unservedShards = new BitSet();
         unservedShards.set(0, controlShard);
         siteReplicas.getLatestResult().stream()
-                .filter(ShardAvailability::isServing)
+                .filter(ShardProber::isServing)
                 .forEach(status -> unservedShards.clear(status.shard()));
         unservedShards.stream().forEach(shard -> probes.get(shard).refreshResult());
     }
@@ -77,19 +67,15 @@ final class ShardAvailability {
         return !siteReplicas.getLatestResult().stream().allMatch(ShardStatus::serving);
     }
 
-    boolean isAvailable(int shard, long nowNanos) {
-        return nowNanos - answeredNanosByShard.get(shard) < TIMEOUT_NANOS;
-    }
-
-    /** Returns whether no replica of {@code shard} has answered for a while although this node reached a majority. */
-    boolean isUnavailableInAllSites(int shard, long nowNanos) {
-        return !isAvailable(shard, nowNanos) && nowNanos - quorumSinceNanos >= TIMEOUT_NANOS;
+    /** Returns {@link Long#MIN_VALUE} if {@code shard} has never answered. */
+    long getAnswerNanos(int shard) {
+        return answeredNanosByShard.get(shard);
     }
 
     private CompletableFuture<List<ShardStatus>> querySiteReplicas() {
         return requests.executeRequest(new GetStatus()).thenApply(response -> {
             List<ShardStatus> statuses = response instanceof Response.SiteStatus site ? site.shards() : List.of();
-            statuses.stream().filter(ShardAvailability::isServing).forEach(status -> recordAnswer(status.shard()));
+            statuses.stream().filter(ShardProber::isServing).forEach(status -> recordAnswer(status.shard()));
             return statuses;
         });
     }
