@@ -120,6 +120,10 @@ final class OutboundLink implements OutboundConnection.Listener {
     void maintainConnection(long keepaliveNanos) {
         if (session != null && session.isStreamStalled()) {
             onFailed(Failure.TIMEOUT, "TCP delivers nothing, although UDP does");
+        } else if (session != null && connection != null && session.needsNewStream()) {
+            connection.close();
+            connection = null;
+            session.closeStream();
         }
         OutboundSession current = session;
         if (current != null) {

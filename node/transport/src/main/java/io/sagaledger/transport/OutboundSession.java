@@ -81,6 +81,10 @@ final class OutboundSession {
         return sender.isStreamStalled();
     }
 
+    boolean needsNewStream() {
+        return sender.needsNewStream(System.nanoTime());
+    }
+
     boolean isAnsweringDatagrams() {
         return sender.isAnsweringDatagrams(System.nanoTime());
     }

@@ -27,6 +27,10 @@ final class CarrierSelector {
         lossNanos = nowNanos - HOLD_NANOS;
     }
 
+    boolean isHoldOver(long nowNanos) {
+        return nowNanos - lossNanos >= HOLD_NANOS;
+    }
+
     boolean isLinkLossy(long nowNanos) {
         return nowNanos - lossNanos < HOLD_NANOS + RETURN_NANOS || !monitor.isStreamOpen();
     }

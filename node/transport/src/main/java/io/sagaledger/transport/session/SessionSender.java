@@ -47,6 +47,7 @@ public final class SessionSender {
     private long datagramSendNanos;
     private long sizeProbeSendNanos;
     private boolean padsNextDatagram;
+    private boolean streamHadLoss;
     private long streamRecoveryEndNanos;
     private long dataSendNanos;
     private long rttNanos;
@@ -142,6 +143,14 @@ public final class SessionSender {
         return monitor.isStreamStalled();
     }
 
+    /**
+     * Returns whether the caller should replace the stream before data returns to it. After a loss, TCP's window grows only while packets
+     * wait for it. That of a new connection stays ahead of the load.
+     */
+    public boolean needsNewStream(long nowNanos) {
+        return streamHadLoss && carriers.isHoldOver(nowNanos) && monitor.passesFullSizeDatagrams(nowNanos);
+    }
+
     /** Returns whether the receiver answers datagrams of any size, so that the session can outlive its stream. */
     public boolean isAnsweringDatagrams(long nowNanos) {
         return monitor.passesSmallDatagrams(nowNanos);
@@ -150,6 +159,7 @@ public final class SessionSender {
     /** Queues the unacknowledged content of the stream again. The sink must not be writable until {@link #onStreamOpened}. */
     public void onStreamClosed() {
         monitor.setStreamOpen(false);
+        streamHadLoss = false;
         flight.removeStreamPackets(queue::addLostFragment);
     }
 
@@ -167,6 +177,7 @@ public final class SessionSender {
     /** Reports that the kernel has retransmitted a segment of the stream. */
     public void onStreamLoss(long nowNanos) {
         streamRecoveryEndNanos = nowNanos + STREAM_RECOVERY_NANOS;
+        streamHadLoss = true;
         carriers.recordLoss(nowNanos);
     }
 

@@ -68,6 +68,20 @@ class SessionTest {
     }
 
     @Test
+    void asksOnceForANewStreamWhenDataIsAboutToReturnAfterALoss() {
+        session.sender.onStreamLoss(session.nowNanos);
+        session.runFor(9_000);
+        assertThat(session.sender.needsNewStream(session.nowNanos)).isFalse();
+        session.runFor(1_000);
+        assertThat(session.sender.needsNewStream(session.nowNanos)).isTrue();
+
+        session.sender.onStreamClosed();
+        session.sender.onStreamOpened(session.nowNanos);
+
+        assertThat(session.sender.needsNewStream(session.nowNanos)).isFalse();
+    }
+
+    @Test
     void sendsNoDataAsDatagramsWhenStreamOvertakesThem() {
         session.extraDatagramNanos = 150 * MILLISECOND;
 
