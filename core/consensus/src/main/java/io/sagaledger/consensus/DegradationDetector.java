@@ -52,11 +52,11 @@ final class DegradationDetector {
         // The measurements change with heartbeats, so a comparison at every tick would only cost CPU time.
         if (time.hasElapsed(comparisonNanos, Timeouts.HEARTBEAT_NANOS)) {
             comparisonNanos = time.getNanos();
-            compareWithPeers(links);
+            compareWithPeers(links, transport);
         }
     }
 
-    private void compareWithPeers(Collection<ConsensusLink> links) {
+    private void compareWithPeers(Collection<ConsensusLink> links, TransportStatus transport) {
         List<LinkMonitor> connected = links.stream()
                 .filter(ConsensusLink::isConnected)
                 .map(ConsensusLink::getMonitor)
