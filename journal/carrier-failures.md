@@ -32,7 +32,7 @@ The first version of the change had two faults, both found by simulation:
   busy link now pads its next data packet instead of sending another.
 
 A direct connection that must carry a lossy link's data changes to BBR, which carried the full load at 0.1 to 5% loss in
-[peer-transport.md](peer-transport.md), where CUBIC carried 4 to 50%. The change itself has not been measured on separate machines.
+[peer-transport.md](peer-transport.md), where CUBIC carried 4 to 50%. [site-faults.md](site-faults.md) has its results on separate machines.
 
 One run of `transfers` at 8,000/s on 5 x 1 nodes with TLS blocked one site's UDP at 0.1% loss, and then limited all links to 1,400 B for 45 s. It had no
 miss and no owner change. The worst seconds had a p99 of 900 and 1,593 ms at the two faults' starts, and the p99 was below 440 ms two seconds later.

@@ -23,16 +23,18 @@ These were chosen by reasoning; only the chosen ones were built.
 
 ## Count
 
-Classes in `core`, `server` and `placement` that judge slowness or pace a lagging peer, and their numeric constants. Admission and transport are not included.
+Classes in `core`, `server` and `placement` that judge a node, link, thread or disk as slow, or pace a lagging peer, and their named numeric constants.
+Admission, flow control and the transport are not included.
 
-| | `e83cf72` | `4f62d58` |
+| | `e83cf72` | `714500e5` |
 |---|---|---|
-| Classes | 18 | 22 |
-| Constants | 67 | 62 |
+| In both | `ConsensusLink`, `DegradationDetector`, `FailureDetector`, `FollowerProgress`, `InstallationPacer`, `Leadership`, `LeadershipBalancer`, `LinkMonitor`, `PeerLink`, `Readiness`, `ResendGuard`, `Router`, `StallTimer`, `WalAppender` | The same 14 |
+| Others | `EntryDelivery`, `FramePacer`, `ServingPolicy`, `ShardAvailability` | `LinkPacer`, `ReplicaMonitor`, `Watchdog` |
+| Classes | 18 | 17 |
+| Constants | 54 | 45 |
 
-The goal of fewer classes was missed. `ServingPolicy` is gone, and `ReplicaMonitor`, `LinkHealth`, `CatchUpBudget`, `Watchdog` and `DiskProbe` are new.
-`WriteForwarder`, which is not counted, gained one constant. `DegradationDetector` and `LinkMonitor` remain as inputs of the state. `PeerLink`,
-`Readiness`, `ShardAvailability` and `FailureDetector` still have timeouts of their own.
+The first version had 22. `LinkPacer` then replaced three classes, and `Watchdog` absorbed the disk probe. The other two reductions only moved
+thresholds: `EntryDelivery` and `ShardProber` still exist, but measure for `ReplicaMonitor` and `Readiness`. The transport has gained `BulkPacer`.
 
 ## What failed
 
@@ -40,8 +42,8 @@ The goal of fewer classes was missed. `ServingPolicy` is gone, and `ReplicaMonit
   two bursts, the leader counted as lagging, and its handover took 2.7 s on the full links. Confirming the peers' state for 600 ms did not
   help. Now a leader ignores entry age, and a peer counts as current only below half of the limit.
 - **The first full `verify` run broke P12** in 9 of 39,717 requests, all with 504. Any lost or 250 ms late frame to an owner interrupted every forwarded
-  write, and a repeated write whose result is an error has an unknown outcome. A frame now counts as lost after 800 ms, and the writes get one more second to
-  appear in the log. A write that was itself lost can still get 504, if it has no key or ends in an error. Removing that needs deduplication at the owner.
+  write, and a repeated write whose result is an error has an unknown outcome. A frame now counts as lost after 800 ms, and a
+  [fence](site-faults.md#a-lost-forwarded-write) then shows which writes to send again.
 
 ## Re-replication
 
@@ -53,7 +55,4 @@ With one site away, a second site was rebooted 0 to 500 ms after a replica was r
 From 150 to 350 ms, some peers have stored the new incarnation and no quorum has replied. The old replica is then superseded, and the shard still
 waits for the absent site. Counting it again needs a durable proof that the replacement will never vote.
 
-## Not done
-
-Snapshot copies keep their own limit of 150 MiB/s per receiving node. The catch-up budget of 12 MB/s per link would slow a rebuild several times, so a shared
-budget has to adapt to the link. No figure here comes from separate machines or from peak load.
+[site-faults.md](site-faults.md) has the runs on separate machines.

@@ -30,7 +30,7 @@ Idle time is counted in timer ticks, so that a collector pause of the client is 
 
 Fast checks with `shutdown-sessions` gave 1.0 to 1.5 s for the faults of a site. The guess that `tcp-ut` and TCP keep-alives would handle silent connections
 was wrong: the slowest request took 6.3 s. So was the guess that dead connections in its pool were the cause: `http-server-close` gave 5.4 and 5.8 s, and was removed again.
-The cause is unknown. The test drops packets in the sender's own queue, which TCP may treat as local congestion rather than as loss.
+The cause was that HAProxy [never set the timeout](site-faults.md#clients).
 
 ## Approval posts
 
