@@ -57,6 +57,7 @@ Each file records one design decision: the problem, the options, their numbers a
 | [Recovery of a replica with a lost or old disk](recovery.md) |
 | [A replica runtime that knows no money](replica-runtime.md) |
 | [Re-replication](rereplication.md) |
+| [Floods and full volumes on a running cluster](resource-exhaustion.md) |
 | [Retention across upgrades and restores](retention.md) |
 | [Batches behind reverse proxies](reverse-proxies.md) |
 | [The saga engine](saga-engine.md) |
