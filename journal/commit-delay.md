@@ -55,7 +55,7 @@ Single runs of 5 x 1 nodes with 20 shards and `wan` delays, on 16 cores of a bus
 | | e83cf72 | Now |
 |---|---|---|
 | Classes that decide to refuse or slow work for load | 13 | 11 |
-| Feedback laws for the cluster | 2, in three instances and more for hot workers | 1, in two instances |
+| Feedback laws for the cluster | 2, in three instances and one per shard | 1, in two instances |
 | Named constants of admission, from the gateway to the channels | 42 | 41 |
 
 Both have `MemoryBudget`, `Authenticator`, `RequestDispatcher`, `WriteWindow`, `AdmissionQueue`, `Owner` and `CutParticipant`. `OverloadFilter`, `Admission`,
