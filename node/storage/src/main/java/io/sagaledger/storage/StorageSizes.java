@@ -15,8 +15,8 @@ import java.lang.management.ManagementFactory;
  * @param cachedDescriptorCount how many history and index files a node keeps open while it does not use them
  * @param recentKeyCount how many keys an in-memory table of a shard takes; at most 65,536
  * @param tablesPerRun how many full tables are written together, if they fit in half of {@code indexCacheBytes}
- * @param largeRunKeyCount the size from which an index run gets a compact filter and is written on the bulk queue
- * @param sealedRunKeyCount the size from which an index run is no longer merged
+ * @param largeRunKeyCount the size from which an index run is written on the bulk queue
+ * @param sealedRunKeyCount the size from which an index run gets a compact filter and is no longer merged
  * @param indexCacheBytes the limit on the heap that a node uses for the filters and block indexes of runs
  * @param copyChunkBytes the unit in which a snapshot is copied
  * @param copyWindowBytes the limit on the bytes that a node has requested and not yet written

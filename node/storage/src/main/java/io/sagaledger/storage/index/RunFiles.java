@@ -20,11 +20,11 @@ import java.util.concurrent.atomic.AtomicLong;
  * lists them: a range without a valid run is indexed again. Methods block, and may run on any thread.
  */
 public final class RunFiles {
-    /** Large runs hold nearly all keys and determine the memory use. This gives 0.4% false positives per run. */
-    private static final double LARGE_RUN_BITS_PER_KEY = 12;
+    /** Sealed runs hold most keys and determine the memory use. This gives 0.4% false positives per run. */
+    private static final double SEALED_RUN_BITS_PER_KEY = 12;
 
-    /** Small runs are more numerous and hold few keys. This gives 0.1% false positives per run. */
-    private static final double SMALL_RUN_BITS_PER_KEY = 16;
+    /** The other runs are more numerous. This gives 0.05% false positives per run. */
+    private static final double UNSEALED_RUN_BITS_PER_KEY = 18;
 
     private static final int TABLES_PER_REBUILT_RUN = 16;
 
@@ -162,9 +162,9 @@ public final class RunFiles {
         RunName name = new RunName(range, lastNumber.incrementAndGet());
         String temporaryName = name.toFileName() + ".tmp";
         StorageFile file = directory.createFile(temporaryName);
-        boolean large = expectedKeyCount >= context.sizes().largeRunKeyCount();
+        boolean sealed = expectedKeyCount >= context.sizes().sealedRunKeyCount();
         BloomFilter filter =
-                BloomFilter.create(expectedKeyCount, large ? LARGE_RUN_BITS_PER_KEY : SMALL_RUN_BITS_PER_KEY);
+                BloomFilter.create(expectedKeyCount, sealed ? SEALED_RUN_BITS_PER_KEY : UNSEALED_RUN_BITS_PER_KEY);
         ChunkWriter chunks =
                 new ChunkWriter(file, getSalt(name), 0, context.sizes().syncIntervalBytes());
         try {
