@@ -22,6 +22,31 @@ the start of an idle 5 x 1 cluster. Each row is one run. After 10 s of `peak` th
 
 The classes are initialized on the main thread before any other starts, in the training's order, because concurrent initialization can deadlock.
 
+## What it gains by itself
+
+One commit with and without the cache, alternately, on 32 cores that ran nothing else, with 5 x 3 nodes. The runs marked ‡ lost 3 to 8 cores to
+their host. `peak` had 4 M accounts and no warm-up: 6 s at 60,000/s, 6 s idle, 6 s at 200,000/s and 12 s at 350,000/s. `storm` had 1 M accounts.
+
+| | Without | With |
+|---|---|---|
+| New cluster at 60,000/s: highest p99 of a second, ms | 1,094; 743; 960 | 414; 460 ‡; 430 |
+| Step to 200,000/s: the same | 629; 442; 511 | 435; 538 ‡; 470 |
+| Cores of all C2 threads, first 4 s | 8.8; 8.5; 6.7 | 2.1; 2.2; 2.2 |
+| The same, from 16 to 28 s | 1.1; 1.1; 1.4 | 0.4; 0.5; 0.5 |
+| Nodes' us per transfer at 350,000/s | 64.5; 60.5; 67.0 | 64.5; 77.3 ‡, overloaded; 69.1 |
+| Takeover of 310,000 sagas: finished, s | 2.38; 4.64 ‡ | 2.42; 2.75 |
+| Its slowest plain transfer, s | 2.22; 3.48 ‡ | 1.77; 1.91 |
+| Cores of all C2 threads, in the 4 s that contain it | 3.1; 4.5 ‡ | 1.3; 1.2 |
+
+The cache removes the slow seconds of a start. It did not shorten the first takeover, unlike in the prototype, although it removed most of
+the compilation; the remaining cause was not isolated. A cost of a few percent at a steady high rate is not ruled out.
+
+Young collections remain the largest pauses. The longest of each run took 80 to 130 ms, with or without the cache. On 5 x 1 nodes at 130,000/s
+one copied about 60 MB, mostly requests in flight, in 40 ms of CPU, and took longer when its threads waited for cores.
+
+A heap of 32 GB or more has no compressed pointers, and the JVM then rejects the cache. That is the default heap from 64 GB of memory, so the
+training records a second node without them, and the launcher asks the JVM which one applies.
+
 ## When to train
 
 | Option | Result |

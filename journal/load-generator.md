@@ -61,6 +61,9 @@ against a throwaway stub of 15 listeners, with 1 M accounts, on 16 cores of a ho
 - **Keeping a finished saga's plan failed.** A cache miss cost about 450 ns, and a plan is four objects. Recomputing it costs 170 ns.
   Prefetching the whole graph did not help either; it only moved the time into the prefetch loop.
 - **Shenandoah** gained 5 to 8%, which is within the noise, and some JDK builds lack it. ZGC stays.
+- **Adding latencies to the histograms in batches, and a second prefetch loop,** gained nothing in two alternating pairs, and were dropped.
+- Beside a real 5 x 3 cluster on 32 cores, the whole process took 7.8 to 8.4 us at 200,000/s and 4.9 to 5.6 at 350,000/s (the runs without a lasting overload). That is
+  about one core plus 2.5 us per saga. It created 40 M accounts in 32 s; the host then had 74 GB in use.
 - About a fifth of the rest is the kernel's socket code. That part depends on the number of reads and writes, not on the rate.
 
 ## Garbage collector

@@ -6,6 +6,7 @@ import io.sagaledger.devcluster.LinkCondition;
 import io.sagaledger.devcluster.LocalCluster;
 import io.sagaledger.devcluster.LocalMembership;
 import io.sagaledger.devcluster.NetworkProfile;
+import io.sagaledger.devcluster.NodeCache;
 import io.sagaledger.server.backup.BackupManifest;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -96,6 +97,10 @@ final class DevCommand {
         System.out.printf(
                 "%d nodes serve, the first at %s. URLs and the operator token: %s%n",
                 nodes.size(), nodes.getFirst().url(), cluster.getDirectory().resolve("cluster.json"));
+        NodeCache cache = NodeCache.findCurrent();
+        if (cache != null && !cache.exists()) {
+            System.out.println("For low latency from the first second, run `sagaledger train` before `dev up`.");
+        }
     }
 
     @Command(

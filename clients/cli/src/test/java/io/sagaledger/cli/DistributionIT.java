@@ -84,6 +84,7 @@ class DistributionIT {
             runCommand("train");
             // With this mode the JVM exits if it rejects the cache.
             assertThat(runNode("-XX:AOTMode=on")).doesNotContain("Starting without an ahead-of-time cache");
+            assertThat(runNode("-XX:AOTMode=on -Xmx40g")).doesNotContain("Starting without an ahead-of-time cache");
 
             runShell(0, "cp 'with space'/lib/picocli-*.jar 'with space/lib/added.jar'");
             assertThat(runNode("")).contains("Starting without an ahead-of-time cache");

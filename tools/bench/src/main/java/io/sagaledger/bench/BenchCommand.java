@@ -35,7 +35,9 @@ import picocli.CommandLine.Spec;
 public final class BenchCommand implements Callable<Integer> {
     private static final int EXIT_VIOLATION = 1;
     private static final int EXIT_ERROR = 2;
-    private static final int MIN_TRAINED_RUN_SECONDS = 80;
+    private static final int MIN_TRAINED_RUN_SECONDS = 60;
+    /** Roughly how many accounts a run creates and checks per second. */
+    private static final int ACCOUNTS_PER_SECOND = 500_000;
 
     @Spec
     private CommandSpec spec;
@@ -85,10 +87,12 @@ public final class BenchCommand implements Callable<Integer> {
         }
     }
 
-    /** A short run would take twice as long with the training, and is too short to be a reference. */
+    /** A short run would take more than twice as long with the training. */
     private static void trainMissingCache(Scenario scenario, PrintWriter progress) throws InterruptedException {
         NodeCache cache = NodeCache.findCurrent();
-        if (cache == null || cache.exists() || scenario.getPhases().getLast().endSecond() < MIN_TRAINED_RUN_SECONDS) {
+        int runSeconds = scenario.getPhases().getLast().endSecond()
+                + scenario.getAccounts().count() / ACCOUNTS_PER_SECOND;
+        if (cache == null || cache.exists() || runSeconds < MIN_TRAINED_RUN_SECONDS) {
             return;
         }
         try {

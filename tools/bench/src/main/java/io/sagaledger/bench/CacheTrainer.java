@@ -14,10 +14,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine;
 
-/** Records one node's ahead-of-time cache while a temporary cluster runs the usual traffic and loses sites (journal/aot-cache.md). */
+/** Records the nodes' ahead-of-time caches while a temporary cluster runs the usual traffic and loses sites (journal/aot-cache.md). */
 final class CacheTrainer {
     private static final String RECORDED_NODE = "s1n1";
-    /** With two nodes per site, the recorded one also forwards requests. */
+    private static final String LARGE_HEAP_NODE = "s3n1";
+    /** With two nodes per site, a recorded one also forwards requests. */
     private static final ClusterOptions CLUSTER = new ClusterOptions(2, 20, NetworkProfile.WAN);
 
     private static final int RATE_PER_CORE = 600;
@@ -34,10 +35,12 @@ final class CacheTrainer {
         progress.println("Training the nodes' ahead-of-time cache, which takes about a minute");
         try (LocalCluster cluster = LocalCluster.createTemporary(CLUSTER)) {
             cluster.bypassProxyWithinSites();
-            cluster.recordCache(RECORDED_NODE);
+            cluster.recordCache(RECORDED_NODE, cache);
+            cluster.recordCache(LARGE_HEAP_NODE, cache.getLargeHeapVariant());
             cluster.startNodes();
             runWorkloads(cluster);
             cache.saveRecording(cluster, RECORDED_NODE);
+            cache.getLargeHeapVariant().saveRecording(cluster, LARGE_HEAP_NODE);
         }
     }
 

@@ -85,8 +85,8 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /** Makes the node, from its next start, record what {@link NodeCache#saveRecording} needs. */
-    public void recordCache(String nodeId) {
-        launcher.recordCache(nodeId);
+    public void recordCache(String nodeId, NodeCache cache) {
+        launcher.recordCache(nodeId, cache);
     }
 
     /** Gives the nodes that this object starts a fixed, pre-touched heap, if the host has memory for it. */

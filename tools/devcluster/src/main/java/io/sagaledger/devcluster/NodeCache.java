@@ -14,12 +14,12 @@ import org.jspecify.annotations.Nullable;
  * The nodes' ahead-of-time cache (journal/aot-cache.md).
  *
  * @param file the JVM's archive of a training run's classes and method profiles. The list of initialized classes is beside it.
+ * @param compressedOops false for a heap of about 32 GB or more, which needs an archive of its own
  */
-public record NodeCache(Path file) {
+public record NodeCache(Path file, boolean compressedOops) {
     /** Set by bin/sagaledger, which derives the file's name from the JDK and the jars. */
     private static final String FILE_PROPERTY = "sagaledger.nodeCache";
 
-    private static final String RECORDED_FILE_NAME = "recorded.aot";
     /** Omits the classes that the JVM generates, which cannot be loaded by name. */
     private static final Pattern INITIALIZED_CLASS =
             Pattern.compile("Initializing '(?!jdk/proxy|.*\\$Species_)([\\w/$]+)'.* by thread \"(?!shutdown\")");
@@ -27,7 +27,12 @@ public record NodeCache(Path file) {
     /** Returns the cache, which may not exist yet, or null if this process's nodes use none. */
     public static @Nullable NodeCache findCurrent() {
         String path = System.getProperty(FILE_PROPERTY);
-        return path == null ? null : new NodeCache(Path.of(path));
+        return path == null ? null : new NodeCache(Path.of(path), true);
+    }
+
+    /** Only {@code bin/sagaledger node} uses this variant, because the heaps of a local cluster are smaller. */
+    public NodeCache getLargeHeapVariant() {
+        return new NodeCache(Path.of(file + ".large"), false);
     }
 
     public boolean exists() {
@@ -38,7 +43,7 @@ public record NodeCache(Path file) {
     public void saveRecording(LocalCluster cluster, String nodeId) throws IOException, InterruptedException {
         long pid = cluster.resolveTargets(List.of(nodeId)).getFirst().pid();
         cluster.getFaults().injectFault("stop", List.of(nodeId));
-        Path recordedFile = cluster.getDirectory().resolve(RECORDED_FILE_NAME);
+        Path recordedFile = cluster.getDirectory().resolve(file.getFileName());
         if (!Files.exists(recordedFile)) {
             throw new IOException("node=%s wrote no cache. Its log:%n%s"
                     .formatted(nodeId, Files.readString(cluster.getLogFile(nodeId))));
@@ -60,9 +65,10 @@ public record NodeCache(Path file) {
     }
 
     /** The recording needs the optimizing compiler, even on a small host. */
-    static List<String> createRecordOptions(Path directory) {
+    List<String> createRecordOptions(Path directory) {
         return List.of(
-                "-XX:AOTCacheOutput=" + directory.resolve(RECORDED_FILE_NAME),
+                "-XX:AOTCacheOutput=" + directory.resolve(file.getFileName()),
+                compressedOops ? "-XX:+UseCompressedOops" : "-XX:-UseCompressedOops",
                 "-XX:TieredStopAtLevel=4",
                 // The process that assembles the cache inherits this option, and has another pid.
                 "-Xlog:class+init=info:file=\"%s\":none:filecount=0".formatted(getClassLogFile(directory, "%p")));

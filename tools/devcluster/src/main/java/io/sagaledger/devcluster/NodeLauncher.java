@@ -6,13 +6,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.jar.Attributes;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
-import org.jspecify.annotations.Nullable;
 
 /** Starts node processes with the JVM options and the agents that were requested so far. */
 final class NodeLauncher {
@@ -22,7 +23,7 @@ final class NodeLauncher {
     private final Path configFile;
     private final JavaProcesses processes;
     private final List<String> extraJavaOptions = new ArrayList<>();
-    private @Nullable String recordedNodeId;
+    private final Map<String, NodeCache> recordedCachesByNode = new HashMap<>();
     private boolean clockOffsetsEnabled;
     private boolean resourceFaultsEnabled;
 
@@ -35,8 +36,8 @@ final class NodeLauncher {
         extraJavaOptions.addAll(javaOptions);
     }
 
-    synchronized void recordCache(String nodeId) {
-        recordedNodeId = nodeId;
+    synchronized void recordCache(String nodeId, NodeCache cache) {
+        recordedCachesByNode.put(nodeId, cache);
     }
 
     synchronized void enableClockOffsets() throws IOException {
@@ -97,8 +98,9 @@ final class NodeLauncher {
     }
 
     private List<String> createCacheOptions(String nodeId) {
-        if (nodeId.equals(recordedNodeId)) {
-            return NodeCache.createRecordOptions(configFile.resolveSibling(""));
+        NodeCache recordedCache = recordedCachesByNode.get(nodeId);
+        if (recordedCache != null) {
+            return recordedCache.createRecordOptions(configFile.resolveSibling(""));
         }
         NodeCache cache = NodeCache.findCurrent();
         return cache == null ? List.of() : cache.createReplayOptions();

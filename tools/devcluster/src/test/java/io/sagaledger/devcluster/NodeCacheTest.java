@@ -26,7 +26,7 @@ class NodeCacheTest {
 
     @Test
     void addsOptionsOnlyIfBothFilesExist(@TempDir Path directory) throws IOException {
-        var cache = new NodeCache(Files.createFile(directory.resolve("node.aot")));
+        var cache = new NodeCache(Files.createFile(directory.resolve("node.aot")), true);
         assertThat(cache.createReplayOptions()).isEmpty();
 
         Files.createFile(directory.resolve("node.aot.classes"));
