@@ -19,6 +19,7 @@ Each file records one design decision: the problem, the options, their numbers a
 | [The black-box checker](checker.md) |
 | [Cancellation in the Java client](client-cancellation.md) |
 | [Columnar entries and one row layout](columnar-entries.md) |
+| [Columnar history, a packed index and rarer checkpoints](columnar-history.md) |
 | [Compatibility fixtures](compatibility-fixtures.md) |
 | [Consensus core](consensus.md) |
 | [Console, launcher and Java client](console-and-tools.md) |
