@@ -31,6 +31,7 @@ Each file records one design decision: the problem, the options, their numbers a
 | [Feature levels and upgrades](feature-levels.md) |
 | [300,000 transfers/s with 40 M accounts](full-size-throughput.md) |
 | [HTTP gateway](gateway.md) |
+| [The cost of the API threads](api-threads.md) |
 | [Generations: recovering without every site](generations.md) |
 | [One health state per replica](health.md) |
 | [One site's faults on separate machines](site-faults.md) |

@@ -93,8 +93,11 @@ final class Batch {
         }
     }
 
+    /** Drops the operation, because the collector would copy its result for as long as the batch's slowest line takes. */
+    @SuppressWarnings("NullAway") // No operation is read once it is answered.
     private synchronized void markAnswered(int index) {
         answered.set(index);
+        operations.set(index, null);
     }
 
     private synchronized byte[] getOrWriteBody() {
@@ -108,6 +111,8 @@ final class Batch {
                     sent.add(operation);
                 }
             }
+            // The caller still refers to its list.
+            operations.clear();
             operations = sent;
         }
         return body;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the frames of many responses into one buffer with one promise. Netty's frame writer takes four buffers and six promises per
- * response, which cost more than all other work on it (journal/gateway.md). Frames that Netty writes keep their order with these.
+ * response, which cost more than all other work on it (journal/api-threads.md). Frames that Netty writes keep their order with these.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // The callers observe each buffer's promise.
 final class Http2FrameBuffer extends ChannelOutboundHandlerAdapter {
