@@ -40,6 +40,13 @@ final class DelayLimit {
         remainingSeconds = TRANSIENT_SECONDS;
     }
 
+    /** Random arrivals exceed any multiple of their own rate at times, so throttling without a delay shows no overload. */
+    void renewLimitIfDelayed(long delayNanos) {
+        if (delayNanos > targetNanos / 2) {
+            renewLimit();
+        }
+    }
+
     double getActiveSeconds() {
         return activeSeconds;
     }

@@ -42,7 +42,11 @@ final class ShareController {
                 Math.max(drainFactor * dominanceLimit.computeShare(load, cpuDelayNanos), load.computeProtectedRate());
         share = Math.max(MIN_SHARE, Math.min(overloadShare, dominanceShare));
         if (isLimited() && load.isAnyParticipantThrottled()) {
-            (overloadShare < dominanceShare ? overloadLimit : dominanceLimit).renewLimit();
+            if (overloadShare < dominanceShare) {
+                overloadLimit.renewLimitIfDelayed(delayNanos);
+            } else {
+                dominanceLimit.renewLimitIfDelayed(cpuDelayNanos);
+            }
         }
         return Flag.OVERLOADED.toBit(overloaded) | Flag.DOMINATED.toBit(dominated);
     }

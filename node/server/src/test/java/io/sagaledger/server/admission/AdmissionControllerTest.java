@@ -72,6 +72,30 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void endsTheLimitOfBurstyRequestsAfterTheDelayHasEnded() {
+        List<Client> clients = addClients(3, 450);
+        cluster.linkDelayMillis = _ -> 900;
+        cluster.runForSeconds(4);
+        assertThat(countRefusals(clients)).isPositive();
+
+        cluster.linkDelayMillis = _ -> 0;
+        runBursts(clients, 5);
+        long expectedCount = countRefusals(clients);
+        runBursts(clients, 30);
+
+        assertThat(countRefusals(clients)).isEqualTo(expectedCount);
+    }
+
+    private void runBursts(List<Client> clients, int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            clients.forEach(client -> client.ratePerSecond = 50);
+            cluster.runForSeconds(0.8);
+            clients.forEach(client -> client.ratePerSecond = 550);
+            cluster.runForSeconds(0.2);
+        }
+    }
+
+    @Test
     void ignoresALinkThatNoQuorumNeeds() {
         List<Client> clients = addClients(10, CAPACITY_PER_SECOND / 2);
         cluster.linkDelayMillis = node -> node == 0 || node == 4 ? 900 : 0;
