@@ -197,6 +197,22 @@ class RoutingScenarioTest {
     }
 
     @Test
+    void relaysAroundADegradedSourceBeforeItStallsAgain() {
+        SimulatedNode source = scenario.getNode("s1n1");
+        source.pauseProcess();
+        scenario.runFor(2 * SECOND);
+        source.resumeProcess();
+        scenario.runFor(4 * SECOND);
+        scenario.executeTransfer("s2n1", scenario.createTransfer(payer, payee, 1));
+        source.pauseProcess();
+
+        Operation operation = scenario.submitRequest("s2n1", transfer);
+        scenario.runFor(SECOND / 2);
+
+        assertThat(operation.isDone()).isTrue();
+    }
+
+    @Test
     void sendsChannelMessagesAcrossSitesWhenEverySiteIsSplit() {
         for (int site : SimulatedCluster.SITES) {
             scenario.cluster

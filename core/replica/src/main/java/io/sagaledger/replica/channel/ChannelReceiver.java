@@ -1,13 +1,18 @@
 package io.sagaledger.replica.channel;
 
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.consensus.GroupStatus;
+import io.sagaledger.consensus.Health;
+import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.worker.HostContext;
 import io.sagaledger.replica.worker.MessageType;
 import io.sagaledger.replica.worker.PeerLink;
 import io.sagaledger.replica.worker.ReplicaView;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * A replica's end of the channels to its shard. The owner subscribes to the messages, and logs them without duplicates or gaps. A
@@ -132,6 +137,22 @@ public final class ChannelReceiver {
         if (replica.isOwner() && getReceivedSequence(source) < sequence) {
             requestRelay(link, source);
         }
+    }
+
+    /** A source that is slow or stalls in cycles can delay every message, by less than it takes a follower to offer a relay. */
+    public void onSourceDegraded(int source) {
+        GroupStatus status = replica.getGroupStatus();
+        if (!replica.isOwner()
+                || status.health() == Health.DEGRADED
+                || context.getNowNanos() < inboxes[source].nextRelayRequestNanos) {
+            return;
+        }
+        IntStream.range(0, NodeIds.SITE_COUNT)
+                .filter(site -> site != context.getSite() && (status.servingSiteMask() & (1 << site)) != 0)
+                .boxed()
+                .min(Comparator.comparingInt(site -> Math.abs(site - context.getSite())))
+                .map(site -> context.getTopology().getNode(replica.getShard(), site))
+                .ifPresent(node -> requestRelay(context.getLinkToReplica(node, replica.getShard()), source));
     }
 
     public void onRelayRequest(int source, long receivedSequence) {

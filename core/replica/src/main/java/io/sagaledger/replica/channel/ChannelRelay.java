@@ -1,6 +1,7 @@
 package io.sagaledger.replica.channel;
 
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.worker.HostContext;
 import io.sagaledger.replica.worker.MessageType;
 import io.sagaledger.replica.worker.PeerLink;
@@ -25,8 +26,8 @@ final class ChannelRelay {
 
     private static final class Relay {
         final ResendGuard resendGuard = new ResendGuard();
-        /** The replica of the source that announced the message of the last offer. */
-        int sourceNode;
+        /** The replica of the source that announced the message of the last offer, if there was one. */
+        int sourceNode = NodeIds.NONE;
 
         long offeredSequence;
         long nextOfferNanos = Long.MIN_VALUE;
@@ -64,8 +65,11 @@ final class ChannelRelay {
         PeerLink leader = replica.findLinkToLeader();
         if (leader != null && !relay.resendGuard.isResendInFlight(leader)) {
             relay.awaitsResend = true;
+            int sourceNode = relay.sourceNode == NodeIds.NONE
+                    ? context.getTopology().getNode(source, context.getSite())
+                    : relay.sourceNode;
             new ReceiverPosition(replica.getShard(), channels.get().getAppliedSequence(source), receivedSequence, true)
-                    .sendTo(context.getLinkToReplica(relay.sourceNode, source), source);
+                    .sendTo(context.getLinkToReplica(sourceNode, source), source);
         }
     }
 

@@ -3,6 +3,7 @@ package io.sagaledger.replica.channel;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.Generations;
+import io.sagaledger.consensus.Health;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.worker.HostContext;
 import io.sagaledger.replica.worker.MessageType;
@@ -131,6 +132,13 @@ public final class ChannelSender {
             announceSequence(getLocalNode(destination), MessageType.CHANNEL_ANNOUNCEMENT, destination);
         }
         unannouncedDestinations.clear();
+        if (replica.getGroupStatus().health() == Health.DEGRADED) {
+            unconfirmedDestinations.stream()
+                    .filter(destination -> !unsubscribedDestinations.get(destination))
+                    .forEach(destination -> context.beginMessage(
+                                    getLocalNode(destination), MessageType.CHANNEL_DEGRADATION, destination)
+                            .writeVarLong(replica.getShard()));
+        }
     }
 
     private void announceSequence(int node, MessageType type, int destination) {

@@ -265,6 +265,7 @@ final class ShardReplica implements ReplicaView {
             case RELAYED_MESSAGE -> receiver.onRelayedMessage(link, ChannelMessage.readFrom(message));
             case CHANNEL_PROBE -> receiver.onProbe(link, message.readVarInt(), message.readVarLong());
             case CHANNEL_ANNOUNCEMENT -> receiver.onAnnouncement(link, message.readVarInt(), message.readVarLong());
+            case CHANNEL_DEGRADATION -> receiver.onSourceDegraded(message.readVarInt());
             case CHANNEL_POSITION -> sender.onPosition(link.getNode(), ReceiverPosition.readFrom(message));
             case RELAY_OFFER -> receiver.onRelayOffer(link, message.readVarInt(), message.readVarLong());
             case RELAY_REQUEST -> receiver.onRelayRequest(message.readVarInt(), message.readVarLong());

@@ -34,7 +34,9 @@ public enum MessageType implements Coded {
     /** From a replica to the owner, after a {@link #FORWARD} may have been lost. */
     FORWARD_FENCE(15),
     /** From a source replica to a destination replica that has not subscribed: its last sequence. */
-    CHANNEL_ANNOUNCEMENT(16);
+    CHANNEL_ANNOUNCEMENT(16),
+    /** From a degraded source replica to a destination replica that has subscribed: its messages may be late. */
+    CHANNEL_DEGRADATION(17);
 
     private static final CodeTable<MessageType> CODES = CodeTable.of(MessageType.class);
 
