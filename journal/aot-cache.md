@@ -41,6 +41,14 @@ their host. `peak` had 4 M accounts and no warm-up: 6 s at 60,000/s, 6 s idle, 6
 The cache removes the slow seconds of a start. It did not shorten the first takeover, unlike in the prototype, although it removed most of
 the compilation; the remaining cause was not isolated. A cost of a few percent at a steady high rate is not ruled out.
 
+Uneven traffic with the cache, on new 5 x 1 clusters with 1 M accounts and 16 cores, one run each:
+
+| Traffic | Highest p99 of a second, ms |
+|---|---|
+| `peak` with `--payer-skew 1`, from idle to 67,000/s | 422 |
+| `peak` in bursts of 100,000/s for 1 s in every 4 | 510 in the first, then 416 |
+| `transfers` with `--payer-skew 2` at 67,000/s | 436 |
+
 Young collections remain the largest pauses. The longest of each run took 80 to 130 ms, with or without the cache. On 5 x 1 nodes at 130,000/s
 one copied about 60 MB, mostly requests in flight, in 40 ms of CPU, and took longer when its threads waited for cores.
 
@@ -51,7 +59,7 @@ training records a second node without them, and the launcher asks the JVM which
 
 | Option | Result |
 |---|---|
-| In every build | Training takes 75 to 105 s on busy cores, and a build about 30. Not built. |
+| In every build | Training takes about 55 s on 32 idle cores and 140 s on four busy ones. A build takes 18 s. Not built. |
 | At a node's first start, in the background | It would run ten nodes on a production host. Not built. |
 | `train`, called by `bin/package` and by long runs of `bench` | Chosen. `dev up` and short runs use a cache but never wait for one. |
 
