@@ -76,4 +76,5 @@ Each file records one design decision: the problem, the options, their numbers a
 | [Threads and peer connections](threads.md) |
 | [From 20,000 transfers/s towards 300,000 on one host](throughput.md) |
 | [Measured trade-offs](trade-offs.md) |
+| [Operators' roles, the audit log and secret rotation](operator-access.md) |
 | [Pacing background writes](write-pacing.md) |

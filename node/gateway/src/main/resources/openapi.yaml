@@ -4,8 +4,8 @@ info:
   version: 0.3.0
   description: >-
     Accounts and multi-step transfers, replicated over five sites. Every node serves the whole API over HTTP/1.1
-    and HTTP/2. A participant's token reaches its own accounts and their transfers; the operator's token reaches
-    everything.
+    and HTTP/2. A participant's token reaches its own accounts and their transfers; an operator's token reaches
+    everything with the role admin, every read but backups with viewer, and /metrics with metrics.
 servers:
   - url: /
 security:
@@ -525,6 +525,50 @@ paths:
       operationId: revokeToken
       tags: [operator]
       summary: Revoke a token and end its streams (operator)
+      parameters:
+        - $ref: '#/components/parameters/ParticipantName'
+        - {name: id, in: path, required: true, schema: {type: integer, minimum: 1}}
+      responses:
+        '200':
+          description: Every shard now refuses the token.
+          content: {application/json: {schema: {$ref: '#/components/schemas/RevokedToken'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/operators:
+    get:
+      operationId: listOperatorTokens
+      tags: [operator]
+      summary: List the operators' valid tokens (operator)
+      parameters:
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200':
+          description: The tokens. That of init has the name init and the id 1.
+          content: {application/json: {schema: {$ref: '#/components/schemas/OperatorTokenList'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/operators/{name}/tokens:
+    post:
+      operationId: createOperatorToken
+      tags: [operator]
+      summary: Create an operator's token (operator)
+      parameters:
+        - $ref: '#/components/parameters/ParticipantName'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/NewOperatorToken'}}}
+      responses:
+        '200':
+          description: The token. Only its hash is stored, so it cannot be read again.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Token'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/operators/{name}/tokens/{id}:
+    delete:
+      operationId: revokeOperatorToken
+      tags: [operator]
+      summary: Revoke an operator's token and end its streams (operator)
+      description: The last token with the role admin gets 409 invalid_state.
       parameters:
         - $ref: '#/components/parameters/ParticipantName'
         - {name: id, in: path, required: true, schema: {type: integer, minimum: 1}}
@@ -1203,6 +1247,8 @@ components:
             - put_participant
             - put_fee
             - update_participant
+            - create_operator_token
+            - revoke_operator_token
         id: {oneOf: [{$ref: '#/components/schemas/AccountId'}, {type: string}]}
         key: {$ref: '#/components/schemas/Key'}
         payer: {$ref: '#/components/schemas/AccountId'}
@@ -1227,6 +1273,7 @@ components:
         name: {$ref: '#/components/schemas/ParticipantName'}
         approval_url: {type: string, nullable: true}
         quotas: {$ref: '#/components/schemas/Quotas'}
+        role: {$ref: '#/components/schemas/OperatorRole'}
         key_hours: {type: integer}
         local_history_hours: {type: integer}
         history_days: {type: integer, nullable: true}
@@ -1258,6 +1305,8 @@ components:
         - $ref: '#/components/schemas/ReleasedHolds'
         - $ref: '#/components/schemas/Retention'
         - $ref: '#/components/schemas/Participant'
+        - $ref: '#/components/schemas/Token'
+        - $ref: '#/components/schemas/RevokedToken'
         - $ref: '#/components/schemas/Problem'
     EventLine:
       type: object
@@ -1393,6 +1442,27 @@ components:
       properties:
         id: {type: integer}
         token: {type: string}
+    OperatorRole: {type: string, enum: [admin, viewer, metrics]}
+    NewOperatorToken:
+      type: object
+      additionalProperties: false
+      required: [role]
+      properties:
+        role: {$ref: '#/components/schemas/OperatorRole'}
+    OperatorToken:
+      type: object
+      additionalProperties: false
+      required: [id, name, role]
+      properties:
+        id: {type: integer}
+        name: {type: string}
+        role: {$ref: '#/components/schemas/OperatorRole'}
+    OperatorTokenList:
+      type: object
+      additionalProperties: false
+      required: [tokens]
+      properties:
+        tokens: {type: array, items: {$ref: '#/components/schemas/OperatorToken'}}
     RevokedToken:
       type: object
       additionalProperties: false

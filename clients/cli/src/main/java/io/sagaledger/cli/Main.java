@@ -8,6 +8,7 @@ import io.sagaledger.checker.VerifyCommand;
 import io.sagaledger.cli.api.AccountCommand;
 import io.sagaledger.cli.api.AuditCommand;
 import io.sagaledger.cli.api.FeeCommand;
+import io.sagaledger.cli.api.OperatorCommand;
 import io.sagaledger.cli.api.ParticipantCommand;
 import io.sagaledger.cli.api.RetentionCommand;
 import io.sagaledger.cli.api.StatusCommand;
@@ -40,6 +41,7 @@ public final class Main {
             AccountCommand.class,
             TransferCommand.class,
             ParticipantCommand.class,
+            OperatorCommand.class,
             FeeCommand.class,
             RetentionCommand.class,
             BenchCommand.class,

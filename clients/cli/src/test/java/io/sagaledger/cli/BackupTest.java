@@ -10,6 +10,7 @@ import io.sagaledger.client.Account;
 import io.sagaledger.client.ClientConfig;
 import io.sagaledger.client.NewAccount;
 import io.sagaledger.client.NewTransfer;
+import io.sagaledger.client.OperatorToken;
 import io.sagaledger.client.SagaledgerClient;
 import io.sagaledger.client.Transfer;
 import io.sagaledger.devcluster.ClusterOptions;
@@ -77,6 +78,7 @@ class BackupTest {
     private JsonNode participants;
     private JsonNode fees;
     private String participantToken;
+    private String sourceAdminToken;
     private String cursorBeforeBackup;
     private String cursorAfterBackup;
     private long lastSourceEpoch;
@@ -102,6 +104,9 @@ class BackupTest {
         sourceConfig = ConfigLoader.loadConfig(source.getConfigFile(), 0, null);
         startCluster(source);
         createContent();
+        sourceAdminToken = client.createOperatorToken("root", OperatorToken.Role.ADMIN)
+                .get()
+                .token();
         cursorBeforeBackup = readCurrentCursor();
         backUpUnderLoad();
         client.createTransfer(new NewTransfer("after-backup", 1, 2, AMOUNT)).get();
@@ -147,6 +152,14 @@ class BackupTest {
         } finally {
             cluster.getFaults().resumeNodes(sites);
         }
+    }
+
+    @Test
+    void discardsTheOperatorTokensOfTheSourceCluster() throws Exception {
+        assertThat(client.listOperatorTokens().get())
+                .containsExactly(new OperatorToken(1, "init", OperatorToken.Role.ADMIN));
+        assertThat(new ApiCaller(operator.urls(), sourceAdminToken).getErrorCode("GET /v1/accounts/1", null, ""))
+                .isEqualTo("unauthorized");
     }
 
     @Test

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -262,6 +263,26 @@ public final class SagaledgerClient implements AutoCloseable {
         return submitRequest("DELETE", path, NO_BODY, Operation.Kind.IDEMPOTENT_WRITE, Participant.Revocation.class);
     }
 
+    public CompletableFuture<List<OperatorToken>> listOperatorTokens() {
+        return readList("/v1/operators", "tokens", OperatorToken[].class);
+    }
+
+    public CompletableFuture<Participant.Token> createOperatorToken(String name, OperatorToken.Role role) {
+        byte[] body = ApiJson.serialize(Map.of("role", role));
+        return submitRequest(
+                "POST",
+                getOperatorTokensPath(name),
+                body,
+                Operation.Kind.NON_IDEMPOTENT_WRITE,
+                Participant.Token.class);
+    }
+
+    /** Revokes a token on every node. That of {@code init} has the name {@code init} and the id 1. */
+    public CompletableFuture<Participant.Revocation> revokeOperatorToken(String name, int tokenId) {
+        String path = getOperatorTokensPath(name) + "/" + tokenId;
+        return submitRequest("DELETE", path, NO_BODY, Operation.Kind.IDEMPOTENT_WRITE, Participant.Revocation.class);
+    }
+
     public CompletableFuture<FeeSchedule> putFee(FeeSchedule fee) {
         return submitUpdate(
                 createLine("put_fee")
@@ -345,6 +366,10 @@ public final class SagaledgerClient implements AutoCloseable {
     private <T> CompletableFuture<T> submitRequest(
             String method, String path, byte[] json, Operation.Kind kind, Class<T> type) {
         return dispatcher.submitRequest(method, path, json, kind, parser -> parser.readValueAs(type));
+    }
+
+    private static String getOperatorTokensPath(String name) {
+        return "/v1/operators/" + ApiUrls.encodeComponent(name) + "/tokens";
     }
 
     private static String getParticipantPath(String name) {

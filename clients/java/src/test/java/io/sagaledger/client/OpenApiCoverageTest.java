@@ -92,6 +92,9 @@ class OpenApiCoverageTest {
                         .withArchiveUrl(null)));
         addCalls("createToken", client -> client.createToken("bank"));
         addCalls("revokeToken", client -> client.revokeToken("bank", 1));
+        addCalls("listOperatorTokens", client -> client.withLocalReads().listOperatorTokens());
+        addCalls("createOperatorToken", client -> client.createOperatorToken("support", OperatorToken.Role.VIEWER));
+        addCalls("revokeOperatorToken", client -> client.revokeOperatorToken("support", 1));
         addCalls("listFees", client -> client.withLocalReads().listFees());
         addCalls("putFee", client -> client.putFee(new FeeSchedule("EUR", 1, 2)));
         addCalls("getStatus", SagaledgerClient::getStatus);

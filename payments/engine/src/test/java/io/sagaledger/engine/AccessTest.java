@@ -10,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Limits;
+import io.sagaledger.model.OperatorRole;
+import io.sagaledger.model.OperatorTokens;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -20,8 +22,10 @@ import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.account.Withdraw;
+import io.sagaledger.model.operation.settings.CreateOperatorToken;
 import io.sagaledger.model.operation.settings.CreateToken;
 import io.sagaledger.model.operation.settings.GetSettings;
+import io.sagaledger.model.operation.settings.RevokeOperatorToken;
 import io.sagaledger.model.operation.settings.RevokeToken;
 import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.replica.machine.Principal;
@@ -64,6 +68,23 @@ class AccessTest {
                 new CreateToken("other", "hash"),
                 new GetSettings(true))) {
             assertProblem(cluster.submitRequest(bank, request), ErrorCode.FORBIDDEN);
+        }
+    }
+
+    @Test
+    void enforcesTheRoleAndTheRevocationOfAnOperatorOnEveryShard() {
+        Principal viewer = cluster.changeSettings(
+                        new CreateOperatorToken("support", OperatorRole.VIEWER, "viewer-hash"))
+                .operatorTokens()
+                .findPrincipal("viewer-hash");
+        cluster.changeSettings(new CreateOperatorToken("root", OperatorRole.ADMIN, "admin-hash"));
+        cluster.changeSettings(new RevokeOperatorToken("init", 1));
+
+        assertThat(cluster.submitRequest(viewer, new GetAccount(PAYER, true))).isInstanceOf(Response.Account.class);
+        for (Request write : List.of(
+                new Deposit(PAYER, "key", 1), createRequest("key", PAYEE, 1, false), new CreateToken("bank", "hash"))) {
+            assertProblem(cluster.submitRequest(viewer, write), ErrorCode.FORBIDDEN);
+            assertProblem(cluster.submitRequest(OperatorTokens.INITIAL_PRINCIPAL, write), ErrorCode.UNAUTHORIZED);
         }
     }
 

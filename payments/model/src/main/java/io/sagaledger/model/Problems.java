@@ -1,5 +1,7 @@
 package io.sagaledger.model;
 
+import io.sagaledger.replica.machine.Principal;
+
 /** Creates the refusals that several operations share. */
 public final class Problems {
     /** Equal for a transfer that does not exist and for one that the caller may not see. */
@@ -17,6 +19,11 @@ public final class Problems {
 
     public static Response.Problem createParticipantNotFound(String name) {
         return new Response.Problem(ErrorCode.PARTICIPANT_NOT_FOUND, "participant=" + name + " does not exist");
+    }
+
+    public static Response.Problem createTokenRevoked(Principal principal) {
+        return new Response.Problem(
+                ErrorCode.UNAUTHORIZED, "token id=" + principal.tokenId() + " is revoked or unknown");
     }
 
     public static Response.Problem createOperatorRequired(String operation) {

@@ -30,13 +30,25 @@ public record Settings(
         PSortedMap<String, FeeSchedule> fees,
         PSortedMap<String, String> properties,
         @Nullable Retention retention,
-        int featureLevel)
+        int featureLevel,
+        OperatorTokens operatorTokens)
         implements MachineSettings {
     public static final Settings EMPTY = new Settings(
-            0, TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), TreePMap.empty(), null, 0);
+            0,
+            TreePMap.empty(),
+            TreePMap.empty(),
+            TreePMap.empty(),
+            TreePMap.empty(),
+            TreePMap.empty(),
+            null,
+            0,
+            OperatorTokens.INITIAL);
 
     /** The versions from this one on follow a forced recovery or a restore. */
     public static final long FIRST_RECOVERED_VERSION = 1 << 24;
+
+    /** Set in the encoded feature level if {@code operatorTokens} follow. Levels 1 and 2 end at the feature level. */
+    private static final long HAS_OPERATOR_TOKENS = 1L << Integer.SIZE;
 
     /** Ids have 31 bits. */
     private static final long RECOVERED_ID_COUNT = (1L << 31) - FIRST_RECOVERED_VERSION;
@@ -120,7 +132,15 @@ public record Settings(
 
     public Settings withVersion(long newVersion) {
         return new Settings(
-                newVersion, participants, participantsById, tokens, fees, properties, retention, featureLevel);
+                newVersion,
+                participants,
+                participantsById,
+                tokens,
+                fees,
+                properties,
+                retention,
+                featureLevel,
+                operatorTokens);
     }
 
     public Settings withParticipant(Participant participant) {
@@ -132,7 +152,8 @@ public record Settings(
                 fees,
                 properties,
                 retention,
-                featureLevel);
+                featureLevel,
+                operatorTokens);
     }
 
     /** Adds or replaces each of {@code newParticipants}. */
@@ -153,7 +174,8 @@ public record Settings(
                 fees,
                 properties,
                 retention,
-                featureLevel);
+                featureLevel,
+                operatorTokens);
     }
 
     public Settings withFees(Map<String, FeeSchedule> newFees) {
@@ -165,7 +187,8 @@ public record Settings(
                 toSorted(newFees),
                 properties,
                 retention,
-                featureLevel);
+                featureLevel,
+                operatorTokens);
     }
 
     public Settings withProperties(Map<String, String> newProperties) {
@@ -177,17 +200,39 @@ public record Settings(
                 fees,
                 toSorted(newProperties),
                 retention,
-                featureLevel);
+                featureLevel,
+                operatorTokens);
     }
 
     public Settings withRetention(@Nullable Retention newRetention) {
         return new Settings(
-                version, participants, participantsById, tokens, fees, properties, newRetention, featureLevel);
+                version,
+                participants,
+                participantsById,
+                tokens,
+                fees,
+                properties,
+                newRetention,
+                featureLevel,
+                operatorTokens);
     }
 
     public Settings withFeatureLevel(int newFeatureLevel) {
         return new Settings(
-                version, participants, participantsById, tokens, fees, properties, retention, newFeatureLevel);
+                version,
+                participants,
+                participantsById,
+                tokens,
+                fees,
+                properties,
+                retention,
+                newFeatureLevel,
+                operatorTokens);
+    }
+
+    public Settings withOperatorTokens(OperatorTokens newTokens) {
+        return new Settings(
+                version, participants, participantsById, tokens, fees, properties, retention, featureLevel, newTokens);
     }
 
     private static <V> PSortedMap<String, V> toSorted(Map<String, V> map) {
@@ -201,16 +246,24 @@ public record Settings(
         writer.writeMap(fees, FeeSchedule::writeTo);
         writer.writeMap(properties, (value, target) -> target.writeString(value));
         writer.writeNullable(retention, Retention::writeTo);
-        writer.writeVarLong(featureLevel);
+        boolean hasOperatorTokens = !operatorTokens.equals(OperatorTokens.INITIAL);
+        writer.writeVarLong(featureLevel | (hasOperatorTokens ? HAS_OPERATOR_TOKENS : 0));
+        if (hasOperatorTokens) {
+            operatorTokens.writeTo(writer);
+        }
     }
 
     public static Settings readFrom(ByteReader reader) {
-        return EMPTY.withVersion(reader.readVarLong())
+        Settings settings = EMPTY.withVersion(reader.readVarLong())
                 .withParticipants(reader.readMap(Participant::readFrom))
                 .withTokens(reader.readMap(Principal::readFrom))
                 .withFees(reader.readMap(FeeSchedule::readFrom))
                 .withProperties(reader.readMap(ByteReader::readString))
-                .withRetention(reader.readNullable(Retention::readFrom))
-                .withFeatureLevel(reader.readVarInt());
+                .withRetention(reader.readNullable(Retention::readFrom));
+        long levelAndFlags = reader.readVarLong();
+        if ((levelAndFlags & HAS_OPERATOR_TOKENS) != 0) {
+            settings = settings.withOperatorTokens(OperatorTokens.readFrom(reader));
+        }
+        return settings.withFeatureLevel((int) levelAndFlags);
     }
 }

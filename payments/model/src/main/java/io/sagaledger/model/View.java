@@ -8,6 +8,7 @@ public sealed interface View
         permits Response,
                 View.Participant,
                 View.Participants,
+                View.Operators,
                 View.Token,
                 View.Revocation,
                 View.Fee,
@@ -18,6 +19,8 @@ public sealed interface View
 
     /** All participants, with the ids of their tokens. */
     record Participants(Settings settings) implements View {}
+
+    record Operators(OperatorTokens tokens) implements View {}
 
     record Token(int id, String secret) implements View {}
 

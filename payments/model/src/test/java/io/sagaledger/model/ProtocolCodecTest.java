@@ -146,6 +146,7 @@ class ProtocolCodecTest {
                 .withFees(settings.fees())
                 .withProperties(settings.properties())
                 .withRetention(settings.retention())
+                .withOperatorTokens(settings.operatorTokens())
                 .withFeatureLevel(settings.featureLevel());
     }
 }

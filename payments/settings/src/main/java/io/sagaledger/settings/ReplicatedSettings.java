@@ -7,6 +7,9 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.SnapshotPart;
+import io.sagaledger.model.OperatorRole;
+import io.sagaledger.model.OperatorTokens;
+import io.sagaledger.model.Problems;
 import io.sagaledger.model.Quotas;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -47,7 +50,7 @@ public final class ReplicatedSettings {
     /** On the control shard, the participant id of every token ever created, revoked or not. */
     private final Map<Integer, Integer> issuedTokens = new TreeMap<>();
 
-    /** Properties up to this version describe the machines of the cluster from whose backup this one was restored. */
+    /** Properties and operators' tokens up to this version belong to the cluster from whose backup this one was restored. */
     private long lastDiscardedVersion;
 
     /** On the control shard, the version to which a new generation must still jump, or 0. */
@@ -68,8 +71,15 @@ public final class ReplicatedSettings {
         return Arrays.stream(confirmedVersions).reduce(settings.version(), Math::min);
     }
 
-    public boolean isValid(Principal principal) {
-        return principal.isOperator() || participantIdsByTokenId.get(principal.tokenId()) == principal.participantId();
+    /** Returns why the token of {@code principal} may not submit {@code request}, or null. */
+    public Response.@Nullable Problem checkToken(Principal principal, Request request) {
+        if (principal.isOperator()) {
+            return settings.operatorTokens()
+                    .checkRole(principal, request.getWorkClass().isWrite() ? OperatorRole.ADMIN : OperatorRole.VIEWER);
+        }
+        return participantIdsByTokenId.get(principal.tokenId()) == principal.participantId()
+                ? null
+                : Problems.createTokenRevoked(principal);
     }
 
     public boolean hasApprovalEndpoint(int participantId) {
@@ -187,7 +197,7 @@ public final class ReplicatedSettings {
         hashValue(settings.version(), settings::writeTo);
     }
 
-    /** Discards the properties set up to version {@code lastVersion}, including those still in a channel. */
+    /** Discards the properties and the operators' tokens set up to version {@code lastVersion}, including those still in a channel. */
     public void discardProperties(long lastVersion) {
         lastDiscardedVersion = lastVersion;
         setSettings(settings);
@@ -211,8 +221,10 @@ public final class ReplicatedSettings {
 
     private void setSettings(Settings newSettings) {
         boolean discard = newSettings.version() <= lastDiscardedVersion
-                && !newSettings.properties().isEmpty();
-        settings = discard ? newSettings.withProperties(Map.of()) : newSettings;
+                && !(newSettings.properties().isEmpty()
+                        && newSettings.operatorTokens().equals(OperatorTokens.INITIAL));
+        settings =
+                discard ? newSettings.withProperties(Map.of()).withOperatorTokens(OperatorTokens.INITIAL) : newSettings;
     }
 
     private void indexSettings(Settings part) {

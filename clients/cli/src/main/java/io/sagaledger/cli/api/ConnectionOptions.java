@@ -48,7 +48,15 @@ public final class ConnectionOptions {
     }
 
     public ClientConfig createConfig() throws IOException {
-        String token = System.getenv(TOKEN_VARIABLE);
+        return createConfig(System.getenv(TOKEN_VARIABLE));
+    }
+
+    /** Returns the configuration with the token of cluster.json, if there is such a file. */
+    public ClientConfig createInitialTokenConfig() throws IOException {
+        return clusterPath == null ? createConfig() : createConfig(null);
+    }
+
+    private ClientConfig createConfig(@Nullable String token) throws IOException {
         ClientConfig base;
         if (clusterPath != null) {
             base = ClusterFile.readFrom(clusterPath).createClientConfig();

@@ -31,9 +31,7 @@ public final class ParticipantCommand {
                 @Parameters(paramLabel = "TOKEN_ID") int tokenId)
                 throws IOException {
             return api.runOperation(
-                    client -> client.revokeToken(name, tokenId),
-                    revocation -> "Remaining token ids: " + revocation.remainingTokenIds(),
-                    _ -> true);
+                    client -> client.revokeToken(name, tokenId), ParticipantCommand::formatRevocation, _ -> true);
         }
     }
 
@@ -141,7 +139,11 @@ public final class ParticipantCommand {
                                 Objects.toString(quotas.openSagas(), "unlimited"));
     }
 
-    private static String formatToken(Participant.Token token) {
+    static String formatRevocation(Participant.Revocation revocation) {
+        return "Remaining token ids: " + revocation.remainingTokenIds();
+    }
+
+    static String formatToken(Participant.Token token) {
         Table table = new Table("ID", "TOKEN");
         table.addRow(token.id(), token.token());
         return table.formatRows();

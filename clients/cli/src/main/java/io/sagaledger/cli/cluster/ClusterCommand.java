@@ -247,19 +247,23 @@ public final class ClusterCommand {
                             + "If the absent machines are gone, first start empty nodes for them: "
                             + "that recovers without loss unless three disks were lost");
         }
-        try (ClusterApi client = new ClusterApi(connection.createConfig())) {
+        // A node with an empty disk knows only the token of init, which the other nodes may know as revoked.
+        try (ClusterApi client = new ClusterApi(connection.createConfig());
+                ClusterApi initialClient = new ClusterApi(connection.createInitialTokenConfig())) {
             List<ClusterApi.Node> nodes =
                     nodeId == null ? client.getPlacement().nodes() : List.of(getNode(client, nodeId));
             Set<Integer> forcedShards = new TreeSet<>();
             for (ClusterApi.Node node : nodes) {
                 Optional<ClusterApi.LocalState> state = client.findLocalState(node);
+                ClusterApi nodeClient = state.isPresent() ? client : initialClient;
+                state = state.or(() -> initialClient.findLocalState(node));
                 if (state.isEmpty() && nodeId != null) {
                     throw new IOException("node=%s does not answer".formatted(nodeId));
                 }
                 List<Integer> shards =
                         state.map(ClusterApi.LocalState::blockedShards).orElse(List.of());
                 if (!shards.isEmpty()) {
-                    client.forceRecovery(node);
+                    nodeClient.forceRecovery(node);
                     forcedShards.addAll(shards);
                     System.out.printf("Forced the recovery of shards %s on %s.%n", shards, node.id());
                 }

@@ -37,6 +37,7 @@ final class LostControlsReport {
                     "Not every shard serves yet. Once all do, 'sagaledger audit' shows the times whose writes are lost, "
                             + "and 'sagaledger participant list' the valid tokens.");
         }
+        System.out.println("Run 'sagaledger operator list' to see which operators' tokens are valid.");
         System.out.println("Run 'sagaledger audit --deep' to see which transfers were lost.");
     }
 

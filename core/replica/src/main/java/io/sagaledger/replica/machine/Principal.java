@@ -5,7 +5,7 @@ import io.sagaledger.codec.ByteWriter;
 
 /** The authenticated caller. Shards check that {@code tokenId} is still valid when they apply a request. */
 public record Principal(int participantId, int tokenId) {
-    /** Participant id 0 also owns whatever was created without a participant. */
+    /** The cluster itself, with an operator's rights and no token. Participant id 0 also owns whatever was created without a participant. */
     public static final Principal OPERATOR = new Principal(0, 0);
 
     public boolean isOperator() {

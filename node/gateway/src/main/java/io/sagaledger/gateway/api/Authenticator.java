@@ -5,7 +5,9 @@ import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.operation.BackendClient;
 import io.sagaledger.gateway.operation.SettingsCache;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.OperatorTokens;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
 import io.sagaledger.model.Tokens;
 import io.sagaledger.replica.machine.Principal;
 import java.nio.charset.StandardCharsets;
@@ -77,10 +79,19 @@ final class Authenticator {
     }
 
     private @Nullable Credential findCredential(String tokenHash) {
-        boolean operator = MessageDigest.isEqual(operatorTokenHash, tokenHash.getBytes(StandardCharsets.US_ASCII));
-        Principal principal =
-                operator ? Principal.OPERATOR : settings.getNewest().tokens().get(tokenHash);
+        Settings newest = settings.getNewest();
+        Principal principal = newest.tokens().get(tokenHash);
+        if (principal == null) {
+            principal = findOperator(newest.operatorTokens(), tokenHash);
+        }
         return principal == null ? null : new Credential(principal, tokenHash);
+    }
+
+    private @Nullable Principal findOperator(OperatorTokens tokens, String tokenHash) {
+        if (MessageDigest.isEqual(operatorTokenHash, tokenHash.getBytes(StandardCharsets.US_ASCII))) {
+            return tokens.findRole(OperatorTokens.INITIAL_PRINCIPAL) == null ? null : OperatorTokens.INITIAL_PRINCIPAL;
+        }
+        return tokens.findPrincipal(tokenHash);
     }
 
     private void readSettings() {

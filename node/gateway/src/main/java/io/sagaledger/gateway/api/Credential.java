@@ -3,6 +3,7 @@ package io.sagaledger.gateway.api;
 import io.sagaledger.gateway.operation.SettingsCache;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
 import io.sagaledger.replica.machine.Principal;
 
 /** An authenticated caller, with the token hash by which a long-lived stream detects revocation. */
@@ -14,6 +15,9 @@ record Credential(Principal principal, String tokenHash) {
     static final Credential ANONYMOUS = new Credential(new Principal(Integer.MAX_VALUE, Integer.MAX_VALUE), "");
 
     boolean isRevoked(SettingsCache settings) {
-        return !principal.isOperator() && !settings.getNewest().tokens().containsKey(tokenHash);
+        Settings newest = settings.getNewest();
+        return principal.isOperator()
+                ? newest.operatorTokens().findRole(principal) == null
+                : !newest.tokens().containsKey(tokenHash);
     }
 }

@@ -11,7 +11,6 @@ import io.sagaledger.gateway.http.RequestHandler;
 import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.operation.GatewayContext;
 import io.sagaledger.gateway.operation.Operation;
-import io.sagaledger.model.ErrorCode;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,8 +39,13 @@ public final class HttpRouter implements RequestHandler {
                     operation.getAccess(),
                     new OperationEndpoint(context, operation)::serveRequest));
         }
-        routes.add(Route.of(
-                "POST", "/v1/batch", Access.AUTHENTICATED, request -> BatchOpener.openBatch(context, request)));
+        // Each line is authorized separately.
+        routes.add(new Route(
+                "POST",
+                Route.splitPath("/v1/batch"),
+                Access.AUTHENTICATED,
+                false,
+                request -> BatchOpener.openBatch(context, request)));
         routes.add(Route.of(
                 "GET", "/v1/events", Access.AUTHENTICATED, request -> EventStreamOpener.openStream(context, request)));
         routes.addAll(new NodeEndpoints(context).createRoutes(extraRoutes));
@@ -108,10 +112,11 @@ public final class HttpRouter implements RequestHandler {
             return;
         }
         try {
-            if (route.access() == Access.OPERATOR
-                    && !request.credential().principal().isOperator()) {
-                throw ApiException.of(ErrorCode.FORBIDDEN, "this route needs the operator token");
-            }
+            route.access()
+                    .checkPrincipal(
+                            request.credential().principal(),
+                            route.write(),
+                            context.gateway().settings());
             if (route.access() != Access.PUBLIC
                     && !request.exchange()
                             .getMemory()

@@ -47,7 +47,7 @@ final class NodeEndpoints {
                 Access.PUBLIC,
                 request -> context.responder().sendReply(request.exchange(), checkReadiness(request))));
         routes.add(createGetRoute("/openapi.yaml", Access.PUBLIC, () -> OPENAPI_FILE));
-        routes.add(createGetRoute("/metrics", Access.OPERATOR, this::formatMetrics));
+        routes.add(createGetRoute("/metrics", Access.METRICS, this::formatMetrics));
         for (ExtraRoute route : extraRoutes) {
             routes.add(Route.of(
                     route.method(), route.pathPattern(), route.access(), request -> serveExtraRoute(route, request)));

@@ -2,6 +2,7 @@ package io.sagaledger.gateway.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.sagaledger.model.Losses;
+import io.sagaledger.model.OperatorTokens;
 import io.sagaledger.model.Quotas;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Retention;
@@ -31,6 +32,7 @@ public final class OperatorJson {
             }
             case View.Participant(Settings.Participant participant) -> writeParticipant(json, participant);
             case View.Participants(Settings settings) -> writeParticipants(json, settings);
+            case View.Operators(OperatorTokens tokens) -> writeOperators(json, tokens);
             case View.Token(int id, String secret) -> writeToken(json, id, secret);
             case View.Revocation revocation -> writeRevocation(json, revocation);
             case View.Fee(String currency, Settings.FeeSchedule schedule) -> writeFee(json, currency, schedule);
@@ -108,6 +110,22 @@ public final class OperatorJson {
             writeQuotas(json, participant.quotas());
             writeTokenIds(json, "token_ids", tokens.getOrDefault(participant.id(), List.of()));
             json.writeEndObject();
+        }
+        json.writeEndArray();
+        json.writeEndObject();
+    }
+
+    private static void writeOperators(JsonGenerator json, OperatorTokens tokens) throws IOException {
+        json.writeStartObject();
+        json.writeArrayFieldStart("tokens");
+        for (var token : tokens.byId().entrySet()) {
+            if (!token.getValue().revoked()) {
+                json.writeStartObject();
+                json.writeNumberField("id", token.getKey());
+                json.writeStringField("name", token.getValue().name());
+                json.writeStringField("role", token.getValue().role().getApiName());
+                json.writeEndObject();
+            }
         }
         json.writeEndArray();
         json.writeEndObject();

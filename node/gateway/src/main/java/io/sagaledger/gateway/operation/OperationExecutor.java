@@ -1,6 +1,5 @@
 package io.sagaledger.gateway.operation;
 
-import io.sagaledger.gateway.Access;
 import io.sagaledger.gateway.Backend;
 import io.sagaledger.gateway.http.Exchange;
 import io.sagaledger.gateway.json.ApiException;
@@ -10,7 +9,6 @@ import io.sagaledger.gateway.json.LedgerJson;
 import io.sagaledger.gateway.json.OperatorJson;
 import io.sagaledger.gateway.json.Result;
 import io.sagaledger.gateway.json.StatusJson;
-import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferKind;
@@ -50,9 +48,9 @@ public final class OperationExecutor {
             Principal principal,
             ResultListener listener,
             long index) {
-        if (operation.getAccess() == Access.OPERATOR && !principal.isOperator()) {
-            throw ApiException.of(ErrorCode.FORBIDDEN, operation.route().methodAndPath() + " needs the operator token");
-        }
+        operation
+                .getAccess()
+                .checkPrincipal(principal, operation.spec().workClass().isWrite(), gateway.settings());
         Execution execution = new Execution(client, operation, principal, listener, index);
         execution.queue.acquireOperation(execution.startNanos, client instanceof RetryingSubmitter);
         try {

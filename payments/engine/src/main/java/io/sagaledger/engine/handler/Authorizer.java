@@ -22,9 +22,9 @@ final class Authorizer {
 
     /** Returns why {@code request} is refused, or null. After null, the account of a request for its owner or the operator exists. */
     Response.@Nullable Problem checkAccess(Principal principal, Request request) {
-        if (!state.settings.isValid(principal)) {
-            return new Response.Problem(
-                    ErrorCode.UNAUTHORIZED, "token id=" + principal.tokenId() + " is revoked or unknown");
+        Response.Problem problem = state.settings.checkToken(principal, request);
+        if (problem != null) {
+            return problem;
         }
         Authorization authorization = request.getSpec().authorization();
         if (authorization == Authorization.OPERATOR && !principal.isOperator()) {

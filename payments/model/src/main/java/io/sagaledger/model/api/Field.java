@@ -44,6 +44,7 @@ public enum Field {
     KEY_HOURS,
     LOCAL_HISTORY_HOURS,
     HISTORY_DAYS,
+    ROLE,
     ARCHIVE_URL;
 
     private static final Map<String, Field> BY_NAME =

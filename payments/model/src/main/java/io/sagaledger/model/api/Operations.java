@@ -21,6 +21,7 @@ import io.sagaledger.model.operation.loss.BookLoss;
 import io.sagaledger.model.operation.loss.EndLossBooking;
 import io.sagaledger.model.operation.loss.ListLosses;
 import io.sagaledger.model.operation.settings.AdoptRetention;
+import io.sagaledger.model.operation.settings.CreateOperatorToken;
 import io.sagaledger.model.operation.settings.CreateToken;
 import io.sagaledger.model.operation.settings.GetRetention;
 import io.sagaledger.model.operation.settings.GetSettings;
@@ -29,6 +30,7 @@ import io.sagaledger.model.operation.settings.PutFee;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.settings.PutProperty;
 import io.sagaledger.model.operation.settings.PutRetention;
+import io.sagaledger.model.operation.settings.RevokeOperatorToken;
 import io.sagaledger.model.operation.settings.RevokeToken;
 import io.sagaledger.model.operation.settings.UpdateParticipant;
 import io.sagaledger.model.operation.transfer.AcceptHold;
@@ -63,6 +65,8 @@ public final class Operations {
             UpdateParticipant.SPEC,
             CreateToken.SPEC,
             RevokeToken.SPEC,
+            CreateOperatorToken.SPEC,
+            RevokeOperatorToken.SPEC,
             PutFee.SPEC,
             PutProperty.SPEC,
             GetAccount.SPEC,

@@ -19,6 +19,7 @@ import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Reads all of the control shard's settings, whose size grows with the number of participants.
@@ -35,25 +36,31 @@ public record GetSettings(boolean confirmed, long knownVersion) implements Reque
             ShardKey.CONTROL,
             Idempotency.NATURAL,
             GetSettings::readFields,
-            List.of(new ApiRoute(
-                    null,
-                    "GET /v1/participants",
-                    Field.toMask(Field.CONSISTENCY),
-                    Field.toMask(),
-                    ResultShape.REPORT,
-                    GetSettings::executeRoute)));
+            List.of(
+                    createRoute("/v1/participants", View.Participants::new),
+                    createRoute("/v1/operators", settings -> new View.Operators(settings.operatorTokens()))));
 
     public GetSettings(boolean confirmed) {
         this(confirmed, Settings.EMPTY.version());
     }
 
-    private static void executeRoute(RequestFields fields, RouteCall call) {
+    private static ApiRoute createRoute(String path, Function<Settings, View> viewFactory) {
+        return new ApiRoute(
+                null,
+                "GET " + path,
+                Field.toMask(Field.CONSISTENCY),
+                Field.toMask(),
+                ResultShape.REPORT,
+                (fields, call) -> executeRoute(fields, call, viewFactory));
+    }
+
+    private static void executeRoute(RequestFields fields, RouteCall call, Function<Settings, View> viewFactory) {
         call.submitRequest(
                 call.getPrincipal(),
                 new GetSettings(FieldParsers.parseConfirmed(fields)),
                 response -> call.sendView(
                         response instanceof Response.CurrentSettings(Settings settings)
-                                ? new View.Participants(settings)
+                                ? viewFactory.apply(settings)
                                 : response));
     }
 
