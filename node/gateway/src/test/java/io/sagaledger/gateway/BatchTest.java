@@ -200,14 +200,14 @@ class BatchTest extends GatewayTestBase {
         }
     }
 
-    /** Fills the payer's queue with 0.4 s of work, and stops its clock. */
+    /** Fills the payer's queue with 0.2 s of work, and stops its clock. */
     private void exceedShare() throws Exception {
         sendRequest(FakeBackend.PAYER_TOKEN, "GET /v1/accounts/1", "");
         backend.requests.clear();
         long nowNanos = System.nanoTime();
         backend.nanoClock = () -> nowNanos;
         gateway.getQueues().forEachQueue((_, queue) -> {
-            queue.setRate(ParticipantQueue.WRITE_COST / 0.4);
+            queue.setRate(ParticipantQueue.WRITE_COST / 0.2);
             queue.admitOperation(WorkClass.NEW_WRITE, 0, ParticipantQueue.Source.STREAM);
         });
     }

@@ -30,7 +30,7 @@ public final class ParticipantQueue {
     private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** How far decisions, which finish admitted work, may run ahead of the share. */
-    private static final long DECISION_BURST_NANOS = 5 * BURST_NANOS;
+    private static final long DECISION_BURST_NANOS = 3 * BURST_NANOS;
 
     private static final long NANOS_PER_SECOND = TimeUnit.SECONDS.toNanos(1);
 

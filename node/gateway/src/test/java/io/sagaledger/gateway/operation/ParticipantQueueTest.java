@@ -34,7 +34,7 @@ class ParticipantQueueTest {
         assertThat(admitUntil(Outcome.REFUSED, queue, WorkClass.NEW_WRITE, Source.SINGLE_REQUEST))
                 .isZero();
         assertThat(admitUntil(Outcome.REFUSED, queue, WorkClass.DECISION, Source.STREAM))
-                .isEqualTo(400);
+                .isEqualTo(200);
     }
 
     @Test

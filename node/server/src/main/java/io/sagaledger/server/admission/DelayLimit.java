@@ -1,8 +1,8 @@
 package io.sagaledger.server.admission;
 
 /**
- * Holds a delay at a target by limiting the cluster's rate to a multiple of what it currently serves. The rate has no memory, so all
- * nodes compute the same one, and it follows a capacity that changes, as after a pause or while code is compiled.
+ * Holds a delay at a target by limiting the cluster's rate to a multiple of what it currently serves. Near the target the rate has no
+ * memory, so all nodes compute the same one, and it follows a capacity that changes, as after a pause or while code is compiled.
  */
 final class DelayLimit {
     /** A higher exponent oscillates, because an admitted saga adds load for three commits. */
@@ -18,6 +18,7 @@ final class DelayLimit {
 
     private double remainingSeconds;
     private double activeSeconds;
+    private double share;
 
     DelayLimit(long targetNanos) {
         this.targetNanos = targetNanos;
@@ -56,9 +57,12 @@ final class DelayLimit {
     }
 
     /** Returns the most that one participant may use, in cost per second. */
-    double computeShare(ClusterLoad load, long delayNanos) {
+    double updateShare(ClusterLoad load, long delayNanos) {
         // A delay near zero does not show how much capacity is unused, so it must not cause an overshoot.
         double factor = Math.pow((double) targetNanos / Math.max(targetNanos / 2, delayNanos), GAIN);
-        return isActive() ? load.divideRate(factor * load.computeServedRate()) : Double.POSITIVE_INFINITY;
+        // A cluster that serves little because little is offered has not lost capacity.
+        double minShare = isActive() && delayNanos < targetNanos / 2 ? share : 0;
+        share = Math.max(minShare, load.divideRate(factor * load.computeServedRate()));
+        return isActive() ? share : Double.POSITIVE_INFINITY;
     }
 }

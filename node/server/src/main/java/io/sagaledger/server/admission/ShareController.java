@@ -35,11 +35,11 @@ final class ShareController {
         if (dominated || load.hasFlag(Flag.DOMINATED)) {
             dominanceLimit.renewLimit();
         }
-        double overloadShare = overloadLimit.computeShare(load, delayNanos);
+        double overloadShare = overloadLimit.updateShare(load, delayNanos);
         // Far above the target, as at the start of a flood, the admitted work must drain before the others recover.
         double drainFactor = Math.min(1, 2.0 * DOMINANCE_DELAY_NANOS / Math.max(1, cpuDelayNanos));
         double dominanceShare =
-                Math.max(drainFactor * dominanceLimit.computeShare(load, cpuDelayNanos), load.computeProtectedRate());
+                Math.max(drainFactor * dominanceLimit.updateShare(load, cpuDelayNanos), load.computeProtectedRate());
         share = Math.max(MIN_SHARE, Math.min(overloadShare, dominanceShare));
         if (isLimited() && load.isAnyParticipantThrottled()) {
             if (overloadShare < dominanceShare) {

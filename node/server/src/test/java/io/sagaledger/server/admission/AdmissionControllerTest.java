@@ -161,6 +161,18 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void throttlesNothingOfALoadThatStartsJustAfterAnOverload() {
+        Client loader = cluster.addClient(2 * CAPACITY_PER_SECOND);
+        cluster.runForSeconds(5);
+        loader.ratePerSecond = 0;
+        cluster.runForSeconds(1.5);
+        List<Client> clients = addClients(8, CAPACITY_PER_SECOND / 2);
+        cluster.runForSeconds(10);
+
+        assertUnthrottled(clients);
+    }
+
+    @Test
     void followsACapacityThatFallsAndReturns() {
         addClients(16, CAPACITY_PER_SECOND * 8 / 10);
         cluster.runForSeconds(5);
