@@ -1,4 +1,4 @@
-# Sourced by bin/test. Puts the servers that tests start on the PATH. On Debian and Ubuntu, missing ones are unpacked into
+# Sourced by bin/test. Puts the programs that tests start on the PATH. On Debian and Ubuntu, missing ones are unpacked into
 # target/, which needs no root and starts no service. Without them, their tests fail if CI is set and are skipped otherwise.
 
 programs_directory=$PWD/target/test-programs
@@ -19,8 +19,9 @@ missing_packages=()
 for program in caddy curl haproxy nginx; do
   command -v "$program" >/dev/null || missing_packages+=("$program")
 done
+command -v promtool >/dev/null || missing_packages+=(prometheus)
 if [ "${#missing_packages[@]}" -gt 0 ] && ! { command -v apt-get >/dev/null && unpack_packages "${missing_packages[@]}"; }; then
-  echo "Cannot install ${missing_packages[*]}, which the reverse proxy tests need." >&2
+  echo "Cannot install ${missing_packages[*]}, which the tests of the reverse proxies and alert rules need." >&2
 fi
 for library_directory in "$programs_directory"/usr/lib/*-linux-gnu; do
   [ ! -d "$library_directory" ] || export LD_LIBRARY_PATH=${LD_LIBRARY_PATH:+$LD_LIBRARY_PATH:}$library_directory

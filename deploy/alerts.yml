@@ -2,6 +2,19 @@
 groups:
   - name: sagaledger
     rules:
+      - alert: SagaledgerClusterDown
+        # Dead nodes export nothing, so a comparison alone would have no series to match.
+        expr: absent(sagaledger_ready == 1)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No node is ready, or Prometheus can scrape none"
+      - alert: SagaledgerScrapeFailing
+        expr: up{job="sagaledger"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down, or refuses the token of Prometheus"
       - alert: SagaledgerAuditMismatch
         expr: sagaledger_audit_mismatches_total > 0
         labels: {severity: critical}
@@ -14,17 +27,27 @@ groups:
         annotations:
           summary: "No background audit has finished in 10 minutes"
       - alert: SagaledgerSagaStuck
-        expr: max by (shard) (sagaledger_oldest_active_saga_seconds and sagaledger_shard_serving == 1) > 30
+        # A replica that is behind counts only while no replica of its shard serves.
+        expr: >
+          (max by (shard) (sagaledger_oldest_active_saga_seconds and sagaledger_shard_serving == 1)
+          or max by (shard) (sagaledger_oldest_active_saga_seconds)) > 30
         labels: {severity: critical}
         annotations:
           summary: "A saga of shard {{ $labels.shard }} has been active for more than 30 seconds"
       - alert: SagaledgerHoldOverdue
-        expr: max by (shard) (sagaledger_hold_overdue_seconds and sagaledger_shard_serving == 1) > 10
+        # A replica that is behind counts only while no replica of its shard serves.
+        expr: >
+          (max by (shard) (sagaledger_hold_overdue_seconds and sagaledger_shard_serving == 1)
+          or max by (shard) (sagaledger_hold_overdue_seconds)) > 10
         labels: {severity: critical}
         annotations:
           summary: "A hold of shard {{ $labels.shard }} is open more than 10 seconds after its deadline"
       - alert: SagaledgerShardUnowned
-        expr: sum by (shard) (sagaledger_shard_owned) == 0
+        # The range keeps the shards whose replicas are all dead. SagaledgerClusterDown covers the death of every node.
+        expr: >
+          group by (shard) (last_over_time(sagaledger_shard_owned[1h]))
+          unless on (shard) sagaledger_shard_owned == 1
+          and on () sagaledger_ready
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -78,7 +101,6 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is {{ $labels.state }}, and leads no shard"
-
       - alert: SagaledgerNodeDegraded
         expr: sagaledger_degraded == 1
         for: 5m
@@ -128,9 +150,45 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The state of {{ $labels.instance }} is so large that a participant may get capacity_exceeded"
+      - alert: SagaledgerHeapFull
+        # The minimum excludes garbage that a collection frees.
+        expr: >
+          min_over_time(jvm_memory_used_bytes{job="sagaledger", area="heap"}[5m])
+          / jvm_memory_max_bytes{job="sagaledger", area="heap"} > 0.9
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The heap of {{ $labels.instance }} has been more than 90% full for 5 minutes"
+      - alert: SagaledgerGcPausesHigh
+        expr: sum by (instance) (rate(jvm_gc_collection_seconds_sum{job="sagaledger"}[1m])) > 0.2
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} spends more than 20% of its time in garbage collection pauses"
+      - alert: SagaledgerMemoryBudgetFull
+        expr: sagaledger_gateway_memory_reserved_bytes / sagaledger_gateway_memory_budget_bytes > 0.8
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Requests have reserved more than 80% of the memory budget of {{ $labels.instance }}"
+      - alert: SagaledgerNodeRestarting
+        expr: changes(process_start_time_seconds{job="sagaledger"}[15m]) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} restarted more than twice in 15 minutes; look for OOM kills and fatal errors"
+      - alert: SagaledgerApprovalEndpointDown
+        expr: >
+          sum by (participant) (rate(sagaledger_approval_post_failures_total[1m]))
+          / sum by (participant) (rate(sagaledger_approval_posts_total[1m])) > 0.95
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "More than 95% of the approval posts to {{ $labels.participant }} fail"
       - alert: SagaledgerApprovalPostsFailing
-        expr: sum(rate(sagaledger_approval_post_failures_total[5m])) / sum(rate(sagaledger_approval_posts_total[5m])) > 0.05
+        expr: >
+          sum by (participant) (rate(sagaledger_approval_post_failures_total[5m]))
+          / sum by (participant) (rate(sagaledger_approval_posts_total[5m])) > 0.05
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "More than 5% of approval posts fail; the node logs name the participant"
+          summary: "More than 5% of the approval posts to {{ $labels.participant }} fail"

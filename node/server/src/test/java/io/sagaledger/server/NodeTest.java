@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.sun.net.httpserver.HttpServer;
 import io.sagaledger.model.TransferId;
 import java.io.IOException;
@@ -23,10 +24,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class NodeTest {
+    /** In these queries, the identifiers with an underscore that are not function names. */
+    private static final Pattern METRIC_NAME = Pattern.compile("(?<![\\w$|\"])[a-z]++_\\w++(?![(|\"])");
+
     private InProcessCluster cluster;
 
     @BeforeAll
@@ -109,18 +115,47 @@ class NodeTest {
                 .hasMessageContaining("is locked by a running node");
     }
 
-    @Test
-    void exportsEveryMetricThatAlertRulesUse() throws Exception {
-        String metrics = cluster.sendRequest(0, "GET", "/metrics", "").body();
-        String rules = Files.readString(Path.of("../../deploy/alerts.yml"));
+    @ParameterizedTest
+    @ValueSource(strings = {"alerts.yml"})
+    void exportsEveryMetricThatQueriesUse(String fileName) throws Exception {
+        List<String> names = new YAMLMapper()
+                .readTree(Path.of("../../deploy", fileName).toFile()).findValuesAsText("expr").stream()
+                        .flatMap(query -> METRIC_NAME.matcher(query).results())
+                        .map(MatchResult::group)
+                        .toList();
 
-        List<String> names = Pattern.compile("sagaledger_[a-z_]+")
-                .matcher(rules)
-                .results()
-                .map(MatchResult::group)
-                .toList();
+        String metrics = scrapeAfterFailedApprovalPost();
 
         assertThat(names).isNotEmpty().allSatisfy(name -> assertThat(metrics).containsPattern("(?m)^" + name + "[ {]"));
+    }
+
+    /** Returns the metrics of all nodes. A participant has series only on the nodes that have posted to it. */
+    private String scrapeAfterFailedApprovalPost() throws Exception {
+        HttpServer endpoint = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        // A server without a context answers 404.
+        endpoint.start();
+        try {
+            cluster.callApi(
+                    0,
+                    "PUT",
+                    "/v1/participants/failing",
+                    "{'approval_url':'http://127.0.0.1:%d/'}"
+                            .formatted(endpoint.getAddress().getPort()));
+            cluster.callApi(
+                    0,
+                    "POST",
+                    "/v1/accounts",
+                    "{'id':7,'currency':'EUR','opening_balance':100,'participant':'failing'}");
+            cluster.sendRequest(0, "POST", "/v1/transfers", "{'payer':7,'payee':8,'amount':1,'timeout_ms':3000}");
+        } finally {
+            endpoint.stop(0);
+        }
+        StringBuilder metrics = new StringBuilder();
+        for (int node = 0; node < 5; node++) {
+            metrics.append(cluster.sendRequest(node, "GET", "/metrics", "").body());
+        }
+        assertThat(metrics).containsPattern("sagaledger_approval_post_failures_total\\{participant=\"failing\"} [1-9]");
+        return metrics.toString();
     }
 
     private JsonNode completeTransfer(long payer, long payee) throws Exception {

@@ -17,9 +17,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,8 +41,14 @@ public final class ApprovalPoster implements AutoCloseable {
     private final Predicate<String> hostFilter;
     private final Map<String, Endpoint> endpointsByParticipant = new HashMap<>();
     private final Map<String, Long> nextWarningNanosByParticipant = new HashMap<>();
-    private final LongAdder postCount = new LongAdder();
-    private final LongAdder failedPostCount = new LongAdder();
+    private final Map<String, PostCounts> postCountsByParticipant = new ConcurrentHashMap<>();
+
+    /** The posts to one participant that have ended, and those among them that failed. */
+    public record PostCounts(long postCount, long failureCount) {
+        PostCounts addCounts(PostCounts other) {
+            return new PostCounts(postCount + other.postCount, failureCount + other.failureCount);
+        }
+    }
 
     /**
      * Starts the event loop.
@@ -70,17 +76,12 @@ public final class ApprovalPoster implements AutoCloseable {
         MemoryBudget.Reservation memory =
                 memoryBudget.createReservation(~batch.participant().id());
         ApprovalPost post = new ApprovalPost(batch, new CompletableFuture<>(), memory);
-        postCount.increment();
         eventLoop.execute(() -> startPost(post));
         return post.result();
     }
 
-    public long getPostCount() {
-        return postCount.sum();
-    }
-
-    public long getFailedPostCount() {
-        return failedPostCount.sum();
+    public Map<String, PostCounts> getPostCountsByParticipant() {
+        return Map.copyOf(postCountsByParticipant);
     }
 
     @Override
@@ -98,6 +99,8 @@ public final class ApprovalPoster implements AutoCloseable {
         post.result().whenComplete((_, failure) -> {
             timer.cancel(false);
             post.memory().releaseAllBytes();
+            postCountsByParticipant.merge(
+                    participant.name(), new PostCounts(1, failure == null ? 0 : 1), PostCounts::addCounts);
             if (failure != null) {
                 reportFailure(participant.name(), failure);
             }
@@ -128,7 +131,6 @@ public final class ApprovalPoster implements AutoCloseable {
     }
 
     private void reportFailure(String participant, Throwable failure) {
-        failedPostCount.increment();
         long nowNanos = System.nanoTime();
         if (nowNanos >= nextWarningNanosByParticipant.getOrDefault(participant, nowNanos)) {
             nextWarningNanosByParticipant.put(participant, nowNanos + WARNING_INTERVAL_NANOS);

@@ -243,8 +243,21 @@ public final class NodeMetrics {
     }
 
     public void registerApprovals(ApprovalPoster approvals) {
-        addCounter("approval_posts", "Posts to approval endpoints", approvals::getPostCount);
-        addCounter("approval_post_failures", "Approval posts without a valid response", approvals::getFailedPostCount);
+        addLabelledCounter(
+                "approval_posts",
+                "Posts to approval endpoints that have ended",
+                () -> collectPostCounts(approvals, ApprovalPoster.PostCounts::postCount));
+        addLabelledCounter(
+                "approval_post_failures",
+                "Approval posts without a valid response",
+                () -> collectPostCounts(approvals, ApprovalPoster.PostCounts::failureCount));
+    }
+
+    private static Map<Labels, Number> collectPostCounts(
+            ApprovalPoster approvals, Function<ApprovalPoster.PostCounts, Number> value) {
+        return approvals.getPostCountsByParticipant().entrySet().stream()
+                .collect(Collectors.toMap(
+                        entry -> Labels.of("participant", entry.getKey()), entry -> value.apply(entry.getValue())));
     }
 
     public void registerAudit(BackgroundAudit audit) {
