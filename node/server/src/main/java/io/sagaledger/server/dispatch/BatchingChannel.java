@@ -26,6 +26,8 @@ final class BatchingChannel implements RequestChannel {
     /** By worker. */
     private final @Nullable RequestBatch[] openBatches;
 
+    private RequestBatch refusedBatch;
+
     BatchingChannel(RequestDispatcher dispatcher, Executor eventLoop, List<ResponseOutbox> outboxes) {
         this.dispatcher = dispatcher;
         this.eventLoop = eventLoop;
@@ -33,10 +35,15 @@ final class BatchingChannel implements RequestChannel {
                 .map(outbox -> outbox.createDestination(this::postResponses))
                 .toList();
         this.openBatches = new RequestBatch[outboxes.size()];
+        this.refusedBatch = new RequestBatch(destinations.getFirst());
     }
 
     @Override
     public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
+        if (dispatcher.awaitsRecovery(request)) {
+            refusedBatch.addRequest(principal, request, callback);
+            return;
+        }
         int worker = dispatcher.getWorker(request);
         RequestBatch batch = openBatches[worker];
         if (batch == null) {
@@ -51,6 +58,10 @@ final class BatchingChannel implements RequestChannel {
 
     @Override
     public void flushRequests() {
+        if (refusedBatch.getRequestCount() > 0) {
+            dispatcher.refuseUnrecovered(refusedBatch);
+            refusedBatch = new RequestBatch(destinations.getFirst());
+        }
         for (int worker = 0; worker < openBatches.length; worker++) {
             flushBatch(worker);
         }

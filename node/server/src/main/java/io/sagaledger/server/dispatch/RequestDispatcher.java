@@ -10,6 +10,7 @@ import io.sagaledger.model.Settings;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.WorkClass;
 import io.sagaledger.server.thread.Actor;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +31,8 @@ public final class RequestDispatcher {
     private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
     private static final Response STOPPING =
             new Response.Problem(ErrorCode.NO_QUORUM, "The node is shutting down. The request had no effect.");
+    private static final Response RECOVERING = new Response.Problem(
+            ErrorCode.NO_QUORUM, "The node is recovering, and no site serves yet. The request had no effect.");
     private static final Response STALLED =
             new Response.Problem(ErrorCode.NO_QUORUM, "A thread of this node has stalled. The request had no effect.");
 
@@ -43,6 +46,7 @@ public final class RequestDispatcher {
     private volatile Settings settings = Settings.EMPTY;
     private volatile boolean stopping;
     private volatile boolean stalled;
+    private volatile boolean recovering;
 
     public RequestDispatcher(Topology topology, List<Actor<ShardHost>> workers) {
         this.topology = topology;
@@ -80,6 +84,24 @@ public final class RequestDispatcher {
     /** Refuses the requests of API threads while they could wait for a stalled thread. */
     public void setStalled(boolean stalled) {
         this.stalled = stalled;
+    }
+
+    /** Sets whether this node recovers while no site serves. Routing the clients' retries would then only delay the recovery. */
+    public void setRecovering(boolean recovering) {
+        this.recovering = recovering;
+    }
+
+    boolean awaitsRecovery(Request request) {
+        WorkClass workClass = request.getWorkClass();
+        return recovering
+                && request.confirmed()
+                && workClass != WorkClass.CONTROL_READ
+                && workClass != WorkClass.CONTROL_WRITE;
+    }
+
+    void refuseUnrecovered(RequestBatch batch) {
+        openRequestCount.addAndGet(batch.getRequestCount());
+        batch.refuseRequests(RECOVERING);
     }
 
     public boolean isStopping() {

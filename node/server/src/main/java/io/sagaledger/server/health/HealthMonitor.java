@@ -74,6 +74,7 @@ public final class HealthMonitor {
                 || streamUnservedShards().anyMatch(shard -> shard == getControlShard())) {
             shards.pollControlShard();
         }
+        requests.setRecovering(getHealth() == Health.RECOVERING && !isAnyShardAvailable(nowNanos));
         hadCurrentSettings |= settingsCurrent.getLatestResult();
         if (shards.isSiteCatchingUp()) {
             readiness.recordSiteCatchUp(nowNanos);
@@ -115,9 +116,13 @@ public final class HealthMonitor {
         return streamUnservedShards()
                         .allMatch(
                                 shard -> readiness.isShardUnavailableInAllSites(shards.getAnswerNanos(shard), nowNanos))
-                && IntStream.range(0, getControlShard())
-                        .anyMatch(shard -> Readiness.isShardAvailable(shards.getAnswerNanos(shard), nowNanos))
+                && isAnyShardAvailable(nowNanos)
                 && hasUsableSettings(nowNanos);
+    }
+
+    private boolean isAnyShardAvailable(long nowNanos) {
+        return IntStream.range(0, getControlShard())
+                .anyMatch(shard -> Readiness.isShardAvailable(shards.getAnswerNanos(shard), nowNanos));
     }
 
     private boolean servesAllShards(long nowNanos) {

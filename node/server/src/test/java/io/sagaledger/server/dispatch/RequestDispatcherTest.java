@@ -6,6 +6,7 @@ import io.sagaledger.gateway.Backend;
 import io.sagaledger.gateway.RequestChannel;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.model.operation.cluster.GetStatus;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.replica.machine.Principal;
@@ -59,6 +60,19 @@ class RequestDispatcherTest {
         eventLoopTasks.forEach(Runnable::run);
         assertThat(responses)
                 .hasSize(10)
+                .allMatch(response -> ((Response.Problem) response).code() == ErrorCode.NO_QUORUM);
+    }
+
+    @Test
+    void recoveringNodeRefusesOnlyTheRequestsThatNeedAMajority() {
+        dispatcher.setRecovering(true);
+        channel.submitRequest(Principal.OPERATOR, new GetAccount(1, true), responses::add);
+        channel.submitRequest(Principal.OPERATOR, new GetAccount(1, false), responses::add);
+        submitRequests(1);
+
+        eventLoopTasks.forEach(Runnable::run);
+        assertThat(responses)
+                .hasSize(1)
                 .allMatch(response -> ((Response.Problem) response).code() == ErrorCode.NO_QUORUM);
     }
 
