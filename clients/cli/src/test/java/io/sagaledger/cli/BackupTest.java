@@ -57,7 +57,10 @@ class BackupTest {
     private static final ObjectMapper MAPPER = new ObjectMapper();
     private static final int SHARD_COUNT = 5;
     private static final int ACCOUNT_COUNT = 20;
-    private static final int TRANSFERS_BEFORE_BACKUP = 200;
+    private static final int SENDERS_PER_PAYER = 4;
+    /** Fills a history block in every shard. Fewer records would all be in the checkpoints. */
+    private static final int TRANSFERS_BEFORE_BACKUP = 1_500;
+
     private static final long APPROVED_PAYER = 100;
     private static final long OPENING_BALANCE = 1_000_000;
     private static final long AMOUNT = 10;
@@ -356,8 +359,8 @@ class BackupTest {
 
     private void backUpUnderLoad() throws Exception {
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            var payers = LongStream.rangeClosed(1, ACCOUNT_COUNT)
-                    .mapToObj(payer -> executor.submit(() -> sendTransfers(payer)))
+            var payers = LongStream.range(0, ACCOUNT_COUNT * SENDERS_PER_PAYER)
+                    .mapToObj(sender -> executor.submit(() -> sendTransfers(sender, 1 + sender % ACCOUNT_COUNT)))
                     .toList();
             try {
                 waitUntil(() -> acknowledged.size() >= TRANSFERS_BEFORE_BACKUP);
@@ -374,10 +377,10 @@ class BackupTest {
         }
     }
 
-    private void sendTransfers(long payer) {
+    private void sendTransfers(long sender, long payer) {
         for (int index = 0; !loadStopped; index++) {
             long payee = 1 + (payer + index % (ACCOUNT_COUNT - 1)) % ACCOUNT_COUNT;
-            NewTransfer transfer = new NewTransfer("key-" + index, payer, payee, AMOUNT);
+            NewTransfer transfer = new NewTransfer("key-" + sender + "-" + index, payer, payee, AMOUNT);
             submitted.add(transfer);
             acknowledged.add(client.createTransfer(transfer).join());
         }
