@@ -201,7 +201,9 @@ final class WorkloadDriver implements Scenario.Driver {
             SagaPlan plan = sagas.planNextSaga();
             job.submitRequest(plan.request(), result -> {
                 sagas.recordCreation(plan, result);
-                if (result.state == SagaState.COMPLETED) {
+                // Any other participant's reject gets 403.
+                boolean ownsPayee = config.getParticipantIndex(plan.request().payee()) == workerIndex;
+                if (result.state == SagaState.COMPLETED && ownsPayee) {
                     floodedTransferIds.add(result.transferId);
                 }
             });
