@@ -12,7 +12,7 @@ participants' p99 was 700 ms, because the wait is spread over about 20 hops. Its
 |---|---|---|
 | Input | The least latency from forwarding to apply in 60 ms, less its baseline; the median of a worker's replicas | The mean, which counts packet loss. Utilization alone, which slows a payroll that harms nobody. |
 | A slow network | The limit on a dominant participant counts only the delay that the workers' utilization explains | A remembered usual rate |
-| Output | The served rate times (target / delay)^0.2, divided max-min fairly. It has no memory, so nodes need not agree on proposals. | Only windows at the replicas: a refusal would cost a parse and a hop, and everybody would have the flood's latency |
+| Output | The served rate times (target / delay)^0.2, divided max-min fairly. Near the target it has no memory, so nodes need not agree on proposals. | Only windows at the replicas: a refusal would cost a parse and a hop, and everybody would have the flood's latency |
 | Which streams wait | Those of a queue with over a quarter of the cluster's load, and all while a backlog may be temporary | All of a dominant participant for 10 s: a longer payroll then loses most of its remaining lines |
 | A cold cluster | A busy compiler counts only in a node's first 30 s of load | Counting it always, which hid every steep overload |
 | A hot payee | `ChannelWindow` at each source | Limiting everybody by the slowest worker, which denies service on the other shards |
@@ -41,6 +41,20 @@ Single runs of 5 x 1 nodes with 20 shards and `wan` delays, on 16 cores of a bus
 |---|---|---|---|
 | 25 ms, after 0.25 s | 300,000; 173,000 | 768 | 886; 518 |
 | 20 ms, at once | 400,000; 224,000 | 632 | 764; 479 |
+| Also draining faster above 40 ms, on a faster data path that nearly carried the flood | 400,000; 390,000 | 485 | 472; 480 |
+
+The full cluster ran each flood once at its default rate on `1ba013b`, for 20 s on a quiet host with 32 cores and 40 M accounts. The others had no miss in those 20 s.
+
+| Flood | Served per s | Others' p99, ms | First second; worst later second |
+|---|---|---|---|
+| `writes` | All 300,000 | 448 | 568; 446 |
+| `holds` | 107,000 | 515 | 781; 414 |
+| `decisions` | 264,000, mostly 403 by a defect of `bench` | **640** | 911; 507 |
+| `accounts` | 234, at the state limit | 389 | 406; 392 |
+| `entries` | 13,000; the rest timed out | 395 | 422; 402 |
+
+There, `peak` with 8 M accounts rose from 400,000 to 1,300,000/s in 10 s. At the top 310,000 to 463,000/s finished, 411,000/s on average, against 416,000/s
+before the first refusal and 490,000/s with few refusals. The first 429 came 1 to 2 s after the ramp passed that rate. No owner changed, and refusals ended with the overload.
 
 ## Wrong guesses
 
@@ -49,6 +63,15 @@ Single runs of 5 x 1 nodes with 20 shards and `wan` delays, on 16 cores of a bus
 - Reports listed 64 participants. With 100 equal ones the served rate was undercounted, and the model's goodput fell to 37%. A report now has the total.
 - Decisions could run 2 s ahead of the share without counting as throttled, so the limit on a flood of decisions ended and restarted.
 - A dominant participant was limited after 0.25 s of delay. The others' p99 in the flood's first second was 886 ms, so the limit now starts at once.
+- The share followed the served rate down when an overload ended. A load that started within 2 s was then refused, which fits the 13,221 refusals in
+  the warm-up of the `decisions` run, just after its accounts were created. A share now stays while the delay is below half of the target.
+
+## Open
+
+- The first second of a flood is slow, probably because it runs code that is not compiled yet. With the corrected `decisions` flood, 5 x 1 nodes had
+  759 ms in that second, at most 390 ms afterwards, and 596 ms over 15 s. The delay is known only one commit later, so avoiding it needs a limit on
+  how fast a participant's rate may rise. That was not built, because it would delay every large batch.
+- In an overload the rate oscillates by about 25%, with a period of 5 s.
 
 ## Count
 
