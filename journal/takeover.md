@@ -109,3 +109,39 @@ is 1 s. No run applied a stale step. The builds were not run alternately, so a r
 `RefusalProbe` counts a 503 that takes more than 100 ms as no refusal, and it shares an event loop with a generator that the takeover loads. In the second run a
 separate client got only 503 for requests from 0.83 to 1.7 s, within 40 ms from 0.98 s. Its later results were not kept, so it does not cover the probe that set the
 figure. The next step is to record the status and latency of every probe.
+
+## What remains after the ahead-of-time cache
+
+The simulator gives the time that the protocol alone needs: 5 x 1 nodes, 20 shards, `wan` delays and three seeds. The measured figures are
+from 5 x 1 nodes with 20 shards and 4 M accounts on 16 cores, with the cache. `storm` ran twice at 24,000/s, with 103,000 sagas on s2.
+Neither the full cluster nor separate machines were measured.
+
+| From the fault, ms | Simulated | Measured | What sets it |
+|---|---|---|---|
+| All shards owned | 770 to 810 | 829, 781 | The last frame's delay, 500 ms of lease, and two round trips of up to 120 ms |
+| Inherited sagas finished | | 1,726, 1,779 | Ownership, 400 ms of paced calls, and three commits |
+| Slowest transfer | 1,150 to 1,280, at the surviving sites | 1,561, 1,586 | Probably the generator's 1 s timeout at the paused site, plus an ordinary transfer |
+| A cut-off site refuses | 500 to 600 | 591; 707 on 5 x 3 nodes at 3,000/s without the cache | 500 ms without frames |
+
+No timeout was changed. Sending the vote request before the lease ends would save up to 60 ms by calculation, but would depose an owner that
+was silent for only 440 ms.
+
+## A total power loss with one site away
+
+In the simulator, transfers finish 12.1 s after the restart: the 10 s wait for the absent site, 0.7 s of recovery, up to 0.8 s of elections
+and 0.6 s for the channels and the transfer. A replica used to apply its log tail only after the election. It now applies up to its recorded commit
+point as soon as the wait begins. The gain of that change alone was not measured.
+
+The first version applied those entries at every start. `GenerationTest` showed that a replica which had been away then delivered abandoned
+entries before a peer could fence it.
+
+Two runs of `peak` at 20,000/s on the same 5 x 1 nodes, with warm page caches:
+
+| Seconds after the restart | Without the cache | With it |
+|---|---|---|
+| Every shard has recovered | 14 | 15.6 |
+| The last inherited saga ends | 18 | 19.0 |
+| The requests that the generator queued meanwhile are done | 23 | 21 |
+
+The wait is half of the time. A shorter one would gain its difference, and would start a new generation, with its reconciliation and its
+weaker proof, whenever the fifth site starts that much later than the others. It stays at 10 s.
