@@ -14,3 +14,14 @@ overlap, and a node added from an old configuration accepted a token that had be
 Token id 0 now means the cluster itself. The gateway derives "write" from the HTTP method and from the operation's work class, so a new
 route is closed to viewers by default, and each shard checks the role again. The encoded settings have the tokens behind a flag in the
 feature level, so those of levels 1 and 2 keep their bytes and their state hash.
+
+## Audit log
+
+| Option | Result |
+|---|---|
+| One log on the control shard | Rejected for ledger writes: a second commit per created account, all on one shard, and a crash could separate a write from its record. Used for what no shard executes, such as a backup. |
+| Indexed history records | Rejected: millions of account creations would enter the key index and every scan for events. |
+| Linked records in each shard's history | Chosen. A shard keeps one offset in memory, and a reader merges the shards. |
+
+Replicas that await no result return a placeholder that looks like "no effect", so deciding by the result would have made them diverge. An
+operator's write therefore builds its result on every replica.

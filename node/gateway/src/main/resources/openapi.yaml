@@ -347,6 +347,21 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/Audit'}}}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/audit-log:
+    get:
+      operationId: listAuditLog
+      tags: [operator]
+      summary: List the operators' writes and the backups, newest first (operator)
+      description: A page can be short without being the last.
+      parameters:
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 200, default: 100}}
+        - {name: cursor, in: query, description: The next_cursor of the previous page., schema: {type: string}}
+      responses:
+        '200':
+          description: One page.
+          content: {application/json: {schema: {$ref: '#/components/schemas/AuditLogPage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
   /v1/backup:
     get:
       operationId: listBackupReplicas
@@ -1249,6 +1264,7 @@ components:
             - update_participant
             - create_operator_token
             - revoke_operator_token
+            - list_audit_log
         id: {oneOf: [{$ref: '#/components/schemas/AccountId'}, {type: string}]}
         key: {$ref: '#/components/schemas/Key'}
         payer: {$ref: '#/components/schemas/AccountId'}
@@ -1307,6 +1323,7 @@ components:
         - $ref: '#/components/schemas/Participant'
         - $ref: '#/components/schemas/Token'
         - $ref: '#/components/schemas/RevokedToken'
+        - $ref: '#/components/schemas/AuditLogPage'
         - $ref: '#/components/schemas/Problem'
     EventLine:
       type: object
@@ -1442,6 +1459,24 @@ components:
       properties:
         id: {type: integer}
         token: {type: string}
+    AuditLogRecord:
+      type: object
+      additionalProperties: false
+      required: [time, actor, actor_token_id, action, target, details]
+      properties:
+        time: {type: string, format: date-time}
+        actor: {type: string, description: The name of the operator.}
+        actor_token_id: {type: integer}
+        action: {type: string}
+        target: {type: string}
+        details: {type: object, additionalProperties: true, description: Strings and integers by name.}
+    AuditLogPage:
+      type: object
+      additionalProperties: false
+      required: [records, next_cursor]
+      properties:
+        records: {type: array, items: {$ref: '#/components/schemas/AuditLogRecord'}}
+        next_cursor: {type: string, nullable: true}
     OperatorRole: {type: string, enum: [admin, viewer, metrics]}
     NewOperatorToken:
       type: object

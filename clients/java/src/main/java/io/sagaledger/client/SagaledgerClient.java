@@ -263,6 +263,12 @@ public final class SagaledgerClient implements AutoCloseable {
         return submitRequest("DELETE", path, NO_BODY, Operation.Kind.IDEMPOTENT_WRITE, Participant.Revocation.class);
     }
 
+    /** Lists up to {@code limit} records of the audit log, at most 200; {@code cursor} is null for the first page. */
+    public CompletableFuture<AuditLogPage> listAuditLog(int limit, @Nullable String cursor) {
+        ObjectNode line = createLine("list_audit_log").put("limit", limit);
+        return submitLine(cursor == null ? line : line.put("cursor", cursor), Operation.Kind.READ, AuditLogPage.class);
+    }
+
     public CompletableFuture<List<OperatorToken>> listOperatorTokens() {
         return readList("/v1/operators", "tokens", OperatorToken[].class);
     }

@@ -95,6 +95,7 @@ class OpenApiCoverageTest {
         addCalls("listOperatorTokens", client -> client.withLocalReads().listOperatorTokens());
         addCalls("createOperatorToken", client -> client.createOperatorToken("support", OperatorToken.Role.VIEWER));
         addCalls("revokeOperatorToken", client -> client.revokeOperatorToken("support", 1));
+        addCalls("listAuditLog", client -> client.listAuditLog(1, "cursor"));
         addCalls("listFees", client -> client.withLocalReads().listFees());
         addCalls("putFee", client -> client.putFee(new FeeSchedule("EUR", 1, 2)));
         addCalls("getStatus", SagaledgerClient::getStatus);

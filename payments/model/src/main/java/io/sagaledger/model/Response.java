@@ -133,6 +133,9 @@ public sealed interface Response extends MachineResponse, View {
     /** A page of open holds; {@code nextCursor} is 0 after the last. */
     record HoldPage(List<Transfer> holds, long nextCursor) implements Response {}
 
+    /** Audit records of one shard, newest first; {@code nextOffset} is 0 after the oldest retained one. */
+    record AuditRecords(List<AuditLogRecord> records, long nextOffset) implements Response {}
+
     record CurrentSettings(Settings settings) implements Response {}
 
     /** The version of the settings, with only the part that a request changed or asked for. */

@@ -24,6 +24,7 @@ public final class ResponseCodec {
     private static final int LOSS_PAGE = 30;
     private static final int LOSS_BOOKING = 31;
     private static final int REFUND_ORIGINAL = 32;
+    private static final int AUDIT_RECORDS = 40;
 
     private ResponseCodec() {}
 
@@ -49,6 +50,7 @@ public final class ResponseCodec {
             case Response.AccruedFees _ -> ACCRUED_FEES;
             case Response.RefundTotal _ -> REFUND_TOTAL;
             case Response.ReleasedHolds _ -> RELEASED_HOLDS;
+            case Response.AuditRecords _ -> AUDIT_RECORDS;
             case Response.LossPage _ -> LOSS_PAGE;
             case Response.RefundOriginal _ -> REFUND_ORIGINAL;
             case Response.LossBooking _ -> LOSS_BOOKING;
@@ -86,6 +88,10 @@ public final class ResponseCodec {
                 writer.writeVarLong(value.nextCursor());
             }
             case Response.SettingsExcerpt value -> value.excerpt().writeTo(writer);
+            case Response.AuditRecords value -> {
+                writer.writeList(value.records(), AuditLogRecord::writeTo);
+                writer.writeVarLong(value.nextOffset());
+            }
             case Response.LossPage value -> {
                 writer.writeList(value.losses(), Losses.Listing::writeTo);
                 writer.writeVarLong(value.nextCursor());
@@ -136,6 +142,8 @@ public final class ResponseCodec {
                         reader.readList(source -> ShardStatus.readFrom(source, SagaStatistics::readFrom)));
             case HOLD_PAGE -> new Response.HoldPage(reader.readList(ResponseCodec::readTransfer), reader.readVarLong());
             case SETTINGS_EXCERPT -> new Response.SettingsExcerpt(Settings.readFrom(reader));
+            case AUDIT_RECORDS ->
+                new Response.AuditRecords(reader.readList(AuditLogRecord::readFrom), reader.readVarLong());
             case LOSS_PAGE -> new Response.LossPage(reader.readList(Losses.Listing::readFrom), reader.readVarLong());
             case REFUND_ORIGINAL -> new Response.RefundOriginal(readTransfer(reader), reader.readSignedVarLong());
             case LOSS_BOOKING ->

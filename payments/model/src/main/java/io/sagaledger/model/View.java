@@ -2,6 +2,7 @@ package io.sagaledger.model;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What a route answers with: a shard's {@link Response}, or a part of one that only a gateway holds. */
 public sealed interface View
@@ -9,6 +10,7 @@ public sealed interface View
                 View.Participant,
                 View.Participants,
                 View.Operators,
+                View.AuditLogPage,
                 View.Token,
                 View.Revocation,
                 View.Fee,
@@ -21,6 +23,10 @@ public sealed interface View
     record Participants(Settings settings) implements View {}
 
     record Operators(OperatorTokens tokens) implements View {}
+
+    /** {@code nextCursor} is null on the last page. */
+    record AuditLogPage(
+            List<AuditLogRecord> records, @Nullable String nextCursor) implements View {}
 
     record Token(int id, String secret) implements View {}
 

@@ -1,6 +1,7 @@
 package io.sagaledger.cli.api;
 
 import io.sagaledger.client.Audit;
+import io.sagaledger.client.AuditLogPage;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -23,6 +24,31 @@ public final class AuditCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         return api.runOperation(client -> client.getAudit(deep), ResultTables::formatAudit, Audit::conservesMoney);
+    }
+
+    @Command(name = "log", description = "List the operators' writes and the backups, newest first.")
+    int listAuditLog(
+            @Mixin ApiInvocation invocation,
+            @Option(
+                            names = "--limit",
+                            paramLabel = "COUNT",
+                            defaultValue = "100",
+                            description = "At most 200. Default: ${DEFAULT-VALUE}.")
+                    int limit,
+            @Option(names = "--cursor", paramLabel = "CURSOR", description = "The next cursor of the previous page.")
+                    @Nullable
+                    String cursor)
+            throws IOException {
+        return invocation.runOperation(
+                client -> client.listAuditLog(limit, cursor), AuditCommand::formatAuditLog, _ -> true);
+    }
+
+    private static String formatAuditLog(AuditLogPage page) {
+        Table table = new Table("TIME", "ACTOR", "ACTION", "TARGET", "DETAILS");
+        page.records()
+                .forEach(record -> table.addRow(
+                        record.time(), record.actor(), record.action(), record.target(), record.details()));
+        return ResultTables.formatPage(table, page.nextCursor());
     }
 
     @Command(name = "losses", description = "List the caller's transfers that lost one side in a forced recovery.")

@@ -4,7 +4,6 @@ import io.sagaledger.client.OperatorToken;
 import io.sagaledger.client.SagaledgerClient;
 import java.io.IOException;
 import java.util.List;
-import java.util.Locale;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -53,8 +52,7 @@ public final class OperatorCommand {
 
     private static String formatTokens(List<OperatorToken> tokens) {
         Table table = new Table("NAME", "TOKEN ID", "ROLE");
-        tokens.forEach(token -> table.addRow(
-                token.name(), token.id(), String.valueOf(token.role()).toLowerCase(Locale.ROOT)));
+        tokens.forEach(token -> table.addRow(token.name(), token.id(), token.role()));
         return table.formatRows();
     }
 }

@@ -69,7 +69,7 @@ public final class ResultTables {
         return formatPage(table, page.nextCursor());
     }
 
-    private static String formatPage(Table table, @Nullable String nextCursor) {
+    static String formatPage(Table table, @Nullable String nextCursor) {
         return table.formatRows() + (nextCursor == null ? "" : "\nMore: --cursor=" + nextCursor);
     }
 

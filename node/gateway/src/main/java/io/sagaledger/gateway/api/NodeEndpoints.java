@@ -32,9 +32,11 @@ final class NodeEndpoints {
 
     private final LoopContext context;
     private final Backend backend;
+    private final ExtraRouteAuditor auditor;
 
     NodeEndpoints(LoopContext context) {
         this.context = context;
+        this.auditor = new ExtraRouteAuditor(context);
         this.backend = context.gateway().backend();
     }
 
@@ -87,9 +89,9 @@ final class NodeEndpoints {
                 context.responder().sendFailure(request.exchange(), failure);
             }
         };
-        Consumer<byte[]> onBody = body -> route.handler()
-                .handleRequest(parameters, body)
-                .whenCompleteAsync(sendOutcome, this::executeOnEventLoop);
+        Consumer<byte[]> onBody =
+                body -> auditor.executeRoute(route, request.credential().principal(), parameters, body)
+                        .whenCompleteAsync(sendOutcome, this::executeOnEventLoop);
         if (route.access() == Access.PUBLIC) {
             onBody.accept(new byte[0]);
         } else {

@@ -4,6 +4,7 @@ import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.gateway.operation.Operation;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.operation.audit.ListAuditLog;
 import io.sagaledger.model.operation.transfer.ListHolds;
 
 /** Estimates the most memory that an operation occupies from its start until its result is written. */
@@ -42,6 +43,10 @@ final class ResultSize {
                 ELEMENT_BYTES
                         * Math.min(
                                 MAX_ELEMENT_COUNT, fields.getString(Field.IDS).length() / 2 + 1);
+            case AUDIT_LOG_PAGE ->
+                ELEMENT_BYTES
+                        * (ListAuditLog.MAX_READ_COUNT
+                                + (long) ListAuditLog.MIN_READ_COUNT_PER_SHARD * fields.getShardCount());
             case REPORT -> ELEMENT_BYTES * REPORT_ELEMENT_COUNT;
             case STORED_OBJECT -> STORED_TRANSFER_BYTES;
         };

@@ -33,6 +33,7 @@ public final class OperatorJson {
             case View.Participant(Settings.Participant participant) -> writeParticipant(json, participant);
             case View.Participants(Settings settings) -> writeParticipants(json, settings);
             case View.Operators(OperatorTokens tokens) -> writeOperators(json, tokens);
+            case View.AuditLogPage page -> AuditLogJson.writePage(json, page);
             case View.Token(int id, String secret) -> writeToken(json, id, secret);
             case View.Revocation revocation -> writeRevocation(json, revocation);
             case View.Fee(String currency, Settings.FeeSchedule schedule) -> writeFee(json, currency, schedule);

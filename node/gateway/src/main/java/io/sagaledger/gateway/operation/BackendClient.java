@@ -53,6 +53,7 @@ public final class BackendClient implements RequestSubmitter {
             case Response.EntryPage page -> page.entries().size();
             case Response.EventPage page -> page.transfers().size();
             case Response.HoldPage page -> page.holds().size();
+            case Response.AuditRecords page -> page.records().size();
             case Response.Accounts list -> list.accounts().size();
             default -> 0;
         };

@@ -56,7 +56,7 @@ public final class BackupRoutes {
     public List<ExtraRoute> createRoutes() {
         return List.of(
                 new ExtraRoute("GET", "/v1/backup", Access.ADMIN, (_, _) -> describeNode()),
-                createReplicaRoute("PUT", "", BackupRoutes::registerBackup),
+                createReplicaRoute("PUT", "", BackupRoutes::registerBackup).withAuditing("backup"),
                 createReplicaRoute("POST", "/capture", requireRegistration(BackupRoutes::captureCut)),
                 createReplicaRoute("GET", "/{part}/{block}", requireRegistration(BackupRoutes::readBlock)),
                 createReplicaRoute("DELETE", "", requireRegistration((source, _, reply) -> {

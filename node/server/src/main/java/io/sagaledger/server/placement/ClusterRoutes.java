@@ -54,31 +54,39 @@ public final class ClusterRoutes {
                 createRoute(
                         "GET", "", Set.of(), _ -> CompletableFuture.completedFuture(formatMap(membership.getMap()))),
                 createRoute("GET", "/plan", Set.of("exclude"), this::planMoves),
-                createRoute("PUT", "/nodes/{node}", Set.of("node", "host", "api_port", "peer_port"), this::putNode),
+                createRoute("PUT", "/nodes/{node}", Set.of("node", "host", "api_port", "peer_port"), this::putNode)
+                        .withAuditing("put_node"),
                 createRoute(
-                        "DELETE",
-                        "/nodes/{node}",
-                        Set.of("node"),
-                        request -> changeMap(builder -> builder.removeNode(request.getNode("node")))),
+                                "DELETE",
+                                "/nodes/{node}",
+                                Set.of("node"),
+                                request -> changeMap(builder -> builder.removeNode(request.getNode("node"))))
+                        .withAuditing("remove_node"),
                 createRoute(
-                        "PUT",
-                        "/drains/{target}",
-                        Set.of("target"),
-                        request -> changeMap(builder -> builder.drainNodes(request.getTargetNodes(builder.getBase())))),
+                                "PUT",
+                                "/drains/{target}",
+                                Set.of("target"),
+                                request -> changeMap(
+                                        builder -> builder.drainNodes(request.getTargetNodes(builder.getBase()))))
+                        .withAuditing("drain"),
                 createRoute(
-                        "DELETE",
-                        "/drains/{target}",
-                        Set.of("target"),
-                        request ->
-                                changeMap(builder -> builder.undrainNodes(request.getTargetNodes(builder.getBase())))),
-                createRoute("POST", "/moves", Set.of("shard", "destination"), this::startMove),
+                                "DELETE",
+                                "/drains/{target}",
+                                Set.of("target"),
+                                request -> changeMap(
+                                        builder -> builder.undrainNodes(request.getTargetNodes(builder.getBase()))))
+                        .withAuditing("undrain"),
+                createRoute("POST", "/moves", Set.of("shard", "destination"), this::startMove)
+                        .withAuditing("move_shard"),
                 createRoute(
-                        "POST",
-                        "/finalize-upgrade",
-                        Set.of(),
-                        _ -> finalizer.finalizeUpgrade().thenApply(ClusterJson::formatFinalization)),
+                                "POST",
+                                "/finalize-upgrade",
+                                Set.of(),
+                                _ -> finalizer.finalizeUpgrade().thenApply(ClusterJson::formatFinalization))
+                        .withAuditing("finalize_upgrade"),
                 createRoute("GET", "/local", Set.of(), _ -> queryLocalState()),
-                createRoute("POST", "/local/force-recovery", Set.of("accept_data_loss"), this::forceRecovery));
+                createRoute("POST", "/local/force-recovery", Set.of("accept_data_loss"), this::forceRecovery)
+                        .withDeferredAuditing("force_recovery"));
     }
 
     private CompletableFuture<ObjectNode> planMoves(ClusterRequest request) {

@@ -17,6 +17,8 @@ import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.account.Withdraw;
+import io.sagaledger.model.operation.audit.ListAuditLog;
+import io.sagaledger.model.operation.audit.RecordAction;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.cluster.SetCapacity;
@@ -62,6 +64,7 @@ public final class OperationHandlers {
     private final CapacityGuard capacity;
     private final KeyLookup keys;
     private final FencedWrites fencedWrites;
+    private final AuditLog auditLog;
     private final @Nullable Handler<?>[] handlersByCode = new Handler<?>[CODE_COUNT];
 
     public OperationHandlers(MachineState state, HistoryAppender history, SagaEngine engine, KeyLookup keys) {
@@ -69,6 +72,7 @@ public final class OperationHandlers {
         capacity = state.capacity;
         this.keys = keys;
         fencedWrites = new FencedWrites(state, history, this::executeRequest);
+        auditLog = new AuditLog(state, history);
         var starter = new SagaStarter(state, history, engine, keys);
         var decisions = new SagaDecisions(state, engine);
         var accounts = new AccountOperations(state, history, engine);
@@ -109,6 +113,8 @@ public final class OperationHandlers {
         addHandler(GetAudit.SPEC, cuts::captureAudit);
         addHandler(GetAccruedFees.SPEC, cuts::captureAccruedFees);
         addHandler(FencedWrite.SPEC, fencedWrites::applyWrite);
+        addHandler(RecordAction.SPEC, auditLog::recordAction);
+        addHandler(ListAuditLog.SPEC, auditLog::listRecords);
         addHandler(SetCapacity.SPEC, settings::setCapacity);
         addHandler(GetSettings.SPEC, settings::getSettings);
         addHandler(ListFees.SPEC, settings::listFees);
@@ -140,7 +146,15 @@ public final class OperationHandlers {
         if (problem == null && request instanceof Request.KeyedWrite write) {
             problem = keys.validateNewKey(write);
         }
-        return problem == null ? handler.handleRequest(caller, request) : new ApplyResult.Ready(problem);
+        if (problem != null) {
+            return new ApplyResult.Ready(problem);
+        }
+        if (!auditLog.isRecorded(caller.principal(), request)) {
+            return handler.handleRequest(caller, request);
+        }
+        ApplyResult result = handler.handleRequest(new Caller(caller.principal(), true), request);
+        auditLog.recordWrite(caller.principal(), request, result);
+        return result;
     }
 
     public ApplyResult resolveRetry(Principal principal, FencedWrite fenced) {

@@ -42,7 +42,9 @@ public record EntryRecord(long account, long previousOffset, AccountEntry entry)
 
     /** Decodes an entry that needs no other record, and returns null for a settle entry or another record. {@code previousOffset} is meaningless. */
     static @Nullable EntryRecord readUnlessSettle(HistoryRecord record) {
-        return record.indexed() ? null : decodeEntry(record, 0, _ -> null);
+        return record.indexed() || OperatorWriteRecord.isOperatorWrite(record)
+                ? null
+                : decodeEntry(record, 0, _ -> null);
     }
 
     private static @Nullable EntryRecord decodeEntry(

@@ -72,6 +72,15 @@ public final class HistoryAppender {
         appendIndexedRecord(keyHash);
     }
 
+    /** Returns the offset of the record. */
+    public long appendOperatorWrite(OperatorWriteRecord write) {
+        record.clear();
+        write.writeTo(history.getNextOffset(), record);
+        long offset = history.appendRecord(record);
+        context.getStateHash().add(offset, record);
+        return offset;
+    }
+
     /** Records the settlement, which {@code account} already reflects, of the transfer at {@code transferOffset}. */
     public void appendSettleEntry(Account account, long amount, long transferOffset) {
         entryRow[EntryRow.TRANSFER_DISTANCE] = history.getNextOffset() - transferOffset;

@@ -70,6 +70,10 @@ public final class MachineState {
     public final CapacityGuard capacity;
     public final QuotaAllowances quotaAllowances;
     public final QuotaPools quotaPools;
+
+    /** The history offset of the newest record of the audit log, or 0. */
+    public long lastOperatorWriteOffset;
+
     private final Retention defaultRetention;
     private final Map<String, IssuancePool> poolsByCurrency = new HashMap<>();
 
@@ -204,6 +208,7 @@ public final class MachineState {
         capacity.writeTo(writer);
         quotaAllowances.writeTo(writer);
         quotaPools.writeTo(writer);
+        writer.writeVarLong(lastOperatorWriteOffset);
     }
 
     /** Loads a snapshot into this empty state, or throws {@link MalformedDataException}. */
@@ -245,6 +250,12 @@ public final class MachineState {
     }
 
     private static final class CurrentFormat extends Level2Format {
+        @Override
+        public void readHeaderTail(ByteReader reader, MachineState state) {
+            super.readHeaderTail(reader, state);
+            state.lastOperatorWriteOffset = reader.readVarLong();
+        }
+
         @Override
         public void restoreSagas(ChunkReader chunks, SagaTable sagas) {
             sagas.restore(chunks);

@@ -9,6 +9,8 @@ import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.account.Withdraw;
+import io.sagaledger.model.operation.audit.ListAuditLog;
+import io.sagaledger.model.operation.audit.RecordAction;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.cluster.FinalizeFeatureLevel;
 import io.sagaledger.model.operation.cluster.GetAudit;
@@ -67,6 +69,8 @@ public final class Operations {
             RevokeToken.SPEC,
             CreateOperatorToken.SPEC,
             RevokeOperatorToken.SPEC,
+            RecordAction.SPEC,
+            ListAuditLog.SPEC,
             PutFee.SPEC,
             PutProperty.SPEC,
             GetAccount.SPEC,

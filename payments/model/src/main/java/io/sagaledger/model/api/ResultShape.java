@@ -12,6 +12,7 @@ public enum ResultShape {
     /** An account for each of the parameter {@code ids}. */
     ACCOUNT_LIST,
     HOLD_PAGE,
+    AUDIT_LOG_PAGE,
     /** A summary of the cluster or of its settings. */
     REPORT
 }

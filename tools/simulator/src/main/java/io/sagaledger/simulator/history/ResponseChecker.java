@@ -46,6 +46,7 @@ final class ResponseChecker {
                     Response.SettingsExcerpt _,
                     Response.AccruedFees _,
                     Response.ReleasedHolds _,
+                    Response.AuditRecords _,
                     Response.LossPage _,
                     Response.LossBooking _,
                     Response.RefundOriginal _,

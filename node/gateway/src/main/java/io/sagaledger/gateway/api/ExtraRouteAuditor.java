@@ -1,0 +1,90 @@
+package io.sagaledger.gateway.api;
+
+import io.sagaledger.gateway.ExtraRoute;
+import io.sagaledger.gateway.HttpReply;
+import io.sagaledger.gateway.json.ApiException;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.OperatorAction;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.operation.audit.RecordAction;
+import io.sagaledger.replica.machine.Principal;
+import java.nio.charset.StandardCharsets;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
+
+/** Runs extra routes, and records their calls in the audit log. Confined to one event loop. */
+final class ExtraRouteAuditor {
+    private static final int MAX_DETAIL_LENGTH = 256;
+    private static final int MAX_PARAMETER_COUNT = 4;
+    private static final long RETRY_INTERVAL_SECONDS = 1;
+
+    private final LoopContext context;
+
+    ExtraRouteAuditor(LoopContext context) {
+        this.context = context;
+    }
+
+    CompletionStage<HttpReply> executeRoute(
+            ExtraRoute route, Principal principal, Map<String, String> parameters, byte[] body) {
+        ExtraRoute.Auditing auditing = route.auditing();
+        if (auditing == null) {
+            return route.handler().handleRequest(parameters, body);
+        }
+        var request = new RecordAction(principal.tokenId(), describeCall(auditing.action(), route, parameters, body));
+        if (auditing.deferred()) {
+            return route.handler()
+                    .handleRequest(parameters, body)
+                    .thenApplyAsync(
+                            reply -> {
+                                if (reply instanceof HttpReply.Content) {
+                                    submitUntilRecorded(request);
+                                }
+                                return reply;
+                            },
+                            context.eventLoop());
+        }
+        CompletableFuture<Response> recorded = new CompletableFuture<>();
+        context.backendClient().submitRequest(principal, request, recorded::complete);
+        return recorded.thenCompose(response -> isRefusal(response)
+                ? CompletableFuture.completedFuture(new HttpReply.Problem(ApiException.of((Response.Problem) response)))
+                : route.handler().handleRequest(parameters, body));
+    }
+
+    /** The cluster submits it, because the shards may know the caller's token as revoked. */
+    private void submitUntilRecorded(RecordAction request) {
+        context.backendClient().submitRequest(Principal.OPERATOR, request, response -> {
+            if (isRefusal(response) && !context.eventLoop().isShuttingDown()) {
+                var _ = context.eventLoop()
+                        .schedule(() -> submitUntilRecorded(request), RETRY_INTERVAL_SECONDS, TimeUnit.SECONDS);
+            }
+        });
+    }
+
+    /** A conflict means that the feature level of the audit log is not active yet. */
+    private static boolean isRefusal(Response response) {
+        return response instanceof Response.Problem problem && problem.code() != ErrorCode.CONFLICT;
+    }
+
+    private static OperatorAction describeCall(
+            String name, ExtraRoute route, Map<String, String> parameters, byte[] body) {
+        // The segment after the version is the resource.
+        var action = new OperatorAction(name, Route.splitPath(route.pathPattern())[2]);
+        for (String parameter : parameters.keySet().stream()
+                .sorted(Comparator.comparing(
+                        (String key) -> !route.pathPattern().contains("{" + key + "}")))
+                .limit(MAX_PARAMETER_COUNT)
+                .toList()) {
+            action = action.withText(truncateText(parameter), truncateText(parameters.getOrDefault(parameter, "")));
+        }
+        return action.withText(
+                "body", body.length == 0 ? null : truncateText(new String(body, StandardCharsets.UTF_8).strip()));
+    }
+
+    private static String truncateText(String text) {
+        return text.substring(
+                0, text.offsetByCodePoints(0, Math.min(MAX_DETAIL_LENGTH, text.codePointCount(0, text.length()))));
+    }
+}

@@ -1,0 +1,157 @@
+package io.sagaledger.model.operation.audit;
+
+import io.sagaledger.model.Limits;
+import io.sagaledger.model.OperatorAction;
+import io.sagaledger.model.Patch;
+import io.sagaledger.model.Quotas;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Retention;
+import io.sagaledger.model.api.Field;
+import io.sagaledger.model.operation.account.CreateAccount;
+import io.sagaledger.model.operation.account.Deposit;
+import io.sagaledger.model.operation.account.UpdateAccount;
+import io.sagaledger.model.operation.account.Withdraw;
+import io.sagaledger.model.operation.cluster.FencedWrite;
+import io.sagaledger.model.operation.fee.SweepFees;
+import io.sagaledger.model.operation.loss.BeginLossBooking;
+import io.sagaledger.model.operation.loss.BookLoss;
+import io.sagaledger.model.operation.loss.EndLossBooking;
+import io.sagaledger.model.operation.settings.CreateOperatorToken;
+import io.sagaledger.model.operation.settings.CreateToken;
+import io.sagaledger.model.operation.settings.PutFee;
+import io.sagaledger.model.operation.settings.PutParticipant;
+import io.sagaledger.model.operation.settings.PutRetention;
+import io.sagaledger.model.operation.settings.RevokeOperatorToken;
+import io.sagaledger.model.operation.settings.RevokeToken;
+import io.sagaledger.model.operation.settings.UpdateParticipant;
+import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.CreateRefund;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.RejectHold;
+import io.sagaledger.model.operation.transfer.ReleaseHolds;
+import io.sagaledger.model.operation.transfer.SubmitVerdict;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Describes the operators' writes for the audit log. No description has a secret, a token's hash or an approval URL. */
+public final class OperatorActions {
+    private OperatorActions() {}
+
+    /** Returns false for a write that only wraps, prepares or follows another one, which is recorded. */
+    public static boolean isRecorded(Request request) {
+        return request.getWorkClass().isWrite()
+                && !(request instanceof FencedWrite
+                        || request instanceof BeginLossBooking
+                        || request instanceof EndLossBooking);
+    }
+
+    public static OperatorAction describeWrite(Request request) {
+        return switch (request) {
+            case RecordAction write -> write.action();
+            case CreateAccount write ->
+                addLimits(describeAccount("create_account", write), write.limits())
+                        .withText("currency", write.currency())
+                        .withText("participant", write.participant())
+                        .withNumber("opening_balance", write.openingBalance());
+            case UpdateAccount write -> describeUpdate(write);
+            case Deposit write -> describeKeyed("deposit", write).withNumber("amount", write.amount());
+            case Withdraw write -> describeKeyed("withdraw", write).withNumber("amount", write.amount());
+            case SweepFees write -> describeKeyed("sweep_fees", write).withText("currency", write.currency());
+            case BookLoss write ->
+                describeAccount("resolve_loss", write)
+                        .withText("key", write.key())
+                        .withNumber("missing_amount", write.missingAmount());
+            case CreateTransfer write ->
+                describeKeyed(write.hold() ? "create_hold" : "create_transfer", write)
+                        .withNumber("payee", write.payee())
+                        .withNumber("amount", write.amount());
+            case CreateRefund write ->
+                describeKeyed("create_refund", write)
+                        .withText("refund_of", write.original().toApiString())
+                        .withNumber("amount", write.amount());
+            case AcceptHold write ->
+                describeTransfer("accept_transfer", write).withNumberUnless("amount", write.amount(), 0);
+            case RejectHold write -> describeTransfer("reject_transfer", write);
+            case SubmitVerdict write ->
+                describeTransfer("submit_verdict", write)
+                        .withText("verdict", write.approved() ? "approved" : "declined");
+            case ReleaseHolds write ->
+                describeParticipant("release_holds", write.participant()).withNumber("shard", write.shard());
+            case PutParticipant write -> describeChange("put_participant", write);
+            case UpdateParticipant write -> describeChange("update_participant", write.change());
+            case CreateToken write -> describeParticipant("create_token", write.participant());
+            case RevokeToken write ->
+                describeParticipant("revoke_token", write.participant()).withNumber("token_id", write.tokenId());
+            case CreateOperatorToken write ->
+                new OperatorAction("create_operator_token", "operators/" + write.name())
+                        .withText("role", write.role().getApiName());
+            case RevokeOperatorToken write ->
+                new OperatorAction("revoke_operator_token", "operators/" + write.name())
+                        .withNumber("token_id", write.tokenId());
+            case PutFee write ->
+                new OperatorAction("put_fee", "fees/" + write.currency())
+                        .withNumber("fixed", write.schedule().fixed())
+                        .withNumber("basis_points", write.schedule().basisPoints());
+            case PutRetention write -> describeRetention(write);
+            default -> new OperatorAction(request.getSpec().toString(), "");
+        };
+    }
+
+    private static OperatorAction describeAccount(String name, Request.ForAccount write) {
+        return new OperatorAction(name, "accounts/" + write.account());
+    }
+
+    private static OperatorAction describeKeyed(String name, Request.KeyedWrite write) {
+        return describeAccount(name, write).withText("key", write.key());
+    }
+
+    private static OperatorAction describeTransfer(String name, Request.ForTransfer write) {
+        return new OperatorAction(name, "transfers/" + write.id().toApiString());
+    }
+
+    private static OperatorAction describeParticipant(String name, String participant) {
+        return new OperatorAction(name, "participants/" + participant);
+    }
+
+    private static OperatorAction describeUpdate(UpdateAccount write) {
+        OperatorAction action = describeAccount("update_account", write)
+                .withText(
+                        "status",
+                        write.status() == null ? null : write.status().name().toLowerCase(Locale.ROOT));
+        return write.limits() == null
+                ? action
+                : addLimits(action, write.limits())
+                        .withText("limits", write.limits().equals(Limits.NONE) ? "removed" : null);
+    }
+
+    private static OperatorAction addLimits(OperatorAction action, Limits limits) {
+        return action.withNumberUnless(Field.PER_TRANSFER.getName(), limits.perTransfer(), Limits.UNLIMITED)
+                .withNumberUnless(Field.DAILY.getName(), limits.daily(), Limits.UNLIMITED);
+    }
+
+    private static OperatorAction describeChange(String name, PutParticipant write) {
+        Quotas quotas = Objects.requireNonNullElse(write.quotas().value(), Quotas.NONE);
+        return describeParticipant(name, write.name())
+                .withText("approval_url", describePatch(write.approvalUrl()))
+                .withText("quotas", describePatch(write.quotas()))
+                .withNumberUnless(Field.QUOTA_ACCOUNTS.getName(), quotas.accounts(), Quotas.UNLIMITED)
+                .withNumberUnless(Field.QUOTA_OPEN_SAGAS.getName(), quotas.openSagas(), Quotas.UNLIMITED);
+    }
+
+    private static OperatorAction describeRetention(PutRetention write) {
+        Integer historyHours = write.historyHours().value();
+        return new OperatorAction("put_retention", "retention")
+                .withNumberUnless("key_hours", write.keyHours(), 0)
+                .withNumberUnless("local_history_hours", write.localHistoryHours(), 0)
+                .withNumberUnless("history_days", historyHours == null ? 0 : historyHours / Retention.HOURS_PER_DAY, 0)
+                .withText("history_limit", describePatch(write.historyHours()));
+    }
+
+    private static @Nullable String describePatch(Patch<?> patch) {
+        if (!patch.present()) {
+            return null;
+        }
+        return patch.value() == null ? "removed" : "set";
+    }
+}
