@@ -8,10 +8,13 @@ import java.util.concurrent.TimeUnit;
  */
 final class CyclePolicy {
     /** Each millisecond adds about 8 to a transfer. */
-    private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     /** The interval grows while a thread waits for a core for longer than this per interval, and shrinks below it. */
     private static final double TARGET_WAIT_NANOS = 600_000;
+
+    /** The target wait is at least half of the interval's excess over this, so only a host that cannot keep up gets a long interval. */
+    private static final double LONG_INTERVAL_NANOS = 8_000_000;
 
     private static final double MAX_GROWTH_PER_SAMPLE = 1.25;
     private static final double MAX_DECAY_PER_SAMPLE = 0.95;
@@ -56,7 +59,8 @@ final class CyclePolicy {
 
     /** Must be called by one thread, about ten times per second. */
     void recordSample(Sample sample) {
-        double excess = sample.waitFraction() * intervalNanos / TARGET_WAIT_NANOS - 1;
+        double targetWaitNanos = Math.max(TARGET_WAIT_NANOS, (intervalNanos - LONG_INTERVAL_NANOS) / 2);
+        double excess = sample.waitFraction() * intervalNanos / targetWaitNanos - 1;
         double change = Math.min(1 + excess * (1 - MAX_DECAY_PER_SAMPLE) * (excess > 0 ? 4 : 1), MAX_GROWTH_PER_SAMPLE);
         scarcityFactor = Math.clamp(scarcityFactor * change, 1, maxFactor);
         workerUtilization += (sample.workerUtilization() - workerUtilization) * UTILIZATION_GAIN;

@@ -48,7 +48,7 @@ class CycleSchedulerTest {
     @Test
     void runsCyclesOnlyWhileCoresAreScarceAndOnePerWorkerIfTheyAreBusy() {
         applySamples(SCARCE);
-        assertThat(policy.getIntervalNanos()).isEqualTo(10 * MILLISECOND);
+        assertThat(policy.getIntervalNanos()).isEqualTo(20 * MILLISECOND);
         actors.forEach(actor -> waitForThread(actor, "cycle0"));
 
         applySamples(SCARCE_AND_BUSY);
@@ -60,6 +60,14 @@ class CycleSchedulerTest {
         assertThat(policy.getIntervalNanos()).isEqualTo(MILLISECOND);
         waitForThread(consensus, "consensus");
         workers.forEach(worker -> waitForThread(worker, "worker"));
+    }
+
+    @Test
+    void keepsIntervalShortWhileWaitsAreModerate() {
+        applySamples(SCARCE);
+        applySamples(new CyclePolicy.Sample(0.1, 0.3, 0.3));
+
+        assertThat(policy.getIntervalNanos()).isBetween(5 * MILLISECOND, 10 * MILLISECOND);
     }
 
     @ParameterizedTest
@@ -102,7 +110,7 @@ class CycleSchedulerTest {
     }
 
     private void applySamples(CyclePolicy.Sample sample) {
-        IntStream.range(0, 60).forEach(_ -> scheduler.applySample(sample));
+        IntStream.range(0, 100).forEach(_ -> scheduler.applySample(sample));
     }
 
     private static void waitForThread(Actor<?> actor, String expectedPrefix) {
