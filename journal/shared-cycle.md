@@ -12,7 +12,8 @@ cycles, and an order that keeps their latency low.
 ## Decision
 
 Consensus runs on the event loop of the peer sockets. While a thread waits for a core for over 0.6 ms per interval, by the kernel's scheduler
-statistics, the interval grows, to at most 10 ms. Cycle threads then replace the other threads. Each reads the sockets, runs consensus, starts the
+statistics, the interval grows. Above 9 ms the permitted wait grows too, and the limit is 20 ms. Cycle threads then replace the other threads.
+Each reads the sockets, runs consensus, starts the
 WAL sync, runs its workers, and writes. There is one per node while the work needs less than 0.7 cores, and otherwise one per worker. A cycle that
 overruns its interval reads more input the next time, so batches keep growing under overload.
 
@@ -45,12 +46,25 @@ four times each. Blocks of 15 nodes ran on a quiet host, with 1 to 10 M accounts
 
 With separate threads at 8 ms and 295,000/s, the sockets and consensus took 2.4 cores, the WAL 0.8 and the proxy 1.0.
 
+### Too few cores
+
+`peak` at 60,000/s on 5 x 3 nodes with 200,000 accounts, no ahead-of-time cache and a busy host; one run each.
+
+| Cores | Change | Finished/s |
+|---|---|---|
+| 6 | Intervals of at most 10 ms | 600 to 2,500; the cycles alone took 3.2 cores |
+| 6 | At most 20 ms | 10,000 to 14,000; admission took the long cycles for a queue, and left a core idle |
+| 6 | Admission ignores four times the interval's excess over 8 ms | 28,000 |
+| 8 | The same | All, with a p99 of 520 to 700 ms |
+
 ## Wrong guesses
 
 - The first policy aimed at a wait of a fifth of the time, and had only the single cycle. It kept the host so full that every disturbance showed in
   the latency. The best fixed intervals above all had a wait of about half a millisecond per cycle, which became the target.
 - The cycle alone was not enough for 12 cores. Local clusters omitted C2 below one core per node, which gave about 32,000/s. They now omit it below
-  half a core; that threshold was not measured.
+  half a core. On 6 cores with C2, latencies were still above 4 s when the run timed out.
+- Time slices of 0.3 ms (`sched_setattr`) for the WAL, API and proxy threads halved the WAL thread's wait for a core, and did not change the
+  latency of transfers. Neither did `SCHED_BATCH` for the compilers and background writers.
 - `O_DIRECT` saved 1 to 23% of a sync's CPU in a C program, which does not justify a second write path. Overwriting allocated blocks saves
   22 to 38%, and the WAL already does that when it reuses a file.
 

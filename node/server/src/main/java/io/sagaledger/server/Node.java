@@ -402,7 +402,8 @@ public final class Node implements AutoCloseable {
                         admission.recordWorkerLoad(
                                 hostConfig.worker(),
                                 new WorkerLoad(
-                                        Math.max(queueDelayNanos, writes.delayNanos()),
+                                        Math.max(
+                                                queueDelayNanos, writes.delayNanos() - threads.getBatchingDelayNanos()),
                                         threads.getUtilization(),
                                         writes.writeCount()));
                         threads.storageReads.flushTasks();

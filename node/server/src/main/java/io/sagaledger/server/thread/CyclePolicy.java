@@ -16,6 +16,9 @@ final class CyclePolicy {
     /** The target wait is at least half of the interval's excess over this, so only a host that cannot keep up gets a long interval. */
     private static final double LONG_INTERVAL_NANOS = 8_000_000;
 
+    /** A write waits for the cycles of its origin, its owner and a follower, and for a sync. */
+    private static final int INTERVALS_PER_COMMIT = 4;
+
     private static final double MAX_GROWTH_PER_SAMPLE = 1.25;
     private static final double MAX_DECAY_PER_SAMPLE = 0.95;
 
@@ -83,6 +86,11 @@ final class CyclePolicy {
     /** Returns the recent fraction of time in which the busiest thread that runs a worker had a core or waited for one. */
     double getUtilization() {
         return utilization;
+    }
+
+    /** Returns how much a long interval adds to a commit. Refusing work would hardly reduce it, so it is no sign of overload. */
+    long getBatchingDelayNanos() {
+        return (long) (INTERVALS_PER_COMMIT * Math.max(0, intervalNanos - LONG_INTERVAL_NANOS));
     }
 
     long getIntervalNanos() {

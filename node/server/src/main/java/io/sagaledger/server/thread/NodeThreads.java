@@ -69,6 +69,10 @@ public final class NodeThreads {
         return policy.getIntervalNanos();
     }
 
+    public long getBatchingDelayNanos() {
+        return policy.getBatchingDelayNanos();
+    }
+
     public double getUtilization() {
         return policy.getUtilization();
     }

@@ -49,6 +49,7 @@ class CycleSchedulerTest {
     void runsCyclesOnlyWhileCoresAreScarceAndOnePerWorkerIfTheyAreBusy() {
         applySamples(SCARCE);
         assertThat(policy.getIntervalNanos()).isEqualTo(20 * MILLISECOND);
+        assertThat(policy.getBatchingDelayNanos()).isEqualTo(48 * MILLISECOND);
         actors.forEach(actor -> waitForThread(actor, "cycle0"));
 
         applySamples(SCARCE_AND_BUSY);
@@ -58,6 +59,7 @@ class CycleSchedulerTest {
 
         applySamples(IDLE);
         assertThat(policy.getIntervalNanos()).isEqualTo(MILLISECOND);
+        assertThat(policy.getBatchingDelayNanos()).isZero();
         waitForThread(consensus, "consensus");
         workers.forEach(worker -> waitForThread(worker, "worker"));
     }
