@@ -25,3 +25,8 @@ feature level, so those of levels 1 and 2 keep their bytes and their state hash.
 
 Replicas that await no result return a placeholder that looks like "no effect", so deciding by the result would have made them diverge. An
 operator's write therefore builds its result on every replica.
+
+## Signing secrets
+
+Keeping only one previous secret would let a repeated rotation drop the secret that the bank still uses. All previous ones therefore sign until
+they are retired, and a fourth is refused.

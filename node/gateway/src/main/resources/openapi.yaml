@@ -486,7 +486,7 @@ paths:
         content: {application/json: {schema: {$ref: '#/components/schemas/ParticipantUpdate'}}}
       responses:
         '200':
-          description: The participant. Its signing secret never changes.
+          description: The participant. Its signing secret is unchanged.
           content: {application/json: {schema: {$ref: '#/components/schemas/Participant'}}}
         default: {$ref: '#/components/responses/Problem'}
     patch:
@@ -502,7 +502,7 @@ paths:
         content: {application/json: {schema: {$ref: '#/components/schemas/ParticipantUpdate'}}}
       responses:
         '200':
-          description: The participant. Its signing secret never changes.
+          description: The participant. Its signing secret is unchanged.
           content: {application/json: {schema: {$ref: '#/components/schemas/Participant'}}}
         default: {$ref: '#/components/responses/Problem'}
 
@@ -520,6 +520,36 @@ paths:
         '200':
           description: Every shard has released its holds.
           content: {application/json: {schema: {$ref: '#/components/schemas/ReleasedHolds'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/participants/{name}/signing-secret:
+    post:
+      operationId: rotateSigningSecret
+      tags: [operator]
+      summary: Rotate the signing secret (operator)
+      description: Posts also have a signature for each previous secret, of which there can be 3, until those are retired.
+      parameters:
+        - $ref: '#/components/parameters/ParticipantName'
+        - $ref: '#/components/parameters/UpdateKey'
+      responses:
+        '200':
+          description: The newest signing secret.
+          content: {application/json: {schema: {$ref: '#/components/schemas/SigningSecret'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/participants/{name}/signing-secret/previous:
+    delete:
+      operationId: retireSigningSecrets
+      tags: [operator]
+      summary: Retire the previous signing secrets (operator)
+      description: Only the newest secret signs afterwards.
+      parameters:
+        - $ref: '#/components/parameters/ParticipantName'
+        - $ref: '#/components/parameters/UpdateKey'
+      responses:
+        '200':
+          description: The newest signing secret.
+          content: {application/json: {schema: {$ref: '#/components/schemas/SigningSecret'}}}
         default: {$ref: '#/components/responses/Problem'}
 
   /v1/participants/{name}/tokens:
@@ -1265,6 +1295,8 @@ components:
             - create_operator_token
             - revoke_operator_token
             - list_audit_log
+            - rotate_signing_secret
+            - retire_signing_secrets
         id: {oneOf: [{$ref: '#/components/schemas/AccountId'}, {type: string}]}
         key: {$ref: '#/components/schemas/Key'}
         payer: {$ref: '#/components/schemas/AccountId'}
@@ -1323,6 +1355,7 @@ components:
         - $ref: '#/components/schemas/Participant'
         - $ref: '#/components/schemas/Token'
         - $ref: '#/components/schemas/RevokedToken'
+        - $ref: '#/components/schemas/SigningSecret'
         - $ref: '#/components/schemas/AuditLogPage'
         - $ref: '#/components/schemas/Problem'
     EventLine:
@@ -1477,6 +1510,14 @@ components:
       properties:
         records: {type: array, items: {$ref: '#/components/schemas/AuditLogRecord'}}
         next_cursor: {type: string, nullable: true}
+    SigningSecret:
+      type: object
+      additionalProperties: false
+      required: [name, signing_secret, previous_secret_count]
+      properties:
+        name: {$ref: '#/components/schemas/ParticipantName'}
+        signing_secret: {type: string}
+        previous_secret_count: {type: integer}
     OperatorRole: {type: string, enum: [admin, viewer, metrics]}
     NewOperatorToken:
       type: object

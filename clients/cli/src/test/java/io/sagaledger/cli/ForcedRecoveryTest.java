@@ -10,6 +10,7 @@ import io.sagaledger.devcluster.LocalCluster;
 import io.sagaledger.devcluster.NetworkProfile;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -109,6 +110,47 @@ class ForcedRecoveryTest {
         assertThat(createCaller("s1").readJson("/v1/audit").at("/losses/gaps")).hasSize(SHARD_COUNT);
 
         assertBackupRestoresWithHigherEpochs(directory);
+    }
+
+    @Test
+    void forcesAnEmptyNodeAfterTheInitialTokenWasRevoked() throws Exception {
+        ClusterFaults faults = cluster.getFaults();
+        String token = createCaller("s1")
+                .getResult("POST /v1/operators/root/tokens", null, "{'role':'admin'}")
+                .get("token")
+                .asText();
+        createCaller("s1").getResult("DELETE /v1/operators/init/tokens/1", null, "");
+        for (String site : List.of("s4", "s5")) {
+            waitUntil(() -> createCaller(site)
+                    .getBody("GET /v1/cluster/local", null, "")
+                    .path("code")
+                    .asText()
+                    .equals("unauthorized"));
+        }
+        faults.killNodes(List.of("s1", "s2", "s3"));
+        faults.wipeNodes(List.of("s3"));
+        faults.restartNodes(List.of("s3"));
+        waitUntil(() -> Files.readString(cluster.getLogFile("s3n1")).contains("[0, 1, 2, 3, 4] is blocked"));
+
+        var command = new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "cluster",
+                "force-recovery",
+                "--accept-data-loss",
+                "--cluster=" + cluster.getDirectory());
+        command.environment().put("SAGALEDGER_TOKEN", token);
+        assertThat(command.redirectErrorStream(true).start().getInputStream())
+                .asString(StandardCharsets.UTF_8)
+                .contains("Forced the recovery of shards [0, 1, 2, 3, 4] on s3n1");
+
+        var admin = new ApiCaller(List.of(getNode("s3").url()), token);
+        waitUntil(
+                () -> admin.readJson("/v1/audit-log").findValuesAsText("action").contains("force_recovery"));
+        assertThat(createCaller("s3").getErrorCode("GET /v1/audit-log", null, ""))
+                .isEqualTo("unauthorized");
     }
 
     /** Replaces the cluster by one that is restored from its backup. */

@@ -21,6 +21,15 @@ public record Participant(
     /** The most that a participant may have in the whole cluster; null is unlimited. */
     public record Quotas(@Nullable Long accounts, @Nullable Long openSagas) {}
 
+    /** The newest signing secret, and how many earlier ones still sign each post. */
+    public record SigningSecret(String name, String signingSecret, int previousSecretCount) {
+        /** Omits the signing secret. */
+        @Override
+        public String toString() {
+            return "SigningSecret[name=%s, previousSecretCount=%d]".formatted(name, previousSecretCount);
+        }
+    }
+
     /** The result of releasing a participant's holds. */
     public record ReleasedHolds(long released) {}
 

@@ -239,6 +239,17 @@ public final class SagaledgerClient implements AutoCloseable {
         return updateParticipant(name, "quotas", quotas);
     }
 
+    /** Creates a new signing secret. Posts also have the signatures of the earlier ones until {@link #retireSigningSecrets}. */
+    public CompletableFuture<Participant.SigningSecret> rotateSigningSecret(String participant) {
+        return submitUpdate(
+                createLine("rotate_signing_secret").put("name", participant), Participant.SigningSecret.class);
+    }
+
+    public CompletableFuture<Participant.SigningSecret> retireSigningSecrets(String participant) {
+        return submitUpdate(
+                createLine("retire_signing_secrets").put("name", participant), Participant.SigningSecret.class);
+    }
+
     /** Rejects every undecided hold on the accounts of {@code participant}. The count omits those of an interrupted attempt. */
     public CompletableFuture<Participant.ReleasedHolds> releaseHolds(String participant) {
         return submitRequest(

@@ -96,6 +96,8 @@ class OpenApiCoverageTest {
         addCalls("createOperatorToken", client -> client.createOperatorToken("support", OperatorToken.Role.VIEWER));
         addCalls("revokeOperatorToken", client -> client.revokeOperatorToken("support", 1));
         addCalls("listAuditLog", client -> client.listAuditLog(1, "cursor"));
+        addCalls("rotateSigningSecret", client -> client.rotateSigningSecret("bank"));
+        addCalls("retireSigningSecrets", client -> client.retireSigningSecrets("bank"));
         addCalls("listFees", client -> client.withLocalReads().listFees());
         addCalls("putFee", client -> client.putFee(new FeeSchedule("EUR", 1, 2)));
         addCalls("getStatus", SagaledgerClient::getStatus);

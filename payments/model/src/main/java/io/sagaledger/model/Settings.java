@@ -2,10 +2,14 @@ package io.sagaledger.model;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.replica.machine.MachineSettings;
 import io.sagaledger.replica.machine.Principal;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
 import org.pcollections.TreePMap;
@@ -50,6 +54,9 @@ public record Settings(
     /** Set in the encoded feature level if {@code operatorTokens} follow. Levels 1 and 2 end at the feature level. */
     private static final long HAS_OPERATOR_TOKENS = 1L << Integer.SIZE;
 
+    /** Like {@link #HAS_OPERATOR_TOKENS}, for the participants' previous signing secrets. */
+    private static final long HAS_PREVIOUS_SECRETS = HAS_OPERATOR_TOKENS << 1;
+
     /** Ids have 31 bits. */
     private static final long RECOVERED_ID_COUNT = (1L << 31) - FIRST_RECOVERED_VERSION;
 
@@ -57,6 +64,7 @@ public record Settings(
      * A member bank. Ids start at 1.
      *
      * @param quotasVersion the settings version at which {@code quotas} last changed
+     * @param previousSigningSecrets those that are rotated out but not retired, oldest first
      */
     public record Participant(
             int id,
@@ -64,9 +72,20 @@ public record Settings(
             @Nullable String approvalUrl,
             String signingSecret,
             Quotas quotas,
-            long quotasVersion) {
+            long quotasVersion,
+            List<String> previousSigningSecrets) {
         public Participant(int id, String name, @Nullable String approvalUrl, String signingSecret) {
-            this(id, name, approvalUrl, signingSecret, Quotas.NONE, 0);
+            this(id, name, approvalUrl, signingSecret, Quotas.NONE, 0, List.of());
+        }
+
+        public Participant withSigningSecrets(String newSecret, List<String> previousSecrets) {
+            return new Participant(id, name, approvalUrl, newSecret, quotas, quotasVersion, previousSecrets);
+        }
+
+        /** Returns every secret that signs a post, oldest first. */
+        public List<String> listSigningSecrets() {
+            return Stream.concat(previousSigningSecrets.stream(), Stream.of(signingSecret))
+                    .toList();
         }
 
         void writeTo(ByteWriter writer) {
@@ -85,7 +104,8 @@ public record Settings(
                     reader.readNullableString(),
                     reader.readString(),
                     Quotas.readFrom(reader),
-                    reader.readVarLong());
+                    reader.readVarLong(),
+                    List.of());
         }
 
         /** Omits the signing secret, and the URL, which can contain a credential. */
@@ -247,9 +267,19 @@ public record Settings(
         writer.writeMap(properties, (value, target) -> target.writeString(value));
         writer.writeNullable(retention, Retention::writeTo);
         boolean hasOperatorTokens = !operatorTokens.equals(OperatorTokens.INITIAL);
-        writer.writeVarLong(featureLevel | (hasOperatorTokens ? HAS_OPERATOR_TOKENS : 0));
+        Map<String, List<String>> previousSecrets = participants.values().stream()
+                .filter(participant -> !participant.previousSigningSecrets().isEmpty())
+                .collect(Collectors.toMap(Participant::name, Participant::previousSigningSecrets));
+        writer.writeVarLong(featureLevel
+                | (hasOperatorTokens ? HAS_OPERATOR_TOKENS : 0)
+                | (previousSecrets.isEmpty() ? 0 : HAS_PREVIOUS_SECRETS));
         if (hasOperatorTokens) {
             operatorTokens.writeTo(writer);
+        }
+        if (!previousSecrets.isEmpty()) {
+            writer.writeMap(
+                    previousSecrets,
+                    (secrets, target) -> target.writeList(secrets, (secret, output) -> output.writeString(secret)));
         }
     }
 
@@ -264,6 +294,24 @@ public record Settings(
         if ((levelAndFlags & HAS_OPERATOR_TOKENS) != 0) {
             settings = settings.withOperatorTokens(OperatorTokens.readFrom(reader));
         }
+        if ((levelAndFlags & HAS_PREVIOUS_SECRETS) != 0) {
+            settings = settings.readPreviousSecrets(reader);
+        }
         return settings.withFeatureLevel((int) levelAndFlags);
+    }
+
+    private Settings readPreviousSecrets(ByteReader reader) {
+        Settings result = this;
+        for (var secrets : reader.readMap(source -> source.readList(ByteReader::readString))
+                .entrySet()) {
+            Participant participant = participants.get(secrets.getKey());
+            if (participant == null) {
+                throw new MalformedDataException(
+                        "participant=%s has signing secrets but does not exist".formatted(secrets.getKey()));
+            }
+            result = result.withParticipant(
+                    participant.withSigningSecrets(participant.signingSecret(), secrets.getValue()));
+        }
+        return result;
     }
 }

@@ -11,6 +11,7 @@ public sealed interface View
                 View.Participants,
                 View.Operators,
                 View.AuditLogPage,
+                View.SigningSecret,
                 View.Token,
                 View.Revocation,
                 View.Fee,
@@ -27,6 +28,8 @@ public sealed interface View
     /** {@code nextCursor} is null on the last page. */
     record AuditLogPage(
             List<AuditLogRecord> records, @Nullable String nextCursor) implements View {}
+
+    record SigningSecret(Settings.Participant participant) implements View {}
 
     record Token(int id, String secret) implements View {}
 

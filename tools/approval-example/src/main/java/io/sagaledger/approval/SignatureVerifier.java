@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,7 +18,8 @@ final class SignatureVerifier {
     static final long MAX_AGE_SECONDS = 30;
 
     private static final String ALGORITHM = "HmacSHA256";
-    private static final Pattern HEADER_PATTERN = Pattern.compile("t=(\\d{1,18}),v1=(\\p{XDigit}{64})");
+    private static final Pattern HEADER_PATTERN =
+            Pattern.compile("t=(\\d{1,18}),(v1=\\p{XDigit}{64}(?:,v1=\\p{XDigit}{64}){0,7})");
 
     private final Mac mac;
 
@@ -36,6 +38,10 @@ final class SignatureVerifier {
             return false;
         }
         mac.update((matcher.group(1) + ".").getBytes(UTF_8));
-        return MessageDigest.isEqual(mac.doFinal(body), HexFormat.of().parseHex(matcher.group(2)));
+        byte[] expected = mac.doFinal(body);
+        // During a rotation, the header has one signature per secret.
+        return Arrays.stream(matcher.group(2).split(","))
+                .anyMatch(field -> MessageDigest.isEqual(
+                        expected, HexFormat.of().parseHex(field, "v1=".length(), field.length())));
     }
 }

@@ -52,6 +52,19 @@ class ApprovalEndpointTest {
     }
 
     @Test
+    void acceptsAnyOneOfSeveralSignatures() throws Exception {
+        var verifier = new SignatureVerifier("key");
+        Mac mac = Mac.getInstance("HmacSHA256");
+        mac.init(new SecretKeySpec("key".getBytes(StandardCharsets.UTF_8), "HmacSHA256"));
+        String valid = ",v1=" + HexFormat.of().formatHex(mac.doFinal("5.".getBytes(StandardCharsets.UTF_8)));
+        String other = ",v1=" + "0".repeat(64);
+
+        assertThat(verifier.isValid("t=5" + valid + other, new byte[0], 5)).isTrue();
+        assertThat(verifier.isValid("t=5" + other + valid, new byte[0], 5)).isTrue();
+        assertThat(verifier.isValid("t=5" + other + other, new byte[0], 5)).isFalse();
+    }
+
+    @Test
     void refusesWrongOrExpiredSignature() throws Exception {
         String body = createLine("approve", "a", 100);
 

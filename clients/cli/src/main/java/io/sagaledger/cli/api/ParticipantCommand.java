@@ -106,6 +106,22 @@ public final class ParticipantCommand {
                 _ -> true);
     }
 
+    @Command(
+            name = "rotate-secret",
+            description = "Create a new signing secret. The earlier ones sign too until they are retired.")
+    int rotateSecret(@Mixin ApiInvocation api, @Parameters(paramLabel = "NAME") String name, @Mixin KeyOption key)
+            throws IOException {
+        return api.runOperation(
+                client -> key.applyTo(client).rotateSigningSecret(name), ParticipantCommand::formatSecret, _ -> true);
+    }
+
+    @Command(name = "retire-secrets", description = "Stop signing with any secret but the newest.")
+    int retireSecrets(@Mixin ApiInvocation api, @Parameters(paramLabel = "NAME") String name, @Mixin KeyOption key)
+            throws IOException {
+        return api.runOperation(
+                client -> key.applyTo(client).retireSigningSecrets(name), ParticipantCommand::formatSecret, _ -> true);
+    }
+
     @Command(name = "release-holds", description = "Reject every undecided hold on a participant's accounts.")
     int releaseHolds(@Mixin ApiInvocation api, @Parameters(paramLabel = "NAME") String name) throws IOException {
         return api.runOperation(
@@ -120,6 +136,12 @@ public final class ParticipantCommand {
     private static String formatParticipant(Participant participant) {
         Table table = new Table("NAME", "APPROVAL URL", "SIGNING SECRET");
         table.addRow(participant.name(), participant.approvalUrl(), participant.signingSecret());
+        return table.formatRows();
+    }
+
+    private static String formatSecret(Participant.SigningSecret secret) {
+        Table table = new Table("NAME", "SIGNING SECRET", "PREVIOUS SECRETS");
+        table.addRow(secret.name(), secret.signingSecret(), secret.previousSecretCount());
         return table.formatRows();
     }
 

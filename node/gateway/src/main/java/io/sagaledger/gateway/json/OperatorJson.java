@@ -34,6 +34,7 @@ public final class OperatorJson {
             case View.Participants(Settings settings) -> writeParticipants(json, settings);
             case View.Operators(OperatorTokens tokens) -> writeOperators(json, tokens);
             case View.AuditLogPage page -> AuditLogJson.writePage(json, page);
+            case View.SigningSecret(Settings.Participant participant) -> writeSigningSecret(json, participant);
             case View.Token(int id, String secret) -> writeToken(json, id, secret);
             case View.Revocation revocation -> writeRevocation(json, revocation);
             case View.Fee(String currency, Settings.FeeSchedule schedule) -> writeFee(json, currency, schedule);
@@ -113,6 +114,15 @@ public final class OperatorJson {
             json.writeEndObject();
         }
         json.writeEndArray();
+        json.writeEndObject();
+    }
+
+    private static void writeSigningSecret(JsonGenerator json, Settings.Participant participant) throws IOException {
+        json.writeStartObject();
+        json.writeStringField("name", participant.name());
+        json.writeStringField("signing_secret", participant.signingSecret());
+        json.writeNumberField(
+                "previous_secret_count", participant.previousSigningSecrets().size());
         json.writeEndObject();
     }
 

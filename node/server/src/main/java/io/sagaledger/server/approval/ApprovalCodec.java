@@ -13,6 +13,8 @@ import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.time.Instant;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Collectors;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
@@ -55,12 +57,18 @@ final class ApprovalCodec {
     }
 
     /** Returns the value of the signature header. */
-    static String signBody(String secret, long timeSeconds, byte[] body) {
+    static String signBody(List<String> secrets, long timeSeconds, byte[] body) {
+        return secrets.stream()
+                .map(secret -> ",v1=" + computeSignature(secret, timeSeconds, body))
+                .collect(Collectors.joining("", "t=" + timeSeconds, ""));
+    }
+
+    private static String computeSignature(String secret, long timeSeconds, byte[] body) {
         try {
             Mac mac = Mac.getInstance(SIGNATURE_ALGORITHM);
             mac.init(new SecretKeySpec(secret.getBytes(StandardCharsets.UTF_8), SIGNATURE_ALGORITHM));
             mac.update((timeSeconds + ".").getBytes(StandardCharsets.US_ASCII));
-            return "t=" + timeSeconds + ",v1=" + HexFormat.of().formatHex(mac.doFinal(body));
+            return HexFormat.of().formatHex(mac.doFinal(body));
         } catch (GeneralSecurityException exception) {
             throw new IllegalStateException("the JVM does not provide " + SIGNATURE_ALGORITHM, exception);
         }

@@ -203,7 +203,7 @@ final class Endpoint extends AbstractChannelPoolHandler {
         FullHttpRequest request =
                 new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, target, Unpooled.wrappedBuffer(body));
         String signature = ApprovalCodec.signBody(
-                batch.participant().signingSecret(), Instant.now().getEpochSecond(), body);
+                batch.participant().listSigningSecrets(), Instant.now().getEpochSecond(), body);
         request.headers()
                 .set(HttpHeaderNames.HOST, url.getPort() < 0 ? url.getHost() : url.getHost() + ":" + url.getPort())
                 .set(HttpHeaderNames.CONTENT_TYPE, "application/x-ndjson")

@@ -9,6 +9,7 @@ import io.sagaledger.engine.context.KeyHasher;
 import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.context.SagaConfig;
 import io.sagaledger.engine.history.HistoryAppender;
+import io.sagaledger.engine.history.OperatorWriteRecord;
 import io.sagaledger.engine.history.SagaDetails;
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.message.Message;
@@ -28,6 +29,7 @@ import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.api.Operations;
+import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.HistoryWriter;
 import io.sagaledger.replica.machine.Sharding;
@@ -125,6 +127,15 @@ class GoldenBytesTest {
                 default -> appender.appendEntry(createAccount(), type, 25, new TransferId(1, 13, 14));
             }
         }
+        golden.assertUnchanged();
+    }
+
+    @Test
+    void pinsTheAuditLogRecord() throws IOException {
+        GoldenFile golden = new GoldenFile("audit-log-records");
+        createAppender(golden, FeatureLevel.LATEST, "OperatorWrite")
+                .appendOperatorWrite(new OperatorWriteRecord(
+                        HISTORY_OFFSET - 100, 1_700_000_000_000L, "init", 1, new Deposit(21, "key", 25)));
         golden.assertUnchanged();
     }
 

@@ -32,8 +32,10 @@ import io.sagaledger.model.operation.settings.PutFee;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.settings.PutProperty;
 import io.sagaledger.model.operation.settings.PutRetention;
+import io.sagaledger.model.operation.settings.RetireSigningSecrets;
 import io.sagaledger.model.operation.settings.RevokeOperatorToken;
 import io.sagaledger.model.operation.settings.RevokeToken;
+import io.sagaledger.model.operation.settings.RotateSigningSecret;
 import io.sagaledger.model.operation.settings.UpdateParticipant;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateRefund;
@@ -69,6 +71,8 @@ public final class Operations {
             RevokeToken.SPEC,
             CreateOperatorToken.SPEC,
             RevokeOperatorToken.SPEC,
+            RotateSigningSecret.SPEC,
+            RetireSigningSecrets.SPEC,
             RecordAction.SPEC,
             ListAuditLog.SPEC,
             PutFee.SPEC,

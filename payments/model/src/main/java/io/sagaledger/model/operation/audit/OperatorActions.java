@@ -21,8 +21,10 @@ import io.sagaledger.model.operation.settings.CreateToken;
 import io.sagaledger.model.operation.settings.PutFee;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.settings.PutRetention;
+import io.sagaledger.model.operation.settings.RetireSigningSecrets;
 import io.sagaledger.model.operation.settings.RevokeOperatorToken;
 import io.sagaledger.model.operation.settings.RevokeToken;
+import io.sagaledger.model.operation.settings.RotateSigningSecret;
 import io.sagaledger.model.operation.settings.UpdateParticipant;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateRefund;
@@ -80,6 +82,8 @@ public final class OperatorActions {
                 describeParticipant("release_holds", write.participant()).withNumber("shard", write.shard());
             case PutParticipant write -> describeChange("put_participant", write);
             case UpdateParticipant write -> describeChange("update_participant", write.change());
+            case RotateSigningSecret write -> describeParticipant("rotate_signing_secret", write.name());
+            case RetireSigningSecrets write -> describeParticipant("retire_signing_secrets", write.name());
             case CreateToken write -> describeParticipant("create_token", write.participant());
             case RevokeToken write ->
                 describeParticipant("revoke_token", write.participant()).withNumber("token_id", write.tokenId());

@@ -111,7 +111,8 @@ public record PutParticipant(String name, Patch<String> approvalUrl, Patch<Quota
                 approvalUrl.applyTo(current.approvalUrl()),
                 current.signingSecret(),
                 newQuotas,
-                newQuotas.equals(current.quotas()) ? current.quotasVersion() : settings.version()));
+                newQuotas.equals(current.quotas()) ? current.quotasVersion() : settings.version(),
+                current.previousSigningSecrets()));
     }
 
     @Override
