@@ -22,6 +22,7 @@
       <directory>../..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>
+        <include>CHANGELOG.md</include>
         <include>README.md</include>
         <include>deploy/**</include>
         <include>docs/**</include>
