@@ -66,6 +66,9 @@ class BenchCommandTest {
                 .isZero();
 
         assertThat(readReport().path("miss_count").asInt()).isOne();
+        assertThat(directory.resolve("report.html"))
+                .content()
+                .contains("\"verdict\":{\"outcome\":\"FAIL\",\"reasons\":[\"Misses at ");
         assertThat(ledger.sumAccounts("held")).isZero();
     }
 

@@ -26,7 +26,7 @@ public record RateReport(
         Map<String, Long> memoryBytesBySite,
         List<Integer> slowSeconds,
         Map<Long, Long> latencyCountsByMs) {
-    private static final double TARGET_P99_MILLIS = 500;
+    static final double TARGET_P99_MILLIS = 500;
 
     /** Returns true if p99, with misses as infinitely slow, is within the target for the workload's main kind of saga. */
     @JsonProperty("meets_p99_target")

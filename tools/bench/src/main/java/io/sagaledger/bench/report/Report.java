@@ -1,10 +1,12 @@
 package io.sagaledger.bench.report;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.sagaledger.bench.check.EventFollower;
 import io.sagaledger.bench.check.FinalCheck;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The result of a run, in the shape of its JSON file. docs/benchmarking.md defines each field. */
@@ -24,4 +26,13 @@ public record Report(
         List<RateReport> ratesBeforePreload,
         Map<String, Double> stageSeconds,
         List<RateReport> rates,
-        List<TimelinePoint> timeline) {}
+        List<TimelinePoint> timeline) {
+
+    @JsonProperty("verdict")
+    public Verdict computeVerdict() {
+        return Verdict.evaluateRun(
+                violationCount,
+                majorityOutageMs,
+                Stream.concat(ratesBeforePreload.stream(), rates.stream()).toList());
+    }
+}

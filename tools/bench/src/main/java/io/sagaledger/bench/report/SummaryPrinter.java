@@ -53,6 +53,9 @@ public final class SummaryPrinter {
         report.violations().stream()
                 .limit(MAX_PRINTED_VIOLATIONS)
                 .forEach(message -> printLine("  %s", message.replaceAll("\\p{Cc}", "?")));
+        Verdict verdict = report.computeVerdict();
+        printLine("%nVerdict: %s", verdict.outcome());
+        verdict.reasons().forEach(reason -> printLine("  %s", reason));
         output.flush();
     }
 
