@@ -43,6 +43,7 @@ Each file records one design decision: the problem, the options, their numbers a
 | [One memory budget for the gateway](memory-budget.md) |
 | [One memory plan](memory-plan.md) |
 | [One metrics library](metrics.md) |
+| [Alerts, JSON logs and the benchmark's verdict](monitoring.md) |
 | [A node's class path and version](node-class-path.md) |
 | [Failover of clients, proxies and approval posts](outgoing-connections.md) |
 | [Overload](overload.md) |

@@ -9,10 +9,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
-/** Evaluates deploy/alerts.yml with promtool. NodeTest checks that nodes export the metrics. */
+/** Checks the alert rules and the dashboard's queries with promtool. NodeTest checks that nodes export the metrics. */
 @Timeout(120)
 class AlertRulesTest {
     private static final Path RULES_FILE = Path.of("../../deploy/alerts.yml");
@@ -35,6 +37,22 @@ class AlertRulesTest {
                     .containsPattern("&%s .*alertname=\"%s\".*\n.*\n +exp_samples: \\[]".formatted(anchor, alert))
                     .containsPattern("\\*%s, .*exp_samples: \\[\\{".formatted(anchor));
         });
+    }
+
+    @Test
+    void dashboardQueriesAreValid(@TempDir Path directory) throws Exception {
+        YAMLMapper yaml = new YAMLMapper();
+        List<String> queries = yaml.readTree(
+                        Path.of("../../deploy/grafana-dashboard.json").toFile())
+                .findValuesAsText("expr");
+        List<Map<String, String>> rules = queries.stream()
+                .map(query -> Map.of("record", "panel", "expr", query.replace("$__rate_interval", "1m")))
+                .toList();
+        Path rulesFile = directory.resolve("rules.yml");
+        yaml.writeValue(rulesFile.toFile(), Map.of("groups", List.of(Map.of("name", "dashboard", "rules", rules))));
+
+        assertThat(queries).isNotEmpty();
+        runPromtool("check", "rules", "--lint=none", rulesFile.toString());
     }
 
     private static void runPromtool(String... arguments) throws Exception {

@@ -3,6 +3,7 @@ package io.sagaledger.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.sagaledger.devcluster.ClusterOptions;
 import io.sagaledger.devcluster.LocalCluster;
 import io.sagaledger.devcluster.NetworkProfile;
@@ -49,8 +50,13 @@ class DistributionIT {
 
     @Test
     void containsDocumentationAndDeploymentFiles() {
-        for (String file :
-                List.of("docs/cli.md", "docs/openapi.yaml", "deploy/alerts.yml", "deploy/sagaledger@.service")) {
+        for (String file : List.of(
+                "CHANGELOG.md",
+                "docs/cli.md",
+                "deploy/grafana-dashboard.json",
+                "docs/openapi.yaml",
+                "deploy/alerts.yml",
+                "deploy/sagaledger@.service")) {
             assertThat(directory.resolve("with space").resolve(file)).isNotEmptyFile();
         }
     }
@@ -58,6 +64,16 @@ class DistributionIT {
     @Test
     void launcherRunsNodeWithoutTheTools() throws Exception {
         assertThat(runNode("")).contains("Starting without an ahead-of-time cache");
+    }
+
+    @Test
+    void nodeWritesOnlyJsonLinesOnRequest() throws Exception {
+        String log = runNode("", "--log-format=json");
+
+        // A line that is still being written has no line feed.
+        assertThat(log.substring(0, log.lastIndexOf('\n')).lines())
+                .allSatisfy(line -> assertThat(new ObjectMapper().readTree(line).has("message"))
+                        .isTrue());
     }
 
     @Test
@@ -94,13 +110,14 @@ class DistributionIT {
     }
 
     /** Runs a node until it answers, and returns its log. */
-    private static String runNode(String javaOptions) throws Exception {
+    private static String runNode(String javaOptions, String... nodeOptions) throws Exception {
         try (LocalCluster cluster = LocalCluster.createTemporary(new ClusterOptions(1, 5, NetworkProfile.NONE))) {
             Path logFile = directory.resolve("node.log");
             ProcessBuilder builder = new ProcessBuilder(
                             directory + "/sagaledger", "node", "--config=" + cluster.getConfigFile(), "--id=s1n1")
                     .redirectErrorStream(true)
                     .redirectOutput(logFile.toFile());
+            builder.command().addAll(List.of(nodeOptions));
             builder.environment().put("SAGALEDGER_JAVA_OPTIONS", "-Xms64m -Xmx512m " + javaOptions);
             Process node = builder.start();
             try {

@@ -5,8 +5,9 @@ import io.sagaledger.gateway.BuildVersion;
 import io.sagaledger.gateway.Release;
 import io.sagaledger.replica.UnsupportedFeatureLevelException;
 import io.sagaledger.server.config.NodeConfig;
-import io.sagaledger.server.health.LogOutput;
 import io.sagaledger.server.health.Watchdog;
+import io.sagaledger.server.log.LogFormat;
+import io.sagaledger.server.log.LogOutput;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.time.Duration;
@@ -25,33 +26,36 @@ public final class NodeProcess {
 
     private static final Duration LOG_FLUSH_TIMEOUT = Duration.ofSeconds(1);
     private static final PrintStream STANDARD_ERROR = System.err;
-    private static final LogOutput LOG_OUTPUT = LogOutput.start(STANDARD_ERROR);
 
-    private NodeProcess() {}
+    private final LogOutput logOutput;
+
+    public NodeProcess(LogFormat logFormat) {
+        logOutput = LogOutput.start(STANDARD_ERROR, logFormat);
+    }
 
     /** Starts the node and blocks until the process ends. */
-    public static void runNode(NodeConfig config) throws IOException, InterruptedException {
-        System.setErr(new PrintStream(LOG_OUTPUT, true, STANDARD_ERROR.charset()));
+    public void runNode(NodeConfig config) throws IOException, InterruptedException {
+        System.setErr(new PrintStream(logOutput, true, STANDARD_ERROR.charset()));
         Watchdog watchdog = new Watchdog();
-        watchdog.addCounter("log", Health.LOG_STALLED, LOG_OUTPUT::getCycleCount);
+        watchdog.addCounter("log", Health.LOG_STALLED, logOutput::getCycleCount);
         Thread.setDefaultUncaughtExceptionHandler((_, error) -> haltProcess(error));
         LOG.info("Starting sagaledger {}", BuildVersion.getVersion());
         try {
             ClassPreloader.initializeClasses();
-            Node node = Node.start(config, Release.CURRENT, watchdog, NodeProcess::haltProcess);
+            Node node = Node.start(config, Release.CURRENT, watchdog, this::haltProcess);
             Runtime.getRuntime().addShutdownHook(new Thread(() -> stopProcess(node), "shutdown"));
         } catch (UnsupportedFeatureLevelException exception) {
             haltProcess(exception);
         } catch (IOException | RuntimeException exception) {
             // The caller prints the error and exits.
-            LOG_OUTPUT.awaitWritten(LOG_FLUSH_TIMEOUT);
+            logOutput.awaitWritten(LOG_FLUSH_TIMEOUT);
             System.setErr(STANDARD_ERROR);
             throw exception;
         }
         Thread.currentThread().join();
     }
 
-    private static void stopProcess(Node node) {
+    private void stopProcess(Node node) {
         try {
             node.stopGracefully();
             // After a signal the JVM would exit with 128 plus its number, which supervisors report as a failure.
@@ -62,7 +66,7 @@ public final class NodeProcess {
     }
 
     /** Skips the shutdown hook: after a failed sync or a broken invariant, the node must acknowledge nothing more. */
-    private static void haltProcess(Throwable error) {
+    private void haltProcess(Throwable error) {
         if (error instanceof UnsupportedFeatureLevelException) {
             LOG.error("This node cannot run: {}", error.getMessage());
             flushLogAndHalt(UNSUPPORTED_LEVEL_STATUS);
@@ -78,8 +82,8 @@ public final class NodeProcess {
         }
     }
 
-    private static void flushLogAndHalt(int status) {
-        LOG_OUTPUT.awaitWritten(LOG_FLUSH_TIMEOUT);
+    private void flushLogAndHalt(int status) {
+        logOutput.awaitWritten(LOG_FLUSH_TIMEOUT);
         Runtime.getRuntime().halt(status);
     }
 }

@@ -116,7 +116,7 @@ class NodeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"alerts.yml"})
+    @ValueSource(strings = {"alerts.yml", "grafana-dashboard.json"})
     void exportsEveryMetricThatQueriesUse(String fileName) throws Exception {
         List<String> names = new YAMLMapper()
                 .readTree(Path.of("../../deploy", fileName).toFile()).findValuesAsText("expr").stream()

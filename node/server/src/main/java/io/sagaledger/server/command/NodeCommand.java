@@ -3,6 +3,7 @@ package io.sagaledger.server.command;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.server.NodeProcess;
 import io.sagaledger.server.config.ConfigLoader;
+import io.sagaledger.server.log.LogFormat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -22,9 +23,17 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(names = "--data-directory", paramLabel = "D", description = "Overrides the configured data_directory.")
     private @Nullable Path dataDirectory;
 
+    @Option(
+            names = "--log-format",
+            paramLabel = "FORMAT",
+            defaultValue = "${env:SAGALEDGER_LOG_FORMAT:-text}",
+            description = "text or json. Default: $SAGALEDGER_LOG_FORMAT, or text.")
+    private LogFormat logFormat = LogFormat.TEXT;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
-        NodeProcess.runNode(ConfigLoader.loadConfig(configFile, NodeIds.parse(nodeName), dataDirectory));
+        logFormat.selectProvider();
+        new NodeProcess(logFormat).runNode(ConfigLoader.loadConfig(configFile, NodeIds.parse(nodeName), dataDirectory));
         return 0;
     }
 }

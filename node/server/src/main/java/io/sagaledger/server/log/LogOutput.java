@@ -1,4 +1,4 @@
-package io.sagaledger.server.health;
+package io.sagaledger.server.log;
 
 import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
@@ -12,19 +12,24 @@ import java.util.concurrent.atomic.LongAdder;
 public final class LogOutput extends OutputStream {
     static final int MAX_QUEUED_BYTES = 1 << 20;
 
+    /** An idle output cycles this often, so that the watchdog can tell it from a blocked one. */
+    private static final long IDLE_CYCLE_MILLIS = 200;
+
     private final PrintStream target;
+    private final LogFormat format;
     private final ByteArrayOutputStream queued = new ByteArrayOutputStream();
     private final LongAdder cycleCount = new LongAdder();
 
     private long droppedBytes;
     private boolean writing;
 
-    private LogOutput(PrintStream target) {
+    private LogOutput(PrintStream target, LogFormat format) {
+        this.format = format;
         this.target = target;
     }
 
-    public static LogOutput start(PrintStream target) {
-        LogOutput output = new LogOutput(target);
+    public static LogOutput start(PrintStream target, LogFormat format) {
+        LogOutput output = new LogOutput(target, format);
         Thread.ofPlatform().name("log").daemon().start(output::copyOutput);
         return output;
     }
@@ -78,11 +83,10 @@ public final class LogOutput extends OutputStream {
         writing = false;
         notifyAll();
         if (queued.size() == 0) {
-            wait(HealthMonitor.POLL_INTERVAL.toMillis());
+            wait(IDLE_CYCLE_MILLIS);
         }
         if (droppedBytes > 0) {
-            queued.writeBytes("%nThe log output was blocked: dropped_bytes=%d%n"
-                    .formatted(droppedBytes)
+            queued.writeBytes(format.formatOutputWarning("The log output was blocked: dropped_bytes=" + droppedBytes)
                     .getBytes(StandardCharsets.UTF_8));
             droppedBytes = 0;
         }

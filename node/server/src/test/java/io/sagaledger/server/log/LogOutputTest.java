@@ -1,4 +1,4 @@
-package io.sagaledger.server.health;
+package io.sagaledger.server.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,7 +14,7 @@ class LogOutputTest {
     @Test
     void dropsAndReportsOutputInsteadOfBlocking() {
         ByteArrayOutputStream target = new ByteArrayOutputStream();
-        LogOutput output = LogOutput.start(new PrintStream(target, false, StandardCharsets.UTF_8));
+        LogOutput output = LogOutput.start(new PrintStream(target, false, StandardCharsets.UTF_8), LogFormat.TEXT);
         byte[] line = ("x".repeat(1023) + "\n").getBytes(StandardCharsets.UTF_8);
 
         // Every write to the target takes its monitor.
