@@ -54,6 +54,22 @@ With one worker stopped, the other sites had no miss, but the node queued its ow
 It now answers 503 at once, and its site had no miss. The watchdog also covers API loops and storage pools. It judges them by CPU time, because
 a long merge or a long queue is no stall. A blocked storage thread only moves shards: all nodes on one slow volume would otherwise stop serving together.
 
+## A slow node that owns nothing
+
+A node with 200 ms more delay handed over its shards, but the other sites stayed at 590 ms. Its replicas still sent the channel messages to the owners in their
+site, late by less than a follower waits before it offers a relay. A node that stalled in cycles cost 580 to 600 ms at each stall. A degraded replica now tells
+those owners, which request a relay at once: 430 to 460 ms, and at most 490 ms.
+
+## A total power loss under load
+
+| Build | All nodes recovered, s after the restart | Result |
+|---|---|---|
+| `181fc440` | 42 | 4,250 violations of P2 were counted, with sagas of up to 58 s. Nodes kept losing their majority. |
+| A recovering node refuses at its API while no shard serves | 21 | No violation. The last saga ended after 31 s. |
+
+The generators' retries, up to 600,000/s at one node, went through its routers, and young collections took 230 ms. Of the 31 s, the slowest node needs 10 to
+open its data, 10 are the wait for the absent site, and the backlog takes the rest.
+
 ## A lost forwarded write
 
 | Option | Verdict |
