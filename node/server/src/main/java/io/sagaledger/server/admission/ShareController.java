@@ -26,7 +26,11 @@ final class ShareController {
         long cpuDelayNanos = load.computeCpuDelayNanos();
         double burstSeconds = load.isBacklogGrowing() ? GROWING_BURST_SECONDS : DelayLimit.TRANSIENT_SECONDS;
         boolean overloaded = overloadLimit.recordDelay(
-                delayNanos, load.isSettling() ? SettlingDetector.WARM_UP_SECONDS : burstSeconds, elapsedSeconds);
+                delayNanos,
+                load.isSettling()
+                        ? SettlingDetector.WARM_UP_SECONDS * computeExcessFactor(delayNanos, OVERLOAD_DELAY_NANOS)
+                        : burstSeconds,
+                elapsedSeconds);
         boolean dominated = dominanceLimit.recordDelay(
                 load.hasDominantParticipant() ? cpuDelayNanos : 0, elapsedSeconds, elapsedSeconds);
         if (overloaded || load.hasFlag(Flag.OVERLOADED)) {
@@ -37,7 +41,7 @@ final class ShareController {
         }
         double overloadShare = overloadLimit.updateShare(load, delayNanos);
         // Far above the target, as at the start of a flood, the admitted work must drain before the others recover.
-        double drainFactor = Math.min(1, 2.0 * DOMINANCE_DELAY_NANOS / Math.max(1, cpuDelayNanos));
+        double drainFactor = computeExcessFactor(cpuDelayNanos, DOMINANCE_DELAY_NANOS);
         double dominanceShare =
                 Math.max(drainFactor * dominanceLimit.updateShare(load, cpuDelayNanos), load.computeProtectedRate());
         share = Math.max(MIN_SHARE, Math.min(overloadShare, dominanceShare));
@@ -49,6 +53,11 @@ final class ShareController {
             }
         }
         return Flag.OVERLOADED.toBit(overloaded) | Flag.DOMINATED.toBit(dominated);
+    }
+
+    /** Returns 1 up to twice {@code targetNanos}, and falls in inverse proportion to a longer delay. */
+    private static double computeExcessFactor(long delayNanos, long targetNanos) {
+        return Math.min(1, 2.0 * targetNanos / Math.max(1, delayNanos));
     }
 
     /** Returns the share in cost per second, which is infinite without a limit. */

@@ -173,6 +173,16 @@ class AdmissionControllerTest {
     }
 
     @Test
+    void refusesOnAColdClusterWhoseCommitsTakeSeconds() {
+        List<Client> clients = addClients(8, 2 * CAPACITY_PER_SECOND);
+        cluster.settling = true;
+        cluster.extraWorkerDelayMillis = _ -> 2_000;
+        cluster.runForSeconds(4);
+
+        assertThat(countRefusals(clients)).isPositive();
+    }
+
+    @Test
     void followsACapacityThatFallsAndReturns() {
         addClients(16, CAPACITY_PER_SECOND * 8 / 10);
         cluster.runForSeconds(5);
