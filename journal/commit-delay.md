@@ -66,7 +66,8 @@ before the first refusal and 490,000/s with few refusals. The first 429 came 1 t
 - The share followed the served rate down when an overload ended. A load that started within 2 s was then refused, which fits the 13,221 refusals in
   the warm-up of the `decisions` run, just after its accounts were created. A share now stays while the delay is below half of the target.
 - A cold cluster tolerated any delay for 30 s. With five nodes and the generator on 4 cores, and a ramp to 200,000/s, commits took up to 4.6 s, the first
-  limit came after 43 s, and 6,000 to 28,000/s finished. The tolerance now shrinks as the delay grows.
+  limit came after 43 s, and 6,000 to 28,000/s finished. The tolerance now shrinks as the delay grows. With a ramp to 100,000/s the first 429
+  then came after 11 s, and goodput rose from 19,000 to about 90,000/s as the code was compiled. Neither run reached its final check.
 
 ## Open
 
