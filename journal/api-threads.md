@@ -31,7 +31,8 @@ attribute that to caches that other processes have emptied, without having read 
 | Validation, admission and the hand-over | 1.3 |
 | Writing results | 2.3 |
 
-The first two parts are mostly per cycle, so they shrink with the rate per node.
+The first two parts are mostly per cycle, so they shrink with the rate per node. A saga cost 7.2 µs at 30,000/s per node, and 12.1 µs with TLS
+at 13,300/s per node (5 x 3 nodes on a quiet host).
 
 - **The interval follows the open requests**, 2 µs each and at most 4 ms, instead of the workers' interval. A sequential client waits for
   nothing, and a loaded thread wakes 244 times per second.
@@ -50,6 +51,15 @@ The first two parts are mostly per cycle, so they shrink with the rate per node.
 Netty's frame writer takes four buffers and six promises per response, and each buffer is an entry of the socket's queue and an element of
 `writev`. Stream states, flow control, HPACK and all input remain Netty's. They are about a third of what is left, too little for a state
 machine of our own.
+
+`peak` on 5 x 3 nodes with 40 M accounts, on a quiet 32-core host without the ahead-of-time cache; one run of 20 s each, with no violation:
+
+| Protocol | Rate | p50, p99, ms | API threads, µs per saga | All cores |
+|---|---|---|---|---|
+| Batches, TLS | 200,000/s | 309, 464 | 12.1 | 22.6 |
+| HTTP/2 | 200,000/s | 322, 447 | 25.3 | 24.2 |
+| HTTP/2, TLS | 200,000/s | 364, 480 | 28.9 | 24.2 |
+| HTTP/2, TLS | 270,000/s | 421, 596; 25,167 refusals in the warm-up | 25.2 | 26.0 |
 
 ## HTTP/1.1
 
@@ -72,12 +82,15 @@ served 9,600/s at a median of 270 ms, with about 80 µs of the API thread per re
 | Unfinished operations in a linked list instead of a hash set (with the fault below) | 16.8 | 617 |
 | `CompletionExecutor` instead of a virtual thread per result (with the fault below) | 14.6 | 546 |
 | Without the fault | 15.4 | 492 |
+| A batch drops each answered operation | 14.7 | 524 |
+| The benchmark no longer takes a new branch when the measurement starts; two runs | 13.4, 12.9 | 394, 428 |
 
-At 30,000/s, with more cores, the p99 was 359 ms. At 100,000/s the node saw about 395 ms, and the client's young collections paused it for up to 100 ms
-or more.
+The goal of 20 ms above `bench` was missed. The median second has a p99 of 365 to 370 ms, and a few slower seconds set the total. The young
+collections of the default collector pause the client for 15 to 100 ms on two cores, which is the likely cause. At 30,000/s with more
+cores the p99 was 359 ms, and at 1,000/s it was 330 ms.
 
 - `listEvents` read the rest of the stream to keep its connection, so paging through 2 M events did not finish in 40 s. It now cancels a
-  long rest, and reads 160,000 to 177,000 events/s. Our first version of that read from a body that Jackson had closed. Every batch then
+  long rest, and reads 160,000 to 188,000 events/s. Our first version of that read from a body that Jackson had closed. Every batch then
   marked its node as failed, with all results correct; only the node's own histogram showed that 58% of the transfers went elsewhere.
 - **Failed: a hand-written deserializer** for transfers took 2.5 to 3.4 µs against 2.7 to 3.4 with data binding. Tokenizing dominates.
 

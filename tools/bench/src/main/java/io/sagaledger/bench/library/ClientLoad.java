@@ -23,7 +23,7 @@ final class ClientLoad {
     private final SagaledgerClient client;
     private final ClientAccounts accounts;
     private final PrintWriter output;
-    private final Recorder latenciesMicros = new Recorder(3);
+
     private final Recorder recentLatenciesMicros = new Recorder(2);
     private final Semaphore results = new Semaphore(0);
     private final LongAdder failureCount = new LongAdder();
@@ -44,14 +44,19 @@ final class ClientLoad {
     void runTransfers(int ratePerSecond, int warmupSeconds, int durationSeconds) throws InterruptedException {
         long startNanos = System.nanoTime() + warmupSeconds * NANOS_PER_SECOND;
         int transferCount = 0;
+        // Both phases run the same code, because a branch that changed at the start would deoptimize the measured path.
+        var warmupLatenciesMicros = new Recorder(3);
+        var latenciesMicros = new Recorder(3);
         for (int second = 0; second < warmupSeconds; second++) {
             int count = (int) Math.min(ratePerSecond, 1.5 * ratePerSecond * (second + 1) / warmupSeconds);
-            sendSecond(startNanos + (second - warmupSeconds) * NANOS_PER_SECOND, count, false);
+            sendSecond(startNanos + (second - warmupSeconds) * NANOS_PER_SECOND, count, warmupLatenciesMicros);
+            printLatencies("Warm-up", recentLatenciesMicros);
             transferCount += count;
         }
         long startCpuNanos = getCpuNanos();
         for (int second = 0; second < durationSeconds; second++) {
-            sendSecond(startNanos + second * NANOS_PER_SECOND, ratePerSecond, true);
+            sendSecond(startNanos + second * NANOS_PER_SECOND, ratePerSecond, latenciesMicros);
+            printLatencies("Measured", recentLatenciesMicros);
             transferCount = Math.addExact(transferCount, ratePerSecond);
         }
         long measuredCount = (long) ratePerSecond * durationSeconds;
@@ -90,7 +95,7 @@ final class ClientLoad {
         return eventsMatch && failureCount.sum() + wrongResultCount.sum() + wrongBalanceCount == 0;
     }
 
-    private void sendSecond(long startNanos, int transferCount, boolean measured) {
+    private void sendSecond(long startNanos, int transferCount, Recorder latenciesMicros) {
         for (int index = 0; index < transferCount; index++) {
             long scheduledNanos = startNanos + NANOS_PER_SECOND * (index + 1) / transferCount;
             while (System.nanoTime() < scheduledNanos) {
@@ -101,13 +106,10 @@ final class ClientLoad {
             var _ = client.createTransfer(request).whenComplete((result, _) -> {
                 long latencyMicros = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - scheduledNanos);
                 recentLatenciesMicros.recordValue(latencyMicros);
-                if (measured) {
-                    latenciesMicros.recordValue(latencyMicros);
-                }
+                latenciesMicros.recordValue(latencyMicros);
                 recordResult(request, result);
             });
         }
-        printLatencies(measured ? "Measured" : "Warm-up", recentLatenciesMicros);
     }
 
     private void recordResult(NewTransfer request, @Nullable Transfer result) {
