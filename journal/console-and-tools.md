@@ -9,6 +9,13 @@ Letting the page poll every node needs CORS, a wider Content Security Policy, an
 gossip adds idle traffic that grows with the square of the node count. Instead a node requests its peers' histograms, on a lane of
 their own, only when a console polls it. The price is that peers' latencies are one poll late.
 
+## Figures that a node cannot know
+
+A cut-off node's counters stop, which the page showed as 0 transfers/s, and their catch-up as 8,000/s. The page now discards rates from 3 s
+before a detected outage to 3 s after it; the margin is a choice, not a measurement. Interpolating in the bucket from 1 to 3 s gave a p99 of 2.5 s
+when the slowest transfer took 1.4 s. More buckets would only shrink that error, and a maximum per poll needs state per page, so the page shows the
+bucket's range. Incidents are kept in each node's memory: a replicated list could not record the loss of a quorum while it lasts.
+
 ## Start of a client command
 
 Wall time of `status` against a mock node:

@@ -62,6 +62,11 @@ final class Browser implements AutoCloseable {
         });
     }
 
+    /** Returns the result of {@code script}, after awaiting it if it is a promise. */
+    Object executeScript(String script) {
+        return driver.executeScript(script);
+    }
+
     /** Returns the page's errors and warnings since the last call. */
     List<String> takeLogMessages() {
         return driver.manage().logs().get(LogType.BROWSER).getAll().stream()

@@ -10,6 +10,7 @@ import io.sagaledger.devcluster.LocalCluster;
 import java.io.IOException;
 import java.net.Proxy;
 import java.net.URI;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Executors;
@@ -25,6 +26,7 @@ import org.openqa.selenium.Keys;
 /** The web console in Chromium, against real nodes. */
 @Timeout(300)
 class ConsoleTest {
+
     @AutoClose
     private final Browser browser = new Browser();
 
@@ -49,7 +51,8 @@ class ConsoleTest {
     @AfterEach
     void checkBrowserLog() {
         assertThat(browser.takeLogMessages())
-                .allMatch(message -> message.matches(".*/(v1/.*|console/latency) - Failed to load resource.*"));
+                .allMatch(message -> message.matches(
+                        ".*/(v1/.*|console/(currencies|latency|incidents)) - Failed to load resource.*"));
     }
 
     @Test
@@ -62,9 +65,9 @@ class ConsoleTest {
         assertThat(browser.findElement("#dashboard").isDisplayed()).isFalse();
 
         signIn();
-        browser.waitForText("#audit", "Money is conserved.*NZD.*Issued1,000,000");
+        browser.waitForText("#audit", "Money is conserved.*NZD.*IssuedNZD 10,000.00");
         browser.findElement("#deep-audit").sendKeys(Keys.ENTER);
-        browser.waitForText("#deep-audit-result", "Money is conserved");
+        browser.waitForText("#deep-audit-result", "Money is conserved.*IssuedNZD 10,000.00");
 
         browser.findElement("#sign-out").click();
         browser.waitForText("#audit", "^$");
@@ -77,16 +80,138 @@ class ConsoleTest {
                 .join();
         signIn();
 
-        browser.findElement("#transfer-id").sendKeys(transfer.id(), Keys.ENTER);
+        submitSearch(" " + transfer.id() + "\u00a0");
         for (Transfer.Step step : transfer.steps()) {
-            browser.waitForText("#transfer tbody", step.name() + step.site() + step.epoch() + step.time());
+            String time = formatTime(step.time());
+            browser.waitForText("#result tbody", step.name() + step.site() + step.epoch() + time);
         }
 
-        browser.findElement("#transfer-payer").sendKeys("3000", Keys.ENTER);
-        browser.waitForText("#transfer", "not_found");
-        browser.findElement("#transfer-id").clear();
-        browser.findElement("#transfer-id").sendKeys(key, Keys.ENTER);
-        browser.waitForText("#transfer dl", Pattern.quote(key) + "Reference<i>rent</i>");
+        submitSearch("3000 unused-key");
+        browser.waitForText("#result", "not_found");
+        submitSearch("order-1");
+        browser.waitForText("#result", "put its account first: 42 order-1");
+        submitSearch(" 3000  " + key + " ");
+        browser.waitForText("#result dl", Pattern.quote(key) + "Reference<i>rent</i>");
+    }
+
+    @Test
+    void findsAnAccountWithItsHoldsEntriesAndRefunds() throws IOException {
+        client.createAccount(new NewAccount(3010, "ISK", 12_500)).join();
+        client.createAccount(new NewAccount(3011, "ISK", 0)).join();
+        for (int index = 0; index < 10; index++) {
+            client.createTransfer(new NewTransfer("paid-" + index, 3010, 3011, 100))
+                    .join();
+        }
+        String paymentId = client.getTransferByKey(3010, "paid-0").join().id();
+        Transfer refund = client.createRefund(paymentId, "refund", 100).join();
+        client.createTransfer(new NewTransfer("excessive", 3010, 3011, 99_000)).join();
+        Transfer hold = client.createHold(new NewTransfer("hold", 3010, 3011, 600).withTimeout(Duration.ofHours(1)))
+                .join();
+        signIn();
+
+        submitSearch(" 3010 ");
+        browser.waitForText("#result dl", "AvailableISK 11,000ReservedISK 600");
+        browser.waitForText("#result .holds", hold.id() + "30103011ISK 600" + formatTime(hold.deadline()));
+        browser.waitForText("#result .entries", "Payment receivedISK 100.*Show more");
+        browser.findElement("#result .entries .next-page").sendKeys(Keys.ENTER);
+        browser.waitForText("#result .entries", "Payment received.*Opening balanceISK 12,500");
+        browser.findElement("#result .holds .link").sendKeys(Keys.ENTER);
+        browser.waitForText("#result .explanation", "reserved until the payee accepts");
+
+        submitSearch(refund.id());
+        browser.waitForText("#result dl", "Refund of" + paymentId);
+        submitSearch("3010 excessive");
+        browser.waitForText("#result .explanation", "balance was too low. No money was paid");
+        client.rejectHold(hold.id()).join();
+    }
+
+    @Test
+    void formatsAmountsWithTheMinorUnitOfTheirCurrency() throws IOException {
+        signIn();
+
+        Object amounts = browser.executeScript("""
+                return import("/console/format.js").then(({formatAmount}) =>
+                  [[12500, "EUR"], [12500, "JPY"], [12500, "IQD"], [12500, "ZZZ"], [-5, "EUR"], [2 ** 53 - 1, "EUR"]]
+                    .map(([amount, currency]) => formatAmount(amount, currency)).join("; "))""");
+
+        assertThat(amounts)
+                .isEqualTo("EUR 125.00; JPY 12,500; IQD 12.500; ZZZ 12,500 minor units; EUR \u22120.05; "
+                        + "EUR 90,071,992,547,409.91");
+    }
+
+    @Test
+    void showsAnAuditMismatchWithItsAmount() throws IOException {
+        signIn();
+        browser.executeScript("""
+                const fetchFromNode = fetch;
+                const audit = {currencies: {EUR: {issued: 12500, balances: 12000, open_holds: 499}}};
+                window.fetch = async (path, options) =>
+                  path.startsWith("/v1/audit") ? Response.json(audit) : fetchFromNode(path, options);""");
+
+        browser.findElement("#deep-audit").sendKeys(Keys.ENTER);
+
+        browser.waitForText("#deep-audit-result", "Mismatch.* UTC.*DifferenceEUR \u22120.01");
+        browser.waitForText("#audit", "Mismatch");
+    }
+
+    /** The counter stops at 2 s, the outage is detected at 4 s, and the counter catches up at 6 s. Every transfer takes 1 to 3 s. */
+    @Test
+    void plotsNoFalseRateAroundAnOutageAndNoInterpolatedQuantile() {
+        Object samples = browser.executeScript("""
+                return import("/console/history.js").then(({SampleHistory}) => {
+                  const history = new SampleHistory();
+                  for (const [second, count] of [0, 10, 20, 20, null, 20, 60, 70, 80].entries()) {
+                    const timeMillis = 1000 * second;
+                    const status = {shards: [{id: 0, completed: count}]};
+                    const latency = {bounds_ms: [1000, 3000], bucket_counts: {s1n1: [0, count, 0]}};
+                    count === null ? history.addOutage(timeMillis) : history.addReading({timeMillis, status, latency});
+                  }
+                  const {p99, labels} = history.samples.at(-1);
+                  return [history.samples.map((sample) => sample.completed ?? "?"), p99, labels.p99].join(" ");
+                })""");
+
+        assertThat(samples).isEqualTo("10,?,?,?,?,?,10 1000 1,000\u20133,000");
+    }
+
+    @Test
+    void showsUnknownFiguresWhileItsNodeIsCutOff() throws Exception {
+        signIn();
+        browser.waitForText("#plots", "\\d completed");
+
+        cluster.getFaults().partitionNodes(List.of("s5"));
+        try {
+            browser.waitForText("#health", "No quorum");
+            browser.waitForText("#plots", "\u2013 completed.*\u2013 p99.*\u2013 total");
+            browser.waitForText(".site.s1", "Owned shards\u2013In flight\u2013");
+            browser.waitForText("#node-links", "s1n1s2n1s3n1s4n1$");
+            browser.waitForText("#incidents .no_quorum", "s5n1ongoing");
+        } finally {
+            cluster.getFaults().healNetwork();
+        }
+
+        browser.waitForText("#plots", "\\d completed");
+        browser.waitForText("#incidents .no_quorum", "ended after");
+        browser.waitForText("#node-links", "^$");
+    }
+
+    @Test
+    void linksToOtherNodesWhileItsNodeHangs() throws Exception {
+        signIn();
+        browser.waitForText("#health", "Healthy");
+
+        cluster.getFaults().pauseNodes(List.of("s5"));
+        try {
+            browser.waitForText("#health", "stale");
+            browser.waitForText(".site.s5 .badge", "unknown");
+            browser.waitForText("#plots", "\u2013 completed");
+            browser.findElement("#node-links a").click();
+            signIn("s1n1");
+            browser.waitForText(".site.s5 .badge", "unreachable");
+        } finally {
+            cluster.getFaults().resumeNodes(List.of("s5"));
+        }
+
+        browser.waitForText("#health", "Healthy");
     }
 
     @Test
@@ -94,11 +219,11 @@ class ConsoleTest {
         Transfer sweep = client.sweepFees("NZD", 3001, "sweep").join();
         signIn();
 
-        browser.findElement("#transfer-id").sendKeys(sweep.id(), Keys.ENTER);
+        submitSearch(sweep.id());
 
-        browser.waitForText("#transfer .summary", "completedfee_sweep");
-        browser.waitForText("#transfer dl", "\u2013 \u2192 3001");
-        browser.waitForText("#transfer tbody", "collect_fees");
+        browser.waitForText("#result .summary", "completedfee_sweep");
+        browser.waitForText("#result dl", "\u2013 \u2192 3001");
+        browser.waitForText("#result tbody", "collect_fees");
     }
 
     @Test
@@ -121,15 +246,31 @@ class ConsoleTest {
         cluster.getFaults().killNodes(List.of("s2"));
 
         browser.waitForText(".site.s2", "unreachable.*Owned shards0");
-        browser.waitForText("#takeover", "complete.*s\\d → s\\d");
+        browser.openPage(consoleUrl.toString());
+        browser.waitForText("#incidents", "Takeover seen by s5n1ended after [^U]* UTC to [^U]* UTC[^U]*s2 → s\\d");
+        browser.waitForText("#incidents", "Unreachable: s2n1ongoing");
         browser.waitForText("#health", "1 of 5 nodes unreachable");
 
         cluster.getFaults().killNodes(List.of("s5"));
         browser.waitForText("#health", "stale");
+        browser.waitForText("#node-links", "s1n1");
+    }
+
+    private static String formatTime(String time) {
+        return time.replace("T", " ").replace("Z", " UTC");
+    }
+
+    private void submitSearch(String query) {
+        browser.findElement("#query").clear();
+        browser.findElement("#query").sendKeys(query, Keys.ENTER);
     }
 
     private void signIn() throws IOException {
+        signIn("s5n1");
+    }
+
+    private void signIn(String expectedNode) throws IOException {
         browser.findElement("#token").sendKeys(cluster.readClusterFile().getOperatorToken(), Keys.ENTER);
-        browser.waitForText("#health", "as seen by s5n1");
+        browser.waitForText("#health", "as seen by " + expectedNode);
     }
 }

@@ -43,6 +43,7 @@ import io.sagaledger.server.config.NodeAddress;
 import io.sagaledger.server.config.NodeConfig;
 import io.sagaledger.server.config.Tuning;
 import io.sagaledger.server.console.ConsoleRoutes;
+import io.sagaledger.server.console.IncidentTimeline;
 import io.sagaledger.server.console.LatencyCollector;
 import io.sagaledger.server.dispatch.RequestDispatcher;
 import io.sagaledger.server.health.BackgroundAudit;
@@ -125,6 +126,7 @@ public final class Node implements AutoCloseable {
     private final HealthMonitor health;
     private final NodeMetrics metrics = new NodeMetrics();
     private final LatencyCollector latencies;
+    private final IncidentTimeline incidents;
     private final LogClock logClock = new LogClock();
     private final NodeBackend backend;
     private @Nullable NodeStorage openedStorage;
@@ -161,6 +163,7 @@ public final class Node implements AutoCloseable {
         requests = new RequestDispatcher(topology, threads.workers);
         apiLoops = EventLoops.createGroup("api", config.tuning().apiThreadCount(), requests::getApiPollIntervalNanos);
         health = new HealthMonitor(config, threads, descriptions, requests, membership, watchdog);
+        incidents = new IncidentTimeline(node);
         latencies = new LatencyCollector(node, createSender(Lane.CONSOLE), health::getClusterView);
         UpgradeFinalizer finalizer = new UpgradeFinalizer(
                 descriptions,
@@ -173,7 +176,7 @@ public final class Node implements AutoCloseable {
                 health,
                 metrics,
                 Stream.of(
-                                ConsoleRoutes.createRoutes(latencies),
+                                ConsoleRoutes.createRoutes(latencies, incidents),
                                 new BackupRoutes(config, threads.workers).createRoutes(),
                                 new ClusterRoutes(config, membership, threads.placement, threads.consensus, finalizer)
                                         .createRoutes())
@@ -431,6 +434,10 @@ public final class Node implements AutoCloseable {
         watchdog.addCondition("disk", Health.DISK_FULL, diskSpace::isFull);
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, health::pollHealth);
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, new ChangeLogger(health)::logChanges);
+        threads.scheduleTask(
+                HealthMonitor.POLL_INTERVAL,
+                () -> incidents.recordSample(
+                        health.getClusterView(), health.getReplicaStatuses(), System.currentTimeMillis()));
         threads.scheduleTask(Duration.ofNanos(config.tuning().auditIntervalNanos()), audit::startAudit);
 
         RecoveryMonitor recovery = new RecoveryMonitor(threads.consensus, storage);

@@ -2,16 +2,21 @@ package io.sagaledger.server.console;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sagaledger.gateway.Access;
 import io.sagaledger.gateway.ExtraRoute;
 import io.sagaledger.gateway.HttpReply;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Currency;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 
 /** The routes of the web console. Its files are public and hold no data; the page sends the operator token with each request. */
 public final class ConsoleRoutes {
@@ -24,18 +29,29 @@ public final class ConsoleRoutes {
             "no-referrer");
 
     private static final List<String> MODULE_NAMES = List.of(
-            "api", "audit", "chart", "dom", "format", "history", "main", "plots", "sites", "takeover", "transfer");
+            "account",
+            "api",
+            "audit",
+            "chart",
+            "dom",
+            "format",
+            "history",
+            "incidents",
+            "main",
+            "plots",
+            "search",
+            "sites",
+            "transfer");
 
     private ConsoleRoutes() {}
 
     /** Reads the files now, because a route's handler must not block. */
-    public static List<ExtraRoute> createRoutes(LatencyCollector latencies) {
+    public static List<ExtraRoute> createRoutes(LatencyCollector latencies, IncidentTimeline incidents) {
         List<ExtraRoute> routes = new ArrayList<>();
-        routes.add(new ExtraRoute(
-                "GET",
-                "/console/latency",
-                Access.OPERATOR,
-                (_, _) -> completedFuture(HttpReply.ofJson(latencies.collectHistograms()))));
+        byte[] fractionDigits = formatFractionDigits();
+        routes.add(createJsonRoute("/console/currencies", () -> fractionDigits));
+        routes.add(createJsonRoute("/console/latency", latencies::collectHistograms));
+        routes.add(createJsonRoute("/console/incidents", () -> incidents.formatJson(System.currentTimeMillis())));
         routes.add(createFileRoute("/console", "index.html", "text/html"));
         routes.add(createFileRoute("/console/", "index.html", "text/html"));
         routes.add(createFileRoute("/console/console.css", "console.css", "text/css"));
@@ -44,6 +60,19 @@ public final class ConsoleRoutes {
             routes.add(createFileRoute("/console/" + name + ".js", name + ".js", "text/javascript"));
         }
         return routes;
+    }
+
+    /** Returns the number of digits of each ISO 4217 currency's minor unit. */
+    private static byte[] formatFractionDigits() {
+        ObjectNode root = JsonNodeFactory.instance.objectNode();
+        Currency.getAvailableCurrencies().stream()
+                .filter(currency -> currency.getDefaultFractionDigits() >= 0)
+                .forEach(currency -> root.put(currency.getCurrencyCode(), currency.getDefaultFractionDigits()));
+        return root.toString().getBytes(StandardCharsets.UTF_8);
+    }
+
+    private static ExtraRoute createJsonRoute(String path, Supplier<byte[]> body) {
+        return new ExtraRoute("GET", path, Access.OPERATOR, (_, _) -> completedFuture(HttpReply.ofJson(body.get())));
     }
 
     private static ExtraRoute createFileRoute(String path, String fileName, String mediaType) {

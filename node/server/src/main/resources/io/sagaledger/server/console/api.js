@@ -2,8 +2,8 @@
 
 /**
  * @typedef {{id: number, owner: string | null, epoch: number, lease: boolean, lag: number, recovering: boolean,
- *   in_flight: number, approving: number, held: number, inherited: number, completed: number, compensated: number,
- *   fenced_decisions: number}} Shard
+ *   serving: boolean, in_flight: number, approving: number, held: number, inherited: number, completed: number,
+ *   compensated: number, fenced_decisions: number}} Shard
  * @typedef {{id: string, reachable: boolean}} Site
  * @typedef {{node: string, site: string, has_quorum: boolean, sites: Site[],
  *   nodes: {id: string, site: string, reachable: boolean}[], shards: Shard[]}} Status
@@ -12,7 +12,15 @@
  * @typedef {{name: string, site: string, epoch: number, time: string}} Step
  * @typedef {{id: string, kind: string, key: string | null, payer: number | null, payee: number | null, amount: number,
  *   captured_amount: number, fee: number, currency: string, state: string, reason: string | null,
- *   reference?: string, steps: Step[]}} Transfer
+ *   deadline: string, reference?: string, refund_of?: string, steps: Step[]}} Transfer
+ * @typedef {{id: number, currency: string, status: string, balance: number, held: number,
+ *   limits?: {per_transfer?: number, daily?: number}, operator_controls?: {status: string},
+ *   participant_controls?: {status: string}}} Account
+ * @typedef {{transfer_id: string | null, type: string, amount: number, balance: number, time: string}} Entry
+ * @typedef {{kind: "no_quorum" | "unreachable" | "takeover", node: string, start_ms: number, end_ms: number | null,
+ *   owner_changes: {previous_owner: string, owner: string, shards: number[]}[]}} Incident
+ * @typedef {{now_ms: number, incidents: Incident[]}} Timeline
+ * @typedef {{control_shard: number, nodes: {id: string, host: string, api_port: number}[]}} ClusterMap
  */
 
 const TOKEN_STORAGE_KEY = "sagaledger.token";

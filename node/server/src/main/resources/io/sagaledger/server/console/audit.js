@@ -3,7 +3,7 @@
 /** @import {Audit} from "./api.js" */
 import { fetchJson } from "./api.js";
 import { createBadge, createElement, createTable, getElement } from "./dom.js";
-import { formatError, formatInteger, formatTime } from "./format.js";
+import { formatAmount, formatError, formatTime } from "./format.js";
 
 const DEEP_AUDIT_TIMEOUT_MILLIS = 120_000;
 
@@ -12,18 +12,7 @@ export async function refreshAudit() {
   try {
     /** @type {Audit} */
     const audit = await fetchJson("/v1/audit");
-    const tables = Object.entries(audit.currencies).map(([currency, totals]) =>
-      createTable(
-        [currency, "Minor units"],
-        [
-          ["Balances", formatInteger(totals.balances)],
-          ["Open holds", formatInteger(totals.open_holds)],
-          ["Issued", formatInteger(totals.issued)],
-          ["Difference", formatInteger(computeDifference(totals))],
-        ],
-      ),
-    );
-    output.replaceChildren(createAuditSummary(audit, "Running totals"), ...tables);
+    output.replaceChildren(createAuditSummary(audit, "Running totals"), ...createAuditTables(audit));
   } catch (error) {
     output.replaceChildren(createElement("p.error", formatError(error)));
   }
@@ -35,7 +24,7 @@ export async function runDeepAudit() {
   button.toggleAttribute("disabled", true);
   try {
     const audit = await fetchJson("/v1/audit?deep=true", DEEP_AUDIT_TIMEOUT_MILLIS);
-    output.replaceChildren(createAuditSummary(audit, "All account and hold records"));
+    output.replaceChildren(createAuditSummary(audit, "All account and hold records"), ...createAuditTables(audit));
   } catch (error) {
     output.replaceChildren(createElement("p.error", formatError(error)));
   } finally {
@@ -53,6 +42,21 @@ function createAuditSummary(audit, scope) {
     "p.summary",
     conserved ? createBadge("success", "Money is conserved") : createBadge("error", "Mismatch"),
     createElement("span.muted", `${scope} at ${formatTime(Date.now())}`),
+  );
+}
+
+/** @param {Audit} audit */
+function createAuditTables(audit) {
+  return Object.entries(audit.currencies).map(([currency, totals]) =>
+    createTable(
+      [currency, "Amount"],
+      [
+        ["Balances", formatAmount(totals.balances, currency)],
+        ["Open holds", formatAmount(totals.open_holds, currency)],
+        ["Issued", formatAmount(totals.issued, currency)],
+        ["Difference", formatAmount(computeDifference(totals), currency)],
+      ],
+    ),
   );
 }
 

@@ -1,5 +1,7 @@
 /** @file Element constructors. A string always becomes a text node, never markup. */
 
+import { UNKNOWN_VALUE } from "./format.js";
+
 /** @typedef {Node | string} Content */
 
 /** @param {string} id */
@@ -34,6 +36,19 @@ export function createElement(selector, ...children) {
  */
 export function createBadge(severity, text) {
   return createElement(`span.badge.${severity}`, text);
+}
+
+/** @param {string | number | null} id an account number or a transfer id */
+export function createSearchLink(id) {
+  if (id === null) {
+    return UNKNOWN_VALUE;
+  }
+  const button = createElement("button.link", String(id));
+  button.addEventListener("click", () => {
+    getInput("query").value = String(id);
+    getInput("query").form?.requestSubmit();
+  });
+  return button;
 }
 
 /** @param {string} siteId */

@@ -1,14 +1,41 @@
 /** @file Turns successive readings of cumulative counters into the samples that are plotted. */
 
 /** @import {Latency, Shard, Status} from "./api.js" */
+import { formatInteger } from "./format.js";
 
 /**
  * @typedef {{timeMillis: number, status: Status, latency: Latency}} Reading
  * @typedef {"completed" | "compensated" | "p50" | "p99" | "inFlight" | "approving" | "held"} Metric
- * @typedef {{timeMillis: number} & Record<Metric, number | null>} Sample
+ * @typedef {{timeMillis: number, labels?: Partial<Record<Metric, string>>} & Record<Metric, number | null>} Sample
  */
 
 export const WINDOW_MILLIS = 60_000;
+
+/** The counters stop before a node detects an outage, and they catch up after its end. */
+const OUTAGE_MARGIN_MILLIS = 3000;
+
+const UNKNOWN_METRICS = {
+  completed: null,
+  compensated: null,
+  p50: null,
+  p99: null,
+  inFlight: null,
+  approving: null,
+  held: null,
+};
+
+/**
+ * Returns whether the counters of `status` are current and cover the whole cluster.
+ * @param {Status} status
+ * @param {number} shardCount
+ */
+export function hasCurrentCounters(status, shardCount) {
+  return (
+    status.has_quorum &&
+    status.shards.length >= shardCount &&
+    status.shards.every((shard) => shard.serving && !shard.recovering)
+  );
+}
 
 /**
  * @param {Shard[]} shards
@@ -24,24 +51,55 @@ export class SampleHistory {
   samples = [];
   /** @type {Reading | undefined} */
   #previous;
+  #outageMillis = -Infinity;
 
   /** @param {Reading} reading */
   addReading(reading) {
+    const { timeMillis, status, latency } = reading;
+    if (timeMillis - this.#outageMillis < OUTAGE_MARGIN_MILLIS) {
+      this.#addSample({ timeMillis, ...UNKNOWN_METRICS });
+      return;
+    }
     if (this.#previous !== undefined) {
-      const counts = computeBucketIncrements(this.#previous.latency, reading.latency);
-      this.samples.push({
-        timeMillis: reading.timeMillis,
+      const counts = computeBucketIncrements(this.#previous.latency, latency);
+      const p50 = findQuantileBucket(latency.bounds_ms, counts, 0.5);
+      const p99 = findQuantileBucket(latency.bounds_ms, counts, 0.99);
+      this.#addSample({
+        timeMillis,
         completed: computeRate(this.#previous, reading, "completed"),
         compensated: computeRate(this.#previous, reading, "compensated"),
-        p50: estimateQuantile(reading.latency.bounds_ms, counts, 0.5),
-        p99: estimateQuantile(reading.latency.bounds_ms, counts, 0.99),
-        inFlight: sumShards(reading.status.shards, "in_flight"),
-        approving: sumShards(reading.status.shards, "approving"),
-        held: sumShards(reading.status.shards, "held"),
+        p50: p50?.lowerBound ?? null,
+        p99: p99?.lowerBound ?? null,
+        labels: { p50: p50?.label, p99: p99?.label },
+        inFlight: sumShards(status.shards, "in_flight"),
+        approving: sumShards(status.shards, "approving"),
+        held: sumShards(status.shards, "held"),
       });
     }
     this.#previous = reading;
-    this.samples = this.samples.filter((sample) => sample.timeMillis >= reading.timeMillis - WINDOW_MILLIS);
+  }
+
+  /**
+   * Records that the counters are unknown. No rate spans an outage.
+   * @param {number} timeMillis
+   */
+  addOutage(timeMillis) {
+    this.#previous = undefined;
+    this.#outageMillis = timeMillis;
+    this.samples = this.samples.map((sample) =>
+      timeMillis - sample.timeMillis < OUTAGE_MARGIN_MILLIS
+        ? { timeMillis: sample.timeMillis, ...UNKNOWN_METRICS }
+        : sample,
+    );
+    this.#addSample({ timeMillis, ...UNKNOWN_METRICS });
+  }
+
+  /** @param {Sample} sample */
+  #addSample(sample) {
+    this.samples = [
+      ...this.samples.filter(({ timeMillis }) => timeMillis >= sample.timeMillis - WINDOW_MILLIS),
+      sample,
+    ];
   }
 }
 
@@ -80,17 +138,18 @@ function computeBucketIncrements(previous, current) {
 }
 
 /**
- * Interpolates linearly within a bucket, as Prometheus does. Returns null for an empty histogram.
+ * Returns null for an empty histogram. An interpolation within the bucket could exceed the slowest transfer.
  * @param {number[]} upperBounds
  * @param {number[]} counts
  * @param {number} quantile
  */
-function estimateQuantile(upperBounds, counts, quantile) {
+function findQuantileBucket(upperBounds, counts, quantile) {
   let rank = quantile * counts.reduce((sum, count) => sum + count, 0);
   for (const [index, count] of counts.entries()) {
     if (count > 0 && rank <= count) {
       const lowerBound = upperBounds[index - 1] ?? 0;
-      return lowerBound + (((upperBounds[index] ?? lowerBound) - lowerBound) * rank) / count;
+      const suffix = index < upperBounds.length ? `–${formatInteger(upperBounds[index])}` : "+";
+      return { lowerBound, label: formatInteger(lowerBound) + suffix };
     }
     rank -= count;
   }

@@ -1,43 +1,78 @@
 /** @file Handles sign-in and runs the polling loops. */
 
-/** @import {Latency, Status} from "./api.js" */
+/** @import {ClusterMap, Latency, Status, Timeline} from "./api.js" */
 import { ApiError, deleteToken, fetchJson, getToken, saveToken } from "./api.js";
 import { refreshAudit, runDeepAudit } from "./audit.js";
-import { createBadge, createElement, getElement, getInput } from "./dom.js";
-import { formatError } from "./format.js";
-import { SampleHistory } from "./history.js";
+import { getElement, getInput } from "./dom.js";
+import { formatError, setFractionDigits } from "./format.js";
+import { hasCurrentCounters, SampleHistory } from "./history.js";
+import { renderIncidents } from "./incidents.js";
 import { renderPlots } from "./plots.js";
-import { renderSites } from "./sites.js";
-import { renderTakeover, TakeoverTracker } from "./takeover.js";
-import { findTransfer } from "./transfer.js";
+import { runSearch } from "./search.js";
+import { renderSites, renderStaleStatus } from "./sites.js";
 
 const STATUS_INTERVAL_MILLIS = 500;
 const AUDIT_INTERVAL_MILLIS = 5000;
+const CLUSTER_MAP_INTERVAL_MILLIS = 10_000;
+const STALE_TIMEOUT_MILLIS = 1500;
 
 const sampleHistory = new SampleHistory();
-const takeovers = new TakeoverTracker();
+/** @type {ClusterMap} */
+let clusterMap = { control_shard: 0, nodes: [] };
+let localNode = "";
+/** @type {number[]} */
+let takeoverTimesMillis = [];
 
 async function refreshStatus() {
+  // The requests continue, so that a slow node still shows its data.
+  const staleTimer = setTimeout(() => markStale("The node does not answer."), STALE_TIMEOUT_MILLIS);
   try {
-    /** @type {[Status, Latency]} */
-    const [status, latency] = await Promise.all([fetchJson("/v1/status"), fetchJson("/console/latency")]);
+    /** @type {[Status, Latency, Timeline]} */
+    const [status, latency, timeline] = await Promise.all([
+      fetchJson("/v1/status"),
+      fetchJson("/console/latency"),
+      fetchJson("/console/incidents"),
+    ]);
     const timeMillis = Date.now();
-    sampleHistory.addReading({ timeMillis, status, latency });
-    takeovers.addStatus(status, timeMillis);
-    renderPlots(sampleHistory.samples, takeovers.startTimesMillis);
-    renderSites(status);
-    renderTakeover(takeovers.newest, status);
+    // The id of the control shard equals the count of account shards.
+    const isCurrent = hasCurrentCounters(status, clusterMap.control_shard);
+    if (isCurrent) {
+      sampleHistory.addReading({ timeMillis, status, latency });
+    } else {
+      sampleHistory.addOutage(timeMillis);
+    }
+    localNode = status.node;
+    takeoverTimesMillis = timeline.incidents
+      .filter((incident) => incident.kind === "takeover")
+      .map((incident) => incident.start_ms - timeline.now_ms + timeMillis);
+    renderPlots(sampleHistory.samples, takeoverTimesMillis);
+    renderSites(status, isCurrent, clusterMap.nodes);
+    renderIncidents(timeline.incidents, status);
     getElement("dashboard").classList.remove("stale");
   } catch (error) {
     if (isTokenRejected(error)) {
       signOut();
     }
-    getElement("dashboard").classList.add("stale");
-    getElement("health").replaceChildren(
-      createBadge("error", "No status from this node"),
-      createElement("span.muted", `The data below is stale. ${formatError(error)}`),
-    );
+    markStale(formatError(error));
+  } finally {
+    clearTimeout(staleTimer);
   }
+}
+
+/** @param {string} cause */
+function markStale(cause) {
+  sampleHistory.addOutage(Date.now());
+  renderPlots(sampleHistory.samples, takeoverTimesMillis);
+  renderStaleStatus(
+    cause,
+    clusterMap.nodes.filter((node) => node.id !== localNode),
+  );
+  getElement("dashboard").classList.add("stale");
+}
+
+/** A failure keeps the previous map, whose addresses are needed during an outage. */
+async function refreshClusterMap() {
+  clusterMap = await fetchJson("/v1/cluster").catch(() => clusterMap);
 }
 
 /**
@@ -55,8 +90,9 @@ async function startPolling(refresh, intervalMillis) {
 async function signIn() {
   getElement("sign-in").hidden = true;
   try {
-    // This route needs the operator token but no quorum.
-    await fetchJson("/console/latency");
+    // These routes need the operator token but no quorum.
+    setFractionDigits(await fetchJson("/console/currencies"));
+    clusterMap = await fetchJson("/v1/cluster");
   } catch (error) {
     deleteToken();
     getElement("sign-in").hidden = false;
@@ -68,6 +104,7 @@ async function signIn() {
   getElement("dashboard").hidden = false;
   getElement("sign-out").hidden = false;
   startPolling(refreshStatus, STATUS_INTERVAL_MILLIS);
+  startPolling(refreshClusterMap, CLUSTER_MAP_INTERVAL_MILLIS);
   startPolling(refreshAudit, AUDIT_INTERVAL_MILLIS);
 }
 
@@ -87,9 +124,9 @@ getElement("sign-in").addEventListener("submit", (event) => {
   getInput("token").value = "";
   signIn();
 });
-getElement("transfer-search").addEventListener("submit", (event) => {
+getElement("search").addEventListener("submit", (event) => {
   event.preventDefault();
-  findTransfer();
+  runSearch();
 });
 getElement("sign-out").addEventListener("click", signOut);
 getElement("deep-audit").addEventListener("click", runDeepAudit);

@@ -3,7 +3,7 @@
 /** @import {Metric, Sample} from "./history.js" */
 import { createChart } from "./chart.js";
 import { createElement, getElement } from "./dom.js";
-import { formatInteger } from "./format.js";
+import { formatInteger, UNKNOWN_VALUE } from "./format.js";
 
 /** @type {{title: string, unit: string, series: [Metric, string][]}[]} */
 const PLOTS = [
@@ -46,7 +46,7 @@ export function renderPlots(samples, takeoverTimesMillis) {
       createElement("header", createElement("h2", title), createElement("span.muted", unit)),
       createElement(
         "div.legend",
-        ...series.map(([metric, label], index) => createLegendItem(index, label, newest?.[metric] ?? null)),
+        ...series.map(([metric, label], index) => createLegendItem(index, label, formatMetric(newest, metric))),
       ),
       createElement(
         "div.chart",
@@ -64,14 +64,19 @@ export function renderPlots(samples, takeoverTimesMillis) {
 }
 
 /**
+ * @param {Sample | undefined} sample
+ * @param {Metric} metric
+ */
+function formatMetric(sample, metric) {
+  const value = sample?.[metric] ?? null;
+  return value === null ? UNKNOWN_VALUE : (sample?.labels?.[metric] ?? formatInteger(value));
+}
+
+/**
  * @param {number} seriesIndex
  * @param {string} label
- * @param {number | null} value
+ * @param {string} value
  */
 function createLegendItem(seriesIndex, label, value) {
-  return createElement(
-    "span.muted",
-    createElement(`strong.series-${seriesIndex}`, value === null ? "–" : formatInteger(value)),
-    ` ${label}`,
-  );
+  return createElement("span.muted", createElement(`strong.series-${seriesIndex}`, value), ` ${label}`);
 }

@@ -1,17 +1,53 @@
 /** @file The five sites with the shards that each owns, and the health summary in the page header. */
 
-/** @import {Shard, Site, Status} from "./api.js" */
+/** @import {ClusterMap, Shard, Site, Status} from "./api.js" */
 import { createBadge, createDescriptionList, createElement, createSiteLabel, getElement } from "./dom.js";
-import { formatInteger } from "./format.js";
+import { formatInteger, UNKNOWN_VALUE } from "./format.js";
 import { sumShards } from "./history.js";
 
-/** @param {Status} status */
-export function renderSites(status) {
-  getElement("sites").replaceChildren(...status.sites.map((site) => createSitePanel(site, status)));
+/**
+ * @param {Status} status
+ * @param {boolean} isCurrent whether the shards' figures are current and complete
+ * @param {ClusterMap["nodes"]} addresses
+ */
+export function renderSites(status, isCurrent, addresses) {
+  getElement("sites").replaceChildren(...status.sites.map((site) => createSitePanel(site, status, isCurrent)));
   getElement("health").replaceChildren(
-    createHealthBadge(status),
+    createHealthBadge(status, isCurrent),
     createElement("span.muted", `as seen by ${status.node}`),
   );
+  renderNodeLinks(isCurrent ? [] : addresses.filter((address) => address.id !== status.node));
+}
+
+/**
+ * @param {string} cause
+ * @param {ClusterMap["nodes"]} otherAddresses
+ */
+export function renderStaleStatus(cause, otherAddresses) {
+  getElement("health").replaceChildren(
+    createBadge("error", "No status from this node"),
+    createElement("span.muted", `The data below is stale. ${cause}`),
+  );
+  for (const badge of getElement("sites").querySelectorAll(".badge")) {
+    badge.replaceWith(createBadge("warning", "unknown"));
+  }
+  renderNodeLinks(otherAddresses);
+}
+
+/**
+ * Keeps unchanged links, because replacing one would cancel a click on it.
+ * @param {ClusterMap["nodes"]} addresses
+ */
+function renderNodeLinks(addresses) {
+  const links = addresses.map(({ id, host, api_port: port }) => {
+    const link = createElement("a", id);
+    link.setAttribute("href", `${location.protocol}//${host.includes(":") ? `[${host}]` : host}:${port}/console`);
+    return link;
+  });
+  const content = createElement("p.summary", ...(links.length === 0 ? [] : ["Open another node:", ...links]));
+  if (!content.isEqualNode(getElement("node-links").firstChild)) {
+    getElement("node-links").replaceChildren(content);
+  }
 }
 
 /**
@@ -24,8 +60,11 @@ export function findUnownedShards(status) {
   );
 }
 
-/** @param {Status} status */
-function createHealthBadge(status) {
+/**
+ * @param {Status} status
+ * @param {boolean} isCurrent
+ */
+function createHealthBadge(status, isCurrent) {
   if (!status.has_quorum) {
     return createBadge("error", "No quorum");
   }
@@ -33,7 +72,7 @@ function createHealthBadge(status) {
   if (unreachableCount > 0) {
     return createBadge("warning", `Degraded: ${unreachableCount} of ${status.nodes.length} nodes unreachable`);
   }
-  if (findUnownedShards(status).length > 0 || status.shards.some((shard) => shard.recovering)) {
+  if (findUnownedShards(status).length > 0 || !isCurrent) {
     return createBadge("warning", "Degraded: shards are unowned or recovering");
   }
   return createBadge("success", "Healthy");
@@ -42,8 +81,11 @@ function createHealthBadge(status) {
 /**
  * @param {Site} site
  * @param {Status} status
+ * @param {boolean} isCurrent
  */
-function createSitePanel(site, status) {
+function createSitePanel(site, status, isCurrent) {
+  /** @param {number} value */
+  const formatFigure = (value) => (isCurrent ? formatInteger(value) : UNKNOWN_VALUE);
   const shards = status.shards.filter((shard) => shard.owner === site.id);
   const nodes = status.nodes
     .filter((node) => node.site === site.id)
@@ -57,11 +99,11 @@ function createSitePanel(site, status) {
     ),
     createElement("div.nodes", ...nodes),
     createDescriptionList({
-      "Owned shards": formatInteger(shards.length),
-      "In flight": formatInteger(sumShards(shards, "in_flight")),
-      [`Lag at ${status.site}`]: formatInteger(Math.max(0, ...shards.map((shard) => shard.lag))),
+      "Owned shards": formatFigure(shards.length),
+      "In flight": formatFigure(sumShards(shards, "in_flight")),
+      [`Lag at ${status.site}`]: formatFigure(Math.max(0, ...shards.map((shard) => shard.lag))),
     }),
-    createElement("ul.shards", ...shards.map(createShardItem)),
+    createElement("ul.shards", ...(status.has_quorum ? shards.map(createShardItem) : [])),
   );
 }
 

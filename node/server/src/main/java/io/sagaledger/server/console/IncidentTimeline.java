@@ -1,0 +1,147 @@
+package io.sagaledger.server.console;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.gateway.ClusterView;
+import io.sagaledger.model.SagaStatistics;
+import io.sagaledger.replica.ShardStatus;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The incidents that this node has observed since it first had a quorum, derived from successive health samples. Thread-safe. */
+public final class IncidentTimeline {
+    static final int MAX_ENDED_COUNT = 100;
+
+    /** An incident that recurs within this interval continues, so that shards that move one by one form one takeover. */
+    static final long MERGE_INTERVAL_MILLIS = 2_000;
+
+    private enum Kind {
+        NO_QUORUM,
+        UNREACHABLE,
+        TAKEOVER
+    }
+
+    private record Condition(Kind kind, int node) {}
+
+    private record OwnerChange(int previousSite, int site) {}
+
+    private static final class Incident {
+        final Condition condition;
+        final long startMillis;
+        final Map<OwnerChange, Set<Integer>> shardsByChange = new LinkedHashMap<>();
+
+        @Nullable
+        Long endMillis;
+
+        Incident(Condition condition, long startMillis) {
+            this.condition = condition;
+            this.startMillis = startMillis;
+        }
+    }
+
+    private final int localNode;
+
+    /** Newest first. */
+    private final Deque<Incident> incidents = new ArrayDeque<>();
+
+    private final Map<Integer, Integer> ownerSitesByShard = new HashMap<>();
+    private boolean hadQuorum;
+
+    public IncidentTimeline(int localNode) {
+        this.localNode = localNode;
+    }
+
+    public synchronized void recordSample(ClusterView view, List<ShardStatus> replicas, long nowMillis) {
+        hadQuorum |= view.hasQuorum();
+        if (!hadQuorum) {
+            return;
+        }
+        Set<Condition> conditions = new HashSet<>();
+        view.nodes().stream()
+                .filter(node -> !node.reachable())
+                .forEach(node -> conditions.add(new Condition(Kind.UNREACHABLE, node.id())));
+        if (!view.hasQuorum()) {
+            conditions.add(new Condition(Kind.NO_QUORUM, localNode));
+        } else if (recordOwners(replicas, nowMillis)) {
+            conditions.add(new Condition(Kind.TAKEOVER, localNode));
+        }
+        conditions.forEach(condition -> openIncident(condition, nowMillis));
+        int endedCount = 0;
+        for (var iterator = incidents.iterator(); iterator.hasNext(); ) {
+            Incident incident = iterator.next();
+            if (incident.endMillis == null && !conditions.contains(incident.condition)) {
+                incident.endMillis = nowMillis;
+            }
+            if (incident.endMillis != null && ++endedCount > MAX_ENDED_COUNT) {
+                iterator.remove();
+            }
+        }
+    }
+
+    /** Records changes of owners, and returns whether a shard that had an owner has no lease or has inherited sagas. */
+    private boolean recordOwners(List<ShardStatus> replicas, long nowMillis) {
+        boolean inProgress = false;
+        for (ShardStatus replica : replicas) {
+            Integer previousSite = ownerSitesByShard.get(replica.shard());
+            boolean owned = replica.lease() && replica.ownerSite() != NodeIds.NONE;
+            if (owned) {
+                ownerSitesByShard.put(replica.shard(), replica.ownerSite());
+            }
+            if (previousSite == null || replica.recovering()) {
+                continue;
+            }
+            inProgress |= !owned || SagaStatistics.of(replica).inherited() > 0;
+            if (owned && previousSite != replica.ownerSite()) {
+                openIncident(new Condition(Kind.TAKEOVER, localNode), nowMillis)
+                        .shardsByChange
+                        .computeIfAbsent(new OwnerChange(previousSite, replica.ownerSite()), _ -> new TreeSet<>())
+                        .add(replica.shard());
+            }
+        }
+        return inProgress;
+    }
+
+    private Incident openIncident(Condition condition, long nowMillis) {
+        for (Incident incident : incidents) {
+            if (incident.condition.equals(condition)
+                    && (incident.endMillis == null || nowMillis - incident.endMillis < MERGE_INTERVAL_MILLIS)) {
+                incident.endMillis = null;
+                return incident;
+            }
+        }
+        Incident incident = new Incident(condition, nowMillis);
+        incidents.addFirst(incident);
+        return incident;
+    }
+
+    /** The result includes {@code nowMillis}, because the browser's clock may differ. */
+    synchronized byte[] formatJson(long nowMillis) {
+        ObjectNode root = JsonNodeFactory.instance.objectNode().put("now_ms", nowMillis);
+        ArrayNode list = root.putArray("incidents");
+        for (Incident incident : incidents) {
+            ArrayNode changes = list.addObject()
+                    .put("kind", incident.condition.kind().name().toLowerCase(Locale.ROOT))
+                    .put("node", NodeIds.format(incident.condition.node()))
+                    .put("start_ms", incident.startMillis)
+                    .put("end_ms", incident.endMillis)
+                    .putArray("owner_changes");
+            incident.shardsByChange.forEach((change, shards) -> shards.forEach(changes.addObject()
+                    .put("previous_owner", NodeIds.formatSite(change.previousSite()))
+                    .put("owner", NodeIds.formatSite(change.site()))
+                    .putArray("shards")::add));
+        }
+        return root.toString().getBytes(StandardCharsets.UTF_8);
+    }
+}

@@ -1,0 +1,61 @@
+/** @file The node's timeline of incidents. */
+
+/** @import {Incident, Status} from "./api.js" */
+import { createBadge, createElement, createSiteLabel, getElement } from "./dom.js";
+import { formatInteger, formatTime } from "./format.js";
+import { sumShards } from "./history.js";
+import { findUnownedShards } from "./sites.js";
+
+/** @type {Record<Incident["kind"], string>} */
+const TITLES = { no_quorum: "No quorum at", unreachable: "Unreachable:", takeover: "Takeover seen by" };
+
+/**
+ * @param {Incident[]} incidents newest first
+ * @param {Status} status
+ */
+export function renderIncidents(incidents, status) {
+  getElement("incidents").replaceChildren(
+    ...incidents.map((incident) => createIncidentItem(incident, status)),
+    createElement("li.muted", `${status.node} keeps no ${incidents.length === 0 ? "" : "earlier "}incident.`),
+  );
+}
+
+/**
+ * @param {Incident} incident
+ * @param {Status} status
+ */
+function createIncidentItem(incident, status) {
+  const { kind, node, start_ms: startMillis, end_ms: endMillis } = incident;
+  const title = kind === "takeover" && incident.owner_changes.length === 0 ? "Lease lost, seen by" : TITLES[kind];
+  return createElement(
+    `li.${kind}`,
+    createElement(
+      "p.summary",
+      createElement("strong", `${title} ${node}`),
+      endMillis === null
+        ? createBadge("warning", "ongoing")
+        : createBadge("success", `ended after ${((endMillis - startMillis) / 1000).toFixed(1)} s`),
+    ),
+    createElement("p.muted", `${formatTime(startMillis)} to ${endMillis === null ? "now" : formatTime(endMillis)}`),
+    ...incident.owner_changes.map((change) =>
+      createElement(
+        "p",
+        createSiteLabel(change.previous_owner),
+        " → ",
+        createSiteLabel(change.owner),
+        `: shards ${change.shards.join(", ")}`,
+      ),
+    ),
+    kind === "takeover" && endMillis === null ? createTakeoverProgress(status) : "",
+  );
+}
+
+/** @param {Status} status */
+function createTakeoverProgress(status) {
+  return createElement(
+    "p",
+    `${findUnownedShards(status).length} shards without an owner, ` +
+      `${formatInteger(sumShards(status.shards, "inherited"))} inherited sagas to resume, ` +
+      `${formatInteger(sumShards(status.shards, "fenced_decisions"))} fenced decisions in total`,
+  );
+}
