@@ -26,6 +26,9 @@ feature level, so those of levels 1 and 2 keep their bytes and their state hash.
 Replicas that await no result return a placeholder that looks like "no effect", so deciding by the result would have made them diverge. An
 operator's write therefore builds its result on every replica.
 
+Creating 4 million accounts as the operator, on 5 nodes with 20 shards and 16 cores of a busy host, in alternating runs, took 6.6, 6.6 and 7.3 s
+without the log and 7.2, 6.9 and 7.3 s with it.
+
 ## Signing secrets
 
 Keeping only one previous secret would let a repeated rotation drop the secret that the bank still uses. All previous ones therefore sign until
