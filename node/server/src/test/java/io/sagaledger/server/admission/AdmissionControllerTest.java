@@ -27,7 +27,7 @@ class AdmissionControllerTest {
         assertThat(cluster.servedCount).isGreaterThan(0.9 * 10 * CAPACITY_PER_SECOND);
         cluster.runForSeconds(30);
         assertThat(cluster.servedCount).isGreaterThan(0.95 * 30 * CAPACITY_PER_SECOND);
-        assertThat(cluster.maxDelayMillis).isLessThan(200);
+        assertThat(cluster.maxDelayMillis).isLessThan(150);
 
         clients.subList(clientCount / 4, clientCount).forEach(client -> client.ratePerSecond = 0);
         cluster.runForSeconds(4);
@@ -127,7 +127,7 @@ class AdmissionControllerTest {
 
         assertUnthrottled(others);
         assertThat(flood.refusedCount > 0).isEqualTo(refused);
-        assertThat(cluster.servedCount).isGreaterThan(0.65 * 30 * CAPACITY_PER_SECOND);
+        assertThat(cluster.servedCount).isGreaterThan(0.7 * 30 * CAPACITY_PER_SECOND);
         assertThat(cluster.maxDelayMillis).isLessThan(50);
     }
 

@@ -60,6 +60,7 @@ final class AccountRuleCheck implements Check {
         Request request = update.request();
         return history.calls.stream()
                 .filter(call -> !request.key().isEmpty()
+                        && call.mayHaveEffect()
                         && call.request().operation() == request.operation()
                         && call.request().toScopedKey().equals(request.toScopedKey()))
                 .mapToLong(Call::startMicros)

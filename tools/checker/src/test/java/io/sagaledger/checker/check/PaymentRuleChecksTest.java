@@ -126,6 +126,15 @@ class PaymentRuleChecksTest {
     }
 
     @Test
+    void ignoresRefusedAttemptOfKeyedFreeze() {
+        Request freeze = FREEZE.withCaller(Caller.OPERATOR).withKey("refused");
+        history.addCall(freeze, "s1", 1, 503, PROBLEM);
+        addResponse(PAYER_READ, 11, APPROVING);
+        addResponse(PAYER_READ, 14, APPROVING);
+        assertViolationAfter("still approving", () -> addResponse(freeze, 12));
+    }
+
+    @Test
     void countsKeyedFreezeFromItsFirstAttempt() {
         Request freeze = FREEZE.withCaller(Caller.OPERATOR);
         history.addCall(freeze.withKey("earlier"), "s1", 1, 504, PROBLEM);

@@ -51,7 +51,7 @@ final class LossChecker {
         credited.forEach(credit -> expected.put(credit, true));
 
         Losses losses = audit.losses();
-        // The others are duplicated fees, which the totals check.
+        // The others are duplicated fees, which checkListedAmounts checks.
         List<Losses.Transfer> transfers =
                 losses.transfers().stream().filter(Losses.Transfer::hasPayee).toList();
         for (Losses.Transfer loss : transfers) {
@@ -81,6 +81,20 @@ final class LossChecker {
                         losses,
                         currency,
                         totals));
+        if (losses.count() == losses.transfers().size()) {
+            checkListedAmounts(losses);
+        }
+    }
+
+    /** Detects a wrong amount without a transfer, which no ledger entry contradicts. */
+    private static void checkListedAmounts(Losses losses) {
+        Map<String, Long> differences = new HashMap<>(losses.missingAmounts());
+        losses.transfers().forEach(loss -> differences.merge(loss.currency(), -loss.getMissingAmount(), Long::sum));
+        Invariant.P5_CONSERVATION.checkCondition(
+                differences.values().stream().allMatch(difference -> difference == 0),
+                "the listed amounts of %s differ from its missingAmounts by %s",
+                losses,
+                differences);
     }
 
     /** Returns the transfers whose credit was lost and repeated: the payee's entry has another time than the credit step. */
