@@ -20,6 +20,9 @@ final class ClusterLoad {
     /** Participants that together use less than this part of the heaviest one's rate do not justify idle capacity. */
     private static final double MIN_PROTECTED_FRACTION = 0.02;
 
+    /** A lower rate needs under a tenth of a core on all replicas together, so it does not explain a delay. */
+    private static final long MIN_DOMINANT_RATE = 2_000L * ParticipantQueue.WRITE_COST;
+
     /** A queue with more than this part of the cluster's load carries a file rather than interactive traffic. */
     private static final double BULK_FRACTION = 0.25;
 
@@ -141,7 +144,7 @@ final class ClusterLoad {
 
     /** Returns whether one participant uses more than all others together, and they are worth protecting. */
     boolean hasDominantParticipant() {
-        return heaviestRate > computeProtectedRate();
+        return heaviestRate > Math.max(MIN_DOMINANT_RATE, computeProtectedRate());
     }
 
     boolean isBulkQueue(int participantId, int node) {

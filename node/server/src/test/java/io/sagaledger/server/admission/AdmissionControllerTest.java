@@ -215,6 +215,15 @@ class AdmissionControllerTest {
         assertUnthrottled(clients);
     }
 
+    @Test
+    void limitsNoSmallDominantBankWhileTheWorkersLackCpuTime() {
+        cluster.capacityPerSecond = 600;
+        List<Client> clients = List.of(cluster.addClient(400), cluster.addClient(100));
+        cluster.runForSeconds(20);
+
+        assertUnthrottled(clients);
+    }
+
     private List<Client> addClients(int count, int totalRatePerSecond) {
         return Stream.generate(() -> cluster.addClient(totalRatePerSecond / count))
                 .limit(count)
