@@ -252,3 +252,39 @@ restored accounts. Removing one acknowledged transfer from the record of the res
   durations above cover only the recorder's transfers.
 
 The previous section's list of what is not covered still applies.
+
+## Check after the changes to the data path
+
+A model that had written none of the code checked the changes since `b04b565b` against P1 to P12. It used `verify`, `bench` and the
+simulator, and a script of its own for P11. Each run was made once, on a host that was shared with builds.
+
+| Run | Commit | Faults | Record | Result |
+|---|---|---|---|---|
+| `verify --seed 7101 --rounds 1` | `306b7a22` | All 33, at a load average of up to 77 | 111,118 requests | **P12 failed** with three answers of 429; all other checks passed |
+| `peak` at 20,000/s, 5 nodes, `--follow-events` | `306b7a22` | A site killed and wiped, one paused, one cut off | 975,000 keys, 960,000 events | No violation or miss; the slowest transfer took 1.5 s |
+| P11, 5 nodes and 3 shards | `306b7a22` | All killed; every disk wiped, two at a time; more load and a power loss | 686,528 events, 120,624 entries of 203 accounts | Each earlier record was unchanged, and the compared sites agreed |
+| `bin/test-upgrade` | `306b7a22` | From both releases, with and without an absent site | 4 upgrades | Passed, with outages of 10 to 13 s |
+| `verify --seed 7101 --rounds 1`, as three concurrent runs | `41c425b1` | All 33, 11 per run | 106,019 requests | Passed |
+| `verify --seed 7102 --duration-s 120` | `41c425b1` | 7 | 20,404 requests | Passed |
+| `simulate --seed 7200000 --count 300` | `41c425b1` | Random | 66 M events | Passed |
+
+**The P12 failure.** Two refusals came 2 s into a clock jump on the cold cluster, and one during the return of a site. The nodes do not
+log their limits, so a run of those two faults on four cores had temporary logging. It passed, but showed the dominance limit starting 31
+times, in the logged samples at 145 to 440 writes/s, and refusing one read. Cold workers had a delay of 20 to 30 ms, and one of a few
+participants is easily dominant. `41c425b1` starts that limit only above 2,000 writes/s, with a test that failed before. That the same limit
+caused the three original refusals is an inference. The overload limit has no such minimum, so a host that is starved further can still
+refuse a light load.
+
+| Changed test or checker | As strict as before? |
+|---|---|
+| `AccountRuleCheck` | No: a refused first attempt of a freeze excused its retry. Tightened, with a test. |
+| `LossChecker` | No: it accepted any listed amount without a transfer. A complete list must now sum to the missing amounts, with a test. |
+| `AdmissionControllerTest` | No. The delay bound had risen from 150 to 200 ms, and is restored. The goodput beside a flood had fallen from 90 to 65% of the capacity. The model serves 74%, because the [dominance limit](commit-delay.md) leaves capacity idle, so the bound is now 70%. The flood's first 6 s are not checked. |
+| `AccountRuleChecker`, `AccessTest` | They follow a documented change: a participant may set its own restriction beside the operator's. |
+| `HistoryTest`, `FormatFixtureTest`, the generator's parser | Yes. `RefusalFilterTest` went with its class, and each refusal is now parsed. |
+
+Reading `ChannelReceiver`, `ChannelRelay`, `ChannelSender`, `OutcomeWaiters`, `RowMap` and `SlotIndex` found no wrong answer or permanent
+stall. Two remarks are untested. After a gap, an owner requests 16,384 messages of a channel per 500 ms, which bounds its catch-up. A former
+owner keeps its unproposed messages in memory until it owns the shard again.
+
+Not covered: TLS, separate machines, a full-size cluster, a limited history period, and P10 beyond `runaway_bank`.
