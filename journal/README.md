@@ -64,6 +64,7 @@ Each file records one design decision: the problem, the options, their numbers a
 | [Retention across upgrades and restores](retention.md) |
 | [Batches behind reverse proxies](reverse-proxies.md) |
 | [The saga engine](saga-engine.md) |
+| [Scale-out of the rebuilt data path](scale-out.md) |
 | [Separate machines](separate-machines.md) |
 | [Channels, idempotency and routing in a replica](shard.md) |
 | [The whole-cluster simulator](simulator.md) |

@@ -133,7 +133,7 @@ saturate at every size. With four, 5 x 10 runs out of latency first, with half o
   274 / 388, and routing by shard 277 to 280 / 391 to 398.
 - **A 4 GiB young generation** with 40 M accounts paused for 50 to 190 ms, against 17 to 40 ms with 1 GiB in the following run.
 
-### The runs behind the current figures
+### The runs behind the figures of 0.1.0
 
 Rate in thousands per second: p99 in ms. All are routed by shard. "Before" is `8814f37` plus the change that became `28090c3`. Fifteen
 machines with 4 to 40% of steal were replaced before the series, and three more before the last 5 x 10 run. All sizes use the same pool.
@@ -148,6 +148,30 @@ machines with 4 to 40% of steal were replaced before the series, and three more 
 | | 2 | `28090c3` | 1,500: 459; 1,800: 500; 2,000: 496; 2,100: 493; 2,200: 526 |
 | 5 x 1, five clusters | 4 | Before | 400: 741, 450, 461, 473, 492; 440: refused, 453, 489, 497, 509; 480: 2,933, 486, 514, refused, 603 |
 | 5 x 10 | 4 | Before | 900: 440; 2,400: 478; 3,200: 535; 3,600: 538; 4,000: 1,501 |
+
+## Scale-out of 0.1.0
+
+Every size has the default configuration and `-Xmn2g`, with 20 shards and 4 M accounts per node. `transfers` runs for 15 s at each rate after an
+8 s warm-up, with `--participants 4 --route-by-shard --check-fraction 0.001`, from 1, 5 or 15 generators. Ranges cover all runs.
+
+| | 5 x 1, 8 runs | 5 x 3, 4 runs | 5 x 10, 2 runs |
+|---|---|---|---|
+| Highest rate with p99 <= 500 ms | 240,000 to 280,000; median 260,000 | 600,000, 660,000, 660,000, 720,000 | 2,000,000, 2,100,000 |
+| Share of linear scaling from that median (target: 80%) | 100% | 77% (**missed**), 85%, 85%, 92% | 77% (**missed**), 81% |
+| p50 / p99 at 60,000/s per node of a site, ms | 257 to 284 / 372 to 389 | 276 to 287 / 389 to 394 | 292 to 299 / 407 to 417 |
+| The same at 200,000/s per node, ms | 320 to 341 / 440 to 466 | 344 to 349 / 459 to 476 | 357 to 366 / 496 to 497 |
+| Node CPU per transfer at 220,000/s per node, all sites, us | 43 to 45 | 46 | 47 |
+
+Two things limit the larger clusters:
+
+- **The slowest machine.** At 2,200,000/s the workers average 68% of a core each, but 84% on the slowest of the 50 machines. A third
+  run on 5 x 10 had one machine with 2.6 cores of CPU steal: p99 was 520 ms at 1,200,000/s and 801 ms at 1,800,000/s. That machine
+  and two others were replaced before the run that reached 2,100,000/s.
+- **Hops inside a site.** A transfer makes up to two, or four unless the client [routes by shard](../docs/api.md#routing-by-shard). Under
+  load each takes 7 to 12 ms. Routing lowers p99 by 12 ms at 1,800,000/s and by 25 ms at 2,400,000/s (4 workers).
+
+With `worker_threads: 4`, every size is faster but scales less well. 5 x 1 reaches 320,000 to 480,000/s in five runs (median
+440,000). 5 x 10 has a p99 of 478 ms at 2,400,000/s, which is 55% of linear, then 535 ms at 3,200,000/s and 538 ms at 3,600,000/s.
 
 ## The storm
 
@@ -187,6 +211,7 @@ With the fix, `bbc04b4`, all 20 seeds pass. `simulate` passes seeds 1,000,000 to
 |---|---|
 | `peak` and `storm` on 5 x 3 | `61bcad8` |
 | A day's keys with 8 cores; with 4 cores | `23ee575`; `09e09ab` |
-| Scale-out | Half of the runs, the CPU row and 5 x 10 on `28090c3`; the others on a build shortly before it |
+| Scale-out | `2dc87c43`; [the runs](scale-out.md) |
+| Scale-out of 0.1.0 | Half of the runs, the CPU row and 5 x 10 on `28090c3`; the others on a build shortly before it |
 | Power loss of three 5 x 1 clusters | `b8df04d` |
 | The roofline on one host | `f2b5b41` |
