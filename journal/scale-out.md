@@ -17,6 +17,7 @@ skew above 1.2 s, so the histograms of those runs were added by a script, withou
 | 5 x 10, B | 4 | No | 0 | 1,600: 462; 2,000: 504; 2,400: 537; 2,800: 1,177 |
 | 5 x 10, B | 5 | Yes | 0 | 2,800: 517; 3,200: 61%; 3,600: 63%; 4,000: 67% |
 | 5 x 10, C | 2 | Yes | 21 | 1,800: 566; 2,100: 0.7%; 2,400: 6%. 7 of 10 generators reported in time. |
+| 5 x 10, C, with a mean steal of 0.6 cores | 4 | Yes | 4 | 2,400: 4%; 2,800: 18%; 3,200: 11%; 4,000: 25% |
 | 5 x 3, B | 4 | Yes | 0 | 840: 456; 1,020: 745; 1,200: 891; 1,380: 1,986; 1,560: 7% |
 | 5 x 3, B | 4 | Yes | 0 | 840: 436; 1,020: 454; 1,200: 480; 1,380: 1,301; 1,560: 7% |
 | 5 x 1, B, with 3.4 cores of steal on one machine at first | 4 | Yes | | 340: 12%; 400: 640; 460: 567; 520: 849; 580: 2,526 |
@@ -29,23 +30,25 @@ The skew came from the generators' pre-touched ZGC heaps: the first touch of a g
 ## Thread CPU
 
 Mean cores per node on 5 x 10, pool B, with four workers and routing. Workers, cycle threads and consensus are added, because
-[cycle threads](shared-cycle.md) replace the other two.
+[cycle threads](shared-cycle.md) replace the other two. The generators started 8 to 16 s after the sampling schedule, so the rates are estimated from the
+bytes that they sent. A worker's time is divided between its own thread and a cycle thread, so the busiest thread understates the busiest worker.
 
 | Thousands per second | Node | Workers, cycles and consensus | Of that in cycle threads | Busiest thread of any node | API | WAL | Whole machine | Sent, MB/s |
 |---|---|---|---|---|---|---|---|---|
-| 2,800 | 2.56 | 1.98 | 0.51 | 0.61 | 0.28 | 0.13 | 3.8 | 35 |
-| 3,200 | 2.74 | 2.14 | 0.76 | 0.65 | 0.29 | 0.13 | 4.0 | 40 |
-| 3,600 | 2.95 | 2.34 | 1.11 | 0.73 | 0.31 | 0.12 | 4.1 | 45 |
-| 4,000 | 3.20 | 2.56 | 1.74 | 0.76 | 0.33 | 0.12 | 4.4 | 50 |
+| 2,550 | 2.56 | 1.98 | 0.51 | 0.61 | 0.28 | 0.13 | 3.8 | 35 |
+| 2,950 | 2.74 | 2.14 | 0.76 | 0.65 | 0.29 | 0.13 | 4.0 | 40 |
+| 3,350 | 2.95 | 2.34 | 1.11 | 0.73 | 0.31 | 0.12 | 4.1 | 45 |
+| 3,750 | 3.20 | 2.56 | 1.74 | 0.76 | 0.33 | 0.12 | 4.4 | 50 |
 
 At 400,000/s per node, the four 5 x 1 clusters used 2.98 to 3.44 cores per node. So the channels and links, which grow with the square of the size, cost
-nothing measurable at that load. A larger cluster instead contains a slower slowest machine.
+at most 15% at that load. A larger cluster instead contains a slower slowest machine.
 
 ## Open findings
 
-- **One slow machine throttled all sites.** In the run with five workers, a node of s4 had 4.4 to 4.9 cores of steal. Goodput stayed at 1,320,000 to
+- **All sites were throttled while one machine was slow.** In the run with five workers, a node of s4 had 4.4 to 4.9 cores of steal. Goodput stayed at 1,320,000 to
   1,360,000/s for the remaining three rates, equally at all five sites, while no thread of any node used more than 0.43 of a core. The node
-  alternated between `slow` and `healthy`, and was not ready for 10 s. Admission is meant to ignore the slowest site. Why it did not was not traced.
+  alternated between `slow` and `healthy`, and was not ready for 10 s. Admission is meant to ignore the slowest site. Machines of other sites had up to 1.9 cores of steal, as in
+  runs without this collapse. The cause was not traced.
 - **Cycle threads start on machines with half of their cores idle.** At 2,800,000/s with five workers, 17 of 50 nodes ran mostly in cycle threads,
   and the four busiest nodes had intervals of 10 to 12 ms, against a median of 6 ms. `CyclePolicy` estimates 8 ms per transfer for each millisecond. Whether
   forbidding this raises the highest rate was not tested.
