@@ -17,6 +17,7 @@
     <module>payments/ledger</module>
     <module>payments/settings</module>
     <module>payments/engine</module>
+    <module>node/archive</module>
     <module>node/storage</module>
     <module>node/placement</module>
     <module>node/transport</module>

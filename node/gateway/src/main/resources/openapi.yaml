@@ -1588,7 +1588,7 @@ components:
         key_hours: {type: integer, minimum: 1}
         local_history_hours: {type: integer, minimum: 1}
         history_days: {type: integer, minimum: 1, nullable: true, description: Null keeps history for ever.}
-        archive_url: {type: string, nullable: true, description: Must be null in this version.}
+        archive_url: {type: string, nullable: true, description: 'A file:// or s3:// URL. Null stops archiving.'}
     Retention:
       type: object
       description: The periods count from a transfer's terminal state.

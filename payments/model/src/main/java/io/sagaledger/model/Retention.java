@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     nothing expires at once.
  * @param backupMillis the time of that backup. Keys that had expired by then stay expired.
  * @param setByOperator whether the periods come from the API, after which no node's configuration changes them
+ * @param archiveUrl the object store that takes history and backups, or null
  */
 public record Retention(
         int keyHours,
@@ -21,10 +22,27 @@ public record Retention(
         int historyHours,
         long restoreMillis,
         long backupMillis,
-        boolean setByOperator) {
+        boolean setByOperator,
+        @Nullable String archiveUrl) {
     public static final int FOREVER = 0;
     public static final int HOURS_PER_DAY = 24;
     public static final Retention DEFAULT = new Retention(HOURS_PER_DAY, 90 * HOURS_PER_DAY, FOREVER, 0, 0, false);
+
+    private static final int SET_BY_OPERATOR = 1;
+
+    /** Set in the encoded flags if {@code archiveUrl} follows. Level 2 ends at the flags. */
+    private static final int HAS_ARCHIVE_URL = 2;
+
+    /** Creates a retention without an archive. */
+    public Retention(
+            int keyHours,
+            int localHistoryHours,
+            int historyHours,
+            long restoreMillis,
+            long backupMillis,
+            boolean setByOperator) {
+        this(keyHours, localHistoryHours, historyHours, restoreMillis, backupMillis, setByOperator, null);
+    }
 
     /** Returns the retention of a node whose configuration has {@code retentionHours}, or lacks that key if it is null. */
     public static Retention createDefault(@Nullable Integer retentionHours) {
@@ -41,14 +59,16 @@ public record Retention(
                 historyHours == FOREVER ? FOREVER : Math.max(historyHours, minHours),
                 restoreMillis,
                 backupMillis,
-                setByOperator);
+                setByOperator,
+                archiveUrl);
     }
 
     /** Returns the retention of a cluster that is restored at {@code nowMillis} from a backup of this one at {@code cutMillis}. */
     public Retention continueAfterRestore(long cutMillis, long nowMillis) {
         // The source may itself have been restored, and still remember the keys of its backup.
         long keyTimeMillis = getKeyCutoffMillis(cutMillis) + TimeUnit.HOURS.toMillis(keyHours);
-        return new Retention(keyHours, localHistoryHours, historyHours, nowMillis, keyTimeMillis, setByOperator);
+        return new Retention(
+                keyHours, localHistoryHours, historyHours, nowMillis, keyTimeMillis, setByOperator, archiveUrl);
     }
 
     /** Returns the log time before which keys are forgotten at {@code timeMillis}. */
@@ -69,16 +89,26 @@ public record Retention(
         writer.writeVarLong(historyHours);
         writer.writeVarLong(restoreMillis);
         writer.writeVarLong(backupMillis);
-        writer.writeBoolean(setByOperator);
+        writer.writeVarLong((setByOperator ? SET_BY_OPERATOR : 0) | (archiveUrl == null ? 0 : HAS_ARCHIVE_URL));
+        if (archiveUrl != null) {
+            writer.writeString(archiveUrl);
+        }
     }
 
     public static Retention readFrom(ByteReader reader) {
+        int keyHours = reader.readVarInt();
+        int localHistoryHours = reader.readVarInt();
+        int historyHours = reader.readVarInt();
+        long restoreMillis = reader.readVarLong();
+        long backupMillis = reader.readVarLong();
+        int flags = reader.readVarInt();
         return new Retention(
-                reader.readVarInt(),
-                reader.readVarInt(),
-                reader.readVarInt(),
-                reader.readVarLong(),
-                reader.readVarLong(),
-                reader.readBoolean());
+                keyHours,
+                localHistoryHours,
+                historyHours,
+                restoreMillis,
+                backupMillis,
+                (flags & SET_BY_OPERATOR) != 0,
+                (flags & HAS_ARCHIVE_URL) == 0 ? null : reader.readString());
     }
 }

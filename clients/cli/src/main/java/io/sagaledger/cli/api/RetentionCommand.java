@@ -29,11 +29,23 @@ public final class RetentionCommand {
         @Option(names = "--keep-history", description = "Keep transfers and entries for ever.")
         private boolean keepHistory;
 
+        @Option(names = "--archive-url", paramLabel = "URL", description = "Archive to this file:// or s3:// URL.")
+        private @Nullable String archiveUrl;
+
+        @Option(names = "--no-archive", description = "Stop archiving. Archived history stays readable.")
+        private boolean noArchive;
+
         RetentionUpdate toUpdate() {
             if (keepHistory && historyDays != null) {
                 throw new IllegalArgumentException("--history-days and --keep-history are mutually exclusive");
             }
+            if (noArchive && archiveUrl != null) {
+                throw new IllegalArgumentException("--archive-url and --no-archive are mutually exclusive");
+            }
             RetentionUpdate update = new RetentionUpdate();
+            if (noArchive || archiveUrl != null) {
+                update = update.withArchiveUrl(archiveUrl);
+            }
             if (keyHours != null) {
                 update = update.withKeyHours(keyHours);
             }

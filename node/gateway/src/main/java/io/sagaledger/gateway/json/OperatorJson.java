@@ -67,7 +67,7 @@ public final class OperatorJson {
             // Only a node's retention_hours sets a period that is not a whole number of days.
             json.writeNumber((double) hours / Retention.HOURS_PER_DAY);
         }
-        json.writeNullField("archive_url");
+        json.writeStringField("archive_url", retention.archiveUrl());
         json.writeEndObject();
     }
 

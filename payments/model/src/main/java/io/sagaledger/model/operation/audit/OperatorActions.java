@@ -149,7 +149,9 @@ public final class OperatorActions {
                 .withNumberUnless("key_hours", write.keyHours(), 0)
                 .withNumberUnless("local_history_hours", write.localHistoryHours(), 0)
                 .withNumberUnless("history_days", historyHours == null ? 0 : historyHours / Retention.HOURS_PER_DAY, 0)
-                .withText("history_limit", describePatch(write.historyHours()));
+                .withText("history_limit", describePatch(write.historyHours()))
+                .withText("archive", describePatch(write.archiveUrl()))
+                .withText("archive_url", write.archiveUrl().value());
     }
 
     private static @Nullable String describePatch(Patch<?> patch) {

@@ -24,13 +24,18 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Changes the retention periods.
+ * Changes the retention periods and the archive.
  *
  * @param keyHours 0 leaves the period, as does {@code localHistoryHours} 0
  * @param historyHours null for ever
  * @param unsetRetention supplies the periods that this write leaves, if no retention is replicated yet
  */
-public record PutRetention(int keyHours, int localHistoryHours, Patch<Integer> historyHours, Retention unsetRetention)
+public record PutRetention(
+        int keyHours,
+        int localHistoryHours,
+        Patch<Integer> historyHours,
+        Patch<String> archiveUrl,
+        Retention unsetRetention)
         implements Request.SettingsWrite, Request.Fenceable {
     public static final OperationSpec<PutRetention> SPEC = new OperationSpec<>(
             31,
@@ -51,21 +56,24 @@ public record PutRetention(int keyHours, int localHistoryHours, Patch<Integer> h
 
     private static final int MAX_HOURS = Integer.MAX_VALUE;
 
+    /** Set in the encoded {@code keyHours} if {@code archiveUrl} follows {@code historyHours}, which level 2 lacks. */
+    private static final long HAS_ARCHIVE_URL = 1L << Integer.SIZE;
+
     public PutRetention(int keyHours, int localHistoryHours, Patch<Integer> historyHours) {
-        this(keyHours, localHistoryHours, historyHours, Retention.DEFAULT);
+        this(keyHours, localHistoryHours, historyHours, Patch.ofAbsent(), Retention.DEFAULT);
     }
 
     private static void executeRoute(RequestFields fields, RouteCall call) {
-        if (fields.hasValue(Field.ARCHIVE_URL)) {
-            throw fields.createInvalidField(Field.ARCHIVE_URL, "must be null, because this version has no archive");
-        }
+
         var request = new PutRetention(
                 (int) fields.getIntegerOrDefault(Field.KEY_HOURS, 1, MAX_HOURS, 0),
                 (int) fields.getIntegerOrDefault(Field.LOCAL_HISTORY_HOURS, 1, MAX_HOURS, 0),
                 fields.getPatch(
                         Field.HISTORY_DAYS,
                         () -> Retention.HOURS_PER_DAY
-                                * (int) fields.getInteger(Field.HISTORY_DAYS, 1, MAX_HOURS / Retention.HOURS_PER_DAY)));
+                                * (int) fields.getInteger(Field.HISTORY_DAYS, 1, MAX_HOURS / Retention.HOURS_PER_DAY)),
+                fields.getPatch(Field.ARCHIVE_URL, () -> ArchiveUrls.parseUrl(fields)),
+                Retention.DEFAULT);
         // Just after an upgrade, the periods that apply can come from a retention_hours that is not adopted yet.
         call.submitRequest(call.getPrincipal(), new GetRetention(true), response -> {
             if (response instanceof Response.SettingsExcerpt(Settings excerpt)) {
@@ -79,15 +87,15 @@ public record PutRetention(int keyHours, int localHistoryHours, Patch<Integer> h
     }
 
     private PutRetention withUnsetRetention(Retention retention) {
-        return new PutRetention(keyHours, localHistoryHours, historyHours, retention);
+        return new PutRetention(keyHours, localHistoryHours, historyHours, archiveUrl, retention);
     }
 
     @Override
     public Response.@Nullable Problem findProblem(Settings settings, Map<Integer, Integer> issuedTokens) {
         Retention merged = mergeRetention(settings);
-        int shortestHours = merged.historyHours() == Retention.FOREVER
-                ? merged.localHistoryHours()
-                : Math.min(merged.localHistoryHours(), merged.historyHours());
+        int shortestHours = Math.min(
+                merged.archiveUrl() == null ? merged.localHistoryHours() : MAX_HOURS,
+                merged.historyHours() == Retention.FOREVER ? MAX_HOURS : merged.historyHours());
         // The record of a transfer is what remembers its key.
         return merged.keyHours() <= shortestHours
                 ? null
@@ -120,7 +128,8 @@ public record PutRetention(int keyHours, int localHistoryHours, Patch<Integer> h
                 Objects.requireNonNullElse(historyHours.applyTo(current.historyHours()), Retention.FOREVER),
                 current.restoreMillis(),
                 current.backupMillis(),
-                true);
+                true,
+                archiveUrl.applyTo(current.archiveUrl()));
     }
 
     @Override
@@ -130,17 +139,22 @@ public record PutRetention(int keyHours, int localHistoryHours, Patch<Integer> h
 
     @Override
     public void writeFields(ByteWriter writer) {
-        writer.writeVarLong(keyHours);
+        writer.writeVarLong(keyHours | (archiveUrl.present() ? HAS_ARCHIVE_URL : 0));
         writer.writeVarLong(localHistoryHours);
         historyHours.writeTo(writer, (value, target) -> target.writeVarLong(value));
+        if (archiveUrl.present()) {
+            writer.writeNullableString(archiveUrl.value());
+        }
         unsetRetention.writeTo(writer);
     }
 
     private static PutRetention readFields(ByteReader reader) {
+        long keyHoursAndFlags = reader.readVarLong();
         return new PutRetention(
-                reader.readVarInt(),
+                (int) keyHoursAndFlags,
                 reader.readVarInt(),
                 Patch.readFrom(reader, ByteReader::readVarInt),
+                (keyHoursAndFlags & HAS_ARCHIVE_URL) == 0 ? Patch.ofAbsent() : Patch.of(reader.readNullableString()),
                 Retention.readFrom(reader));
     }
 }

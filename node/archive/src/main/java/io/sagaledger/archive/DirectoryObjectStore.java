@@ -1,0 +1,162 @@
+package io.sagaledger.archive;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.commons.io.input.BoundedInputStream;
+
+/** Stores each object as a file that only its owner can read. An upload in progress is a file whose name starts with a dot. */
+final class DirectoryObjectStore implements ObjectStore {
+    private static final int BUFFER_BYTES = 256 << 10;
+
+    /** Limits the dirty pages that a WAL sync on the same device can wait for. */
+    private static final int SYNC_INTERVAL_BYTES = 2 << 20;
+
+    private final Path root;
+
+    DirectoryObjectStore(Path root) {
+        this.root = root;
+    }
+
+    @Override
+    public void putObject(String key, long size, Content content) throws IOException {
+        Path file = resolveKey(key);
+        Path directory = file.resolveSibling("");
+        createDirectory(directory);
+        Path temporaryFile = Files.createTempFile(directory, ".", ".tmp");
+        try {
+            long writtenBytes = writeFile(temporaryFile, content);
+            if (writtenBytes != size) {
+                throw new IOException("the content of %s has %d bytes instead of size=%d"
+                        .formatted(formatUrl(key), writtenBytes, size));
+            }
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            syncDirectory(directory);
+        } finally {
+            Files.deleteIfExists(temporaryFile);
+        }
+    }
+
+    private static long writeFile(Path file, Content content) throws IOException {
+        try (InputStream input = content.openStream();
+                FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+            OutputStream output = Channels.newOutputStream(channel);
+            byte[] buffer = new byte[BUFFER_BYTES];
+            long writtenBytes = 0;
+            int length;
+            do {
+                length = input.readNBytes(buffer, 0, buffer.length);
+                output.write(buffer, 0, length);
+                writtenBytes += length;
+                if (length < buffer.length || writtenBytes % SYNC_INTERVAL_BYTES == 0) {
+                    channel.force(false);
+                }
+            } while (length == buffer.length);
+            return writtenBytes;
+        }
+    }
+
+    private static void createDirectory(Path directory) throws IOException {
+        Path parent = directory.getParent();
+        if (parent == null || Files.isDirectory(directory)) {
+            return;
+        }
+        createDirectory(parent);
+        try {
+            Files.createDirectory(directory);
+        } catch (FileAlreadyExistsException error) {
+            if (!Files.isDirectory(directory)) {
+                throw new IOException(directory + " is not a directory", error);
+            }
+        }
+        syncDirectory(parent);
+    }
+
+    private static void syncDirectory(Path directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory)) {
+            channel.force(true);
+        }
+    }
+
+    @Override
+    public InputStream openRange(String key, long offset, long length) throws IOException {
+        try {
+            return BoundedInputStream.builder()
+                    .setInputStream(Channels.newInputStream(
+                            FileChannel.open(resolveKey(key)).position(offset)))
+                    .setMaxCount(length)
+                    .get();
+        } catch (NoSuchFileException _) {
+            throw new ObjectNotFoundException(formatUrl(key));
+        }
+    }
+
+    @Override
+    public List<ObjectSummary> listObjects(String prefix, String afterKey, int limit) throws IOException {
+        List<ObjectSummary> objects = new ArrayList<>();
+        collectObjects(prefix, afterKey, limit, objects);
+        return objects;
+    }
+
+    private void collectObjects(String prefix, String afterKey, int limit, List<ObjectSummary> objects)
+            throws IOException {
+        for (String key : listChildren(prefix.substring(0, prefix.lastIndexOf('/') + 1))) {
+            if (objects.size() >= limit || !key.startsWith(prefix)) {
+                continue;
+            }
+            if (key.endsWith("/")) {
+                if (key.compareTo(afterKey) > 0 || afterKey.startsWith(key)) {
+                    collectObjects(key, afterKey, limit, objects);
+                }
+            } else if (key.compareTo(afterKey) > 0) {
+                try {
+                    objects.add(new ObjectSummary(key, Files.size(root.resolve(key))));
+                } catch (NoSuchFileException _) {
+                    // The object was deleted during the listing.
+                }
+            }
+        }
+    }
+
+    /** Returns the sorted keys directly below {@code directoryPrefix}. That of a directory ends with a slash. */
+    private List<String> listChildren(String directoryPrefix) throws IOException {
+        List<String> keys = new ArrayList<>();
+        try (DirectoryStream<Path> children = Files.newDirectoryStream(root.resolve(directoryPrefix), "[!.]*")) {
+            for (Path child : children) {
+                keys.add(directoryPrefix + child.getFileName() + (Files.isDirectory(child) ? "/" : ""));
+            }
+        } catch (NoSuchFileException _) {
+            return List.of();
+        }
+        keys.sort(null);
+        return keys;
+    }
+
+    @Override
+    public void deleteObject(String key) throws IOException {
+        Files.deleteIfExists(resolveKey(key));
+    }
+
+    @Override
+    public String formatUrl(String key) {
+        return "file://" + root.resolve(key);
+    }
+
+    private Path resolveKey(String key) {
+        return root.resolve(ObjectKeys.checkKey(key));
+    }
+
+    @Override
+    public void close() {}
+}
