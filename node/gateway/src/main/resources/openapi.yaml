@@ -1237,6 +1237,7 @@ components:
             - rejected
             - expired
             - refund_exceeds_captured
+            - payee_declined
             - issuance_limit_exceeded
             - null
         deadline: {type: string, format: date-time}
@@ -1255,7 +1256,7 @@ components:
       additionalProperties: false
       required: [name, site, epoch, time]
       properties:
-        name: {type: string, enum: [hold, check, approve, resolve_payee, accept, collect_fees, credit, settle, release]}
+        name: {type: string, enum: [hold, check, approve, resolve_payee, payee_approve, accept, collect_fees, credit, settle, release]}
         site: {type: string}
         epoch: {type: integer, format: int64}
         time: {type: string, format: date-time}
@@ -1320,6 +1321,7 @@ components:
         account: {$ref: '#/components/schemas/AccountId'}
         name: {$ref: '#/components/schemas/ParticipantName'}
         approval_url: {type: string, nullable: true}
+        credit_approval_url: {type: string, nullable: true}
         quotas: {$ref: '#/components/schemas/Quotas'}
         role: {$ref: '#/components/schemas/OperatorRole'}
         key_hours: {type: integer}
@@ -1439,6 +1441,7 @@ components:
       additionalProperties: false
       properties:
         approval_url: {type: string, nullable: true, maxLength: 2048, description: Absent is unchanged. Null disables approval.}
+        credit_approval_url: {type: string, nullable: true, maxLength: 2048, description: Is asked before each credit and told the outcome. Absent is unchanged. Null removes it.}
         quotas:
           type: object
           nullable: true
@@ -1468,6 +1471,7 @@ components:
       properties:
         name: {$ref: '#/components/schemas/ParticipantName'}
         approval_url: {type: string, nullable: true}
+        credit_approval_url: {type: string, nullable: true}
         quotas: {$ref: '#/components/schemas/Quotas'}
         signing_secret: {type: string, description: The HMAC key of the Sagaledger-Signature header.}
     ParticipantSummary:
@@ -1477,6 +1481,7 @@ components:
       properties:
         name: {$ref: '#/components/schemas/ParticipantName'}
         approval_url: {type: string, nullable: true}
+        credit_approval_url: {type: string, nullable: true}
         quotas: {$ref: '#/components/schemas/Quotas'}
         token_ids: {type: array, items: {type: integer}}
     ParticipantList:

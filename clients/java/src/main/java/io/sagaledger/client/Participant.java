@@ -7,13 +7,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * A member bank.
  *
- * @param signingSecret the HMAC key of the requests to {@code approvalUrl}
+ * @param signingSecret the HMAC key of the requests to {@code approvalUrl} and {@code creditApprovalUrl}
  */
 public record Participant(
         String name,
         @JsonInclude @Nullable String approvalUrl,
         String signingSecret,
-        @Nullable Quotas quotas) {
+        @Nullable Quotas quotas,
+        @JsonInclude @Nullable String creditApprovalUrl) {
+    public Participant(String name, @Nullable String approvalUrl, String signingSecret, @Nullable Quotas quotas) {
+        this(name, approvalUrl, signingSecret, quotas, null);
+    }
+
     public Participant(String name, @Nullable String approvalUrl, String signingSecret) {
         this(name, approvalUrl, signingSecret, null);
     }
@@ -38,7 +43,12 @@ public record Participant(
             String name,
             @JsonInclude @Nullable String approvalUrl,
             List<Integer> tokenIds,
-            @Nullable Quotas quotas) {
+            @Nullable Quotas quotas,
+            @JsonInclude @Nullable String creditApprovalUrl) {
+        public Summary(String name, @Nullable String approvalUrl, List<Integer> tokenIds, @Nullable Quotas quotas) {
+            this(name, approvalUrl, tokenIds, quotas, null);
+        }
+
         public Summary(String name, @Nullable String approvalUrl, List<Integer> tokenIds) {
             this(name, approvalUrl, tokenIds, null);
         }

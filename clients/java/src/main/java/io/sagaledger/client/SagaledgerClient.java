@@ -234,6 +234,21 @@ public final class SagaledgerClient implements AutoCloseable {
         return updateParticipant(name, "approval_url", approvalUrl);
     }
 
+    /** Replaces the URL that approves the credits of a participant that exists; null removes it. */
+    public CompletableFuture<Participant> setCreditApprovalUrl(String name, @Nullable String creditApprovalUrl) {
+        return updateParticipant(name, "credit_approval_url", creditApprovalUrl);
+    }
+
+    /** Creates a participant or changes its endpoints, in one update. */
+    public CompletableFuture<Participant> putEndpoints(String name, EndpointChanges changes) {
+        return submitUpdate(changes.addTo(createParticipantLine(name)), Participant.class);
+    }
+
+    /** Changes the endpoints of a participant that exists, in one update. */
+    public CompletableFuture<Participant> updateEndpoints(String name, EndpointChanges changes) {
+        return submitUpdate(changes.addTo(createLine("update_participant").put("name", name)), Participant.class);
+    }
+
     /** Replaces both quotas of a participant that exists. */
     public CompletableFuture<Participant> putQuotas(String name, Participant.Quotas quotas) {
         return updateParticipant(name, "quotas", quotas);

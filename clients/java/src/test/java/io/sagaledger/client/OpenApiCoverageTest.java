@@ -73,10 +73,13 @@ class OpenApiCoverageTest {
         addCalls(
                 "putParticipant",
                 client -> client.putParticipant("bank", "url"),
+                client -> client.putEndpoints("bank", EndpointChanges.NONE.withCreditApprovalUrl("url")),
                 client -> client.putParticipant("bank", "url", new Participant.Quotas(1L, 2L)));
         addCalls(
                 "updateParticipant",
                 client -> client.setApprovalUrl("bank", "url"),
+                client -> client.setCreditApprovalUrl("bank", "url"),
+                client -> client.updateEndpoints("bank", EndpointChanges.NONE.withApprovalUrl("url")),
                 client -> client.putQuotas("bank", new Participant.Quotas(1L, 2L)));
         addCalls("releaseHolds", client -> client.releaseHolds("bank"));
         addCalls("listHolds", client -> client.withLocalReads().listHolds(new HoldFilter(1L, "bank"), 2, "cursor"));

@@ -16,7 +16,8 @@ public enum Reason implements Coded {
     REJECTED(8),
     EXPIRED(9),
     REFUND_EXCEEDS_CAPTURED(10),
-    ISSUANCE_LIMIT_EXCEEDED(11);
+    ISSUANCE_LIMIT_EXCEEDED(11),
+    PAYEE_DECLINED(12);
 
     public static final CodeTable<Reason> CODES = CodeTable.of(Reason.class);
 

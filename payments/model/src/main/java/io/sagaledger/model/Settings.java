@@ -8,6 +8,7 @@ import io.sagaledger.replica.machine.Principal;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,9 @@ public record Settings(
     /** Like {@link #HAS_OPERATOR_TOKENS}, for the participants' previous signing secrets. */
     private static final long HAS_PREVIOUS_SECRETS = HAS_OPERATOR_TOKENS << 1;
 
+    /** Like {@link #HAS_OPERATOR_TOKENS}, for the participants' credit approval URLs. */
+    private static final long HAS_CREDIT_APPROVAL_URLS = HAS_OPERATOR_TOKENS << 2;
+
     /** Ids have 31 bits. */
     private static final long RECOVERED_ID_COUNT = (1L << 31) - FIRST_RECOVERED_VERSION;
 
@@ -73,13 +77,25 @@ public record Settings(
             String signingSecret,
             Quotas quotas,
             long quotasVersion,
-            List<String> previousSigningSecrets) {
+            List<String> previousSigningSecrets,
+            @Nullable String creditApprovalUrl) {
         public Participant(int id, String name, @Nullable String approvalUrl, String signingSecret) {
-            this(id, name, approvalUrl, signingSecret, Quotas.NONE, 0, List.of());
+            this(id, name, approvalUrl, signingSecret, Quotas.NONE, 0, List.of(), null);
         }
 
         public Participant withSigningSecrets(String newSecret, List<String> previousSecrets) {
-            return new Participant(id, name, approvalUrl, newSecret, quotas, quotasVersion, previousSecrets);
+            return new Participant(
+                    id, name, approvalUrl, newSecret, quotas, quotasVersion, previousSecrets, creditApprovalUrl);
+        }
+
+        public Participant withCreditApprovalUrl(@Nullable String url) {
+            return new Participant(
+                    id, name, approvalUrl, signingSecret, quotas, quotasVersion, previousSigningSecrets, url);
+        }
+
+        /** Returns null if the participant is not asked in {@code role}. */
+        public @Nullable String findEndpointUrl(ApprovalRole role) {
+            return role == ApprovalRole.PAYER ? approvalUrl : creditApprovalUrl;
         }
 
         /** Returns every secret that signs a post, oldest first. */
@@ -105,7 +121,8 @@ public record Settings(
                     reader.readString(),
                     Quotas.readFrom(reader),
                     reader.readVarLong(),
-                    List.of());
+                    List.of(),
+                    null);
         }
 
         /** Omits the signing secret, and the URL, which can contain a credential. */
@@ -270,7 +287,11 @@ public record Settings(
         Map<String, List<String>> previousSecrets = participants.values().stream()
                 .filter(participant -> !participant.previousSigningSecrets().isEmpty())
                 .collect(Collectors.toMap(Participant::name, Participant::previousSigningSecrets));
+        Map<String, String> creditApprovalUrls = participants.values().stream()
+                .filter(participant -> participant.creditApprovalUrl() != null)
+                .collect(Collectors.toMap(Participant::name, Participant::creditApprovalUrl));
         writer.writeVarLong(featureLevel
+                | (creditApprovalUrls.isEmpty() ? 0 : HAS_CREDIT_APPROVAL_URLS)
                 | (hasOperatorTokens ? HAS_OPERATOR_TOKENS : 0)
                 | (previousSecrets.isEmpty() ? 0 : HAS_PREVIOUS_SECRETS));
         if (hasOperatorTokens) {
@@ -280,6 +301,9 @@ public record Settings(
             writer.writeMap(
                     previousSecrets,
                     (secrets, target) -> target.writeList(secrets, (secret, output) -> output.writeString(secret)));
+        }
+        if (!creditApprovalUrls.isEmpty()) {
+            writer.writeMap(creditApprovalUrls, (url, target) -> target.writeString(url));
         }
     }
 
@@ -295,22 +319,28 @@ public record Settings(
             settings = settings.withOperatorTokens(OperatorTokens.readFrom(reader));
         }
         if ((levelAndFlags & HAS_PREVIOUS_SECRETS) != 0) {
-            settings = settings.readPreviousSecrets(reader);
+            settings = settings.withParticipantValues(
+                    reader.readMap(source -> source.readList(ByteReader::readString)),
+                    (participant, secrets) -> participant.withSigningSecrets(participant.signingSecret(), secrets));
+        }
+        if ((levelAndFlags & HAS_CREDIT_APPROVAL_URLS) != 0) {
+            settings = settings.withParticipantValues(
+                    reader.readMap(ByteReader::readString), Participant::withCreditApprovalUrl);
         }
         return settings.withFeatureLevel((int) levelAndFlags);
     }
 
-    private Settings readPreviousSecrets(ByteReader reader) {
+    /** Sets a field that is encoded apart from the participants. */
+    private <V> Settings withParticipantValues(
+            Map<String, V> valuesByName, BiFunction<Participant, V, Participant> setter) {
         Settings result = this;
-        for (var secrets : reader.readMap(source -> source.readList(ByteReader::readString))
-                .entrySet()) {
-            Participant participant = participants.get(secrets.getKey());
+        for (var entry : valuesByName.entrySet()) {
+            Participant participant = participants.get(entry.getKey());
             if (participant == null) {
                 throw new MalformedDataException(
-                        "participant=%s has signing secrets but does not exist".formatted(secrets.getKey()));
+                        "participant=%s has a setting but does not exist".formatted(entry.getKey()));
             }
-            result = result.withParticipant(
-                    participant.withSigningSecrets(participant.signingSecret(), secrets.getValue()));
+            result = result.withParticipant(setter.apply(participant, entry.getValue()));
         }
         return result;
     }

@@ -12,6 +12,7 @@ public record Step(Name name, int site, long epoch, long timeMillis) {
         CHECK(1),
         APPROVE(2),
         RESOLVE_PAYEE(7),
+        PAYEE_APPROVE(9),
         ACCEPT(3),
         COLLECT_FEES(8),
         CREDIT(4),

@@ -1,5 +1,6 @@
 package io.sagaledger.cli.api;
 
+import io.sagaledger.client.EndpointChanges;
 import io.sagaledger.client.Participant;
 import io.sagaledger.client.SagaledgerClient;
 import java.io.IOException;
@@ -42,45 +43,60 @@ public final class ParticipantCommand {
         @Option(names = "--no-approval", description = "Remove the approval URL.")
         private boolean noApproval;
 
-        /** Throws if both options are given. */
-        boolean changesUrl() {
+        @Option(
+                names = "--credit-approval-url",
+                paramLabel = "URL",
+                description = "The endpoint that approves its credits.")
+        private @Nullable String creditUrl;
+
+        @Option(names = "--no-credit-approval", description = "Remove the credit approval URL.")
+        private boolean noCreditApproval;
+
+        /** Throws if a URL is both set and removed. */
+        EndpointChanges toChanges() {
             if (noApproval && url != null) {
                 throw new IllegalArgumentException("--approval-url and --no-approval are mutually exclusive");
             }
-            return noApproval || url != null;
+            if (noCreditApproval && creditUrl != null) {
+                throw new IllegalArgumentException(
+                        "--credit-approval-url and --no-credit-approval are mutually exclusive");
+            }
+            EndpointChanges changes =
+                    noApproval || url != null ? EndpointChanges.NONE.withApprovalUrl(url) : EndpointChanges.NONE;
+            return noCreditApproval || creditUrl != null ? changes.withCreditApprovalUrl(creditUrl) : changes;
         }
     }
 
     @Command(
             name = "put",
-            description = "Create a participant, or replace its approval URL. Without an option, it keeps the URL.")
+            description = "Create a participant, or replace its approval URLs. It keeps a URL that no option names.")
     int putParticipant(
             @Mixin ApiInvocation api,
             @Parameters(paramLabel = "NAME") String name,
             @Mixin ApprovalOptions approval,
             @Mixin KeyOption key)
             throws IOException {
-        boolean keepsUrl = !approval.changesUrl();
+        EndpointChanges changes = approval.toChanges();
         return api.runOperation(
-                client -> keepsUrl
-                        ? key.applyTo(client).putParticipant(name)
-                        : key.applyTo(client).putParticipant(name, approval.url),
+                client -> key.applyTo(client).putEndpoints(name, changes),
                 ParticipantCommand::formatParticipant,
                 _ -> true);
     }
 
-    @Command(name = "update", description = "Set or remove the approval URL of a participant that exists.")
+    @Command(name = "update", description = "Set or remove the approval URLs of a participant that exists.")
     int updateParticipant(
             @Mixin ApiInvocation api,
             @Parameters(paramLabel = "NAME") String name,
             @Mixin ApprovalOptions approval,
             @Mixin KeyOption key)
             throws IOException {
-        if (!approval.changesUrl()) {
-            throw new IllegalArgumentException("exactly one of --approval-url and --no-approval is required");
+        EndpointChanges changes = approval.toChanges();
+        if (changes.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "one of --approval-url, --no-approval, --credit-approval-url and --no-credit-approval is required");
         }
         return api.runOperation(
-                client -> key.applyTo(client).setApprovalUrl(name, approval.url),
+                client -> key.applyTo(client).updateEndpoints(name, changes),
                 ParticipantCommand::formatParticipant,
                 _ -> true);
     }
@@ -134,8 +150,12 @@ public final class ParticipantCommand {
     }
 
     private static String formatParticipant(Participant participant) {
-        Table table = new Table("NAME", "APPROVAL URL", "SIGNING SECRET");
-        table.addRow(participant.name(), participant.approvalUrl(), participant.signingSecret());
+        Table table = new Table("NAME", "APPROVAL URL", "SIGNING SECRET", "CREDIT APPROVAL URL");
+        table.addRow(
+                participant.name(),
+                participant.approvalUrl(),
+                participant.signingSecret(),
+                participant.creditApprovalUrl());
         return table.formatRows();
     }
 
@@ -146,9 +166,13 @@ public final class ParticipantCommand {
     }
 
     private static String formatSummaries(List<Participant.Summary> summaries) {
-        Table table = new Table("NAME", "APPROVAL URL", "TOKEN IDS", "QUOTAS");
+        Table table = new Table("NAME", "APPROVAL URL", "TOKEN IDS", "QUOTAS", "CREDIT APPROVAL URL");
         summaries.forEach(summary -> table.addRow(
-                summary.name(), summary.approvalUrl(), summary.tokenIds(), formatQuotas(summary.quotas())));
+                summary.name(),
+                summary.approvalUrl(),
+                summary.tokenIds(),
+                formatQuotas(summary.quotas()),
+                summary.creditApprovalUrl()));
         return table.formatRows();
     }
 

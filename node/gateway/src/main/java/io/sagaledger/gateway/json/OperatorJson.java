@@ -93,6 +93,7 @@ public final class OperatorJson {
         json.writeStartObject();
         json.writeStringField("name", participant.name());
         json.writeStringField("approval_url", participant.approvalUrl());
+        json.writeStringField("credit_approval_url", participant.creditApprovalUrl());
         writeQuotas(json, participant.quotas());
         json.writeStringField("signing_secret", participant.signingSecret());
         json.writeEndObject();
@@ -109,6 +110,7 @@ public final class OperatorJson {
             json.writeStartObject();
             json.writeStringField("name", participant.name());
             json.writeStringField("approval_url", participant.approvalUrl());
+            json.writeStringField("credit_approval_url", participant.creditApprovalUrl());
             writeQuotas(json, participant.quotas());
             writeTokenIds(json, "token_ids", tokens.getOrDefault(participant.id(), List.of()));
             json.writeEndObject();

@@ -33,6 +33,7 @@ const REASON_DESCRIPTIONS = {
   rejected: "The payee or the operator rejected the hold.",
   expired: "The deadline passed without a decision.",
   refund_exceeds_captured: "The refunds would have exceeded the amount that was paid.",
+  payee_declined: "The payee's bank declined the credit.",
   issuance_limit_exceeded: "The deposit would have exceeded the limit of money issued in this currency.",
 };
 

@@ -41,6 +41,7 @@ import org.junit.jupiter.api.Test;
 /** Pins the bytes that nodes store or exchange. Each list of types comes from the product, so an addition fails until it has golden bytes. */
 class GoldenBytesTest {
     private static final long HISTORY_OFFSET = 5_000;
+    private static final int LAST_LEVEL_2_STEP_CODE = 8;
 
     @Test
     void pinsEveryEnumCode() throws IOException {
@@ -116,7 +117,7 @@ class GoldenBytesTest {
         for (SampleGenerator generator : SampleGenerator.values()) {
             for (TransferKind kind : TransferKind.values()) {
                 createAppender(golden, featureLevel, generator.formatName("Transfer." + kind))
-                        .appendTransfer(createTransfer(generator, kind));
+                        .appendTransfer(createTransfer(generator, kind, featureLevel));
             }
         }
         for (AccountEntry.Type type : AccountEntry.Type.values()) {
@@ -153,7 +154,7 @@ class GoldenBytesTest {
         golden.assertUnchanged();
     }
 
-    private static TransferRecord createTransfer(SampleGenerator generator, TransferKind kind) {
+    private static TransferRecord createTransfer(SampleGenerator generator, TransferKind kind, int featureLevel) {
         var transfer = new TransferRecord(
                 generator.createSample(TransferId.class), kind, "EUR", generator.createSample(Long.class, "amount"));
         transfer.setDetails(generator.createSample(SagaDetails.class));
@@ -167,7 +168,9 @@ class GoldenBytesTest {
         transfer.setReason(generator == SampleGenerator.FULL ? generator.createSample(Reason.class) : null);
         for (Step.Name step :
                 generator == SampleGenerator.FULL ? List.of(Step.Name.values()) : List.of(Step.Name.HOLD)) {
-            transfer.setStep(step, new Stamp(2, 3 + step.getCode(), 1_000 + step.getCode()));
+            if (featureLevel > FeatureLevel.LEVEL_2 || step.getCode() <= LAST_LEVEL_2_STEP_CODE) {
+                transfer.setStep(step, new Stamp(2, 3 + step.getCode(), 1_000 + step.getCode()));
+            }
         }
         return transfer;
     }

@@ -36,6 +36,8 @@ public enum Field {
     DEEP,
     NAME,
     APPROVAL_URL,
+    CREDIT_APPROVAL_URL,
+    TYPE,
     FIXED,
     BASIS_POINTS,
     STEPS,

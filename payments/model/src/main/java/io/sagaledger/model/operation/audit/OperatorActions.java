@@ -138,6 +138,7 @@ public final class OperatorActions {
         Quotas quotas = Objects.requireNonNullElse(write.quotas().value(), Quotas.NONE);
         return describeParticipant(name, write.name())
                 .withText("approval_url", describePatch(write.approvalUrl()))
+                .withText("credit_approval_url", describePatch(write.creditApprovalUrl()))
                 .withText("quotas", describePatch(write.quotas()))
                 .withNumberUnless(Field.QUOTA_ACCOUNTS.getName(), quotas.accounts(), Quotas.UNLIMITED)
                 .withNumberUnless(Field.QUOTA_OPEN_SAGAS.getName(), quotas.openSagas(), Quotas.UNLIMITED);

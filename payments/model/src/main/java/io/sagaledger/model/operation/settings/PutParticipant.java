@@ -27,7 +27,12 @@ import java.util.Objects;
 import java.util.function.Function;
 
 /** Creates or updates a participant. An existing participant keeps its signing secret. */
-public record PutParticipant(String name, Patch<String> approvalUrl, Patch<Quotas> quotas, String signingSecret)
+public record PutParticipant(
+        String name,
+        Patch<String> approvalUrl,
+        Patch<Quotas> quotas,
+        String signingSecret,
+        Patch<String> creditApprovalUrl)
         implements Request.SettingsWrite, Request.Fenceable {
     public static final OperationSpec<PutParticipant> SPEC = new OperationSpec<>(
             10,
@@ -47,12 +52,21 @@ public record PutParticipant(String name, Patch<String> approvalUrl, Patch<Quota
         this(name, approvalUrl, Patch.ofAbsent(), signingSecret);
     }
 
+    public PutParticipant(String name, Patch<String> approvalUrl, Patch<Quotas> quotas, String signingSecret) {
+        this(name, approvalUrl, quotas, signingSecret, Patch.ofAbsent());
+    }
+
     static ApiRoute createRoute(String operation, String method, Function<PutParticipant, Request> requestFactory) {
         return new ApiRoute(
                 operation,
                 method + " /v1/participants/{name}",
                 Field.toMask(Field.NAME, Field.KEY),
-                Field.toMask(Field.APPROVAL_URL, Field.QUOTAS, Field.QUOTA_ACCOUNTS, Field.QUOTA_OPEN_SAGAS),
+                Field.toMask(
+                        Field.APPROVAL_URL,
+                        Field.CREDIT_APPROVAL_URL,
+                        Field.QUOTAS,
+                        Field.QUOTA_ACCOUNTS,
+                        Field.QUOTA_OPEN_SAGAS),
                 ResultShape.STORED_OBJECT,
                 (fields, call) -> executeRoute(fields, call, requestFactory));
     }
@@ -60,10 +74,12 @@ public record PutParticipant(String name, Patch<String> approvalUrl, Patch<Quota
     private static void executeRoute(
             RequestFields fields, RouteCall call, Function<PutParticipant, Request> requestFactory) {
         Patch<String> approvalUrl = fields.getPatch(Field.APPROVAL_URL, () -> parseUrl(fields, Field.APPROVAL_URL));
+        Patch<String> creditApprovalUrl =
+                fields.getPatch(Field.CREDIT_APPROVAL_URL, () -> parseUrl(fields, Field.CREDIT_APPROVAL_URL));
         String name = FieldParsers.parseParticipantName(fields, Field.NAME);
         call.submitSettingsRequest(
-                requestFactory.apply(
-                        new PutParticipant(name, approvalUrl, parseQuotas(fields), Tokens.generateSecret())),
+                requestFactory.apply(new PutParticipant(
+                        name, approvalUrl, parseQuotas(fields), Tokens.generateSecret(), creditApprovalUrl)),
                 excerpt -> new View.Participant(excerpt.getParticipant(name)));
     }
 
@@ -96,7 +112,12 @@ public record PutParticipant(String name, Patch<String> approvalUrl, Patch<Quota
 
     @Override
     public Request withoutGeneratedFields() {
-        return new PutParticipant(name, approvalUrl, quotas, "");
+        return new PutParticipant(name, approvalUrl, quotas, "", creditApprovalUrl);
+    }
+
+    @Override
+    public int getMinFeatureLevel() {
+        return creditApprovalUrl.present() ? FeatureLevel.LEVEL_3 : SPEC.minFeatureLevel();
     }
 
     @Override
@@ -112,7 +133,8 @@ public record PutParticipant(String name, Patch<String> approvalUrl, Patch<Quota
                 current.signingSecret(),
                 newQuotas,
                 newQuotas.equals(current.quotas()) ? current.quotasVersion() : settings.version(),
-                current.previousSigningSecrets()));
+                current.previousSigningSecrets(),
+                creditApprovalUrl.applyTo(current.creditApprovalUrl())));
     }
 
     @Override
@@ -137,6 +159,10 @@ public record PutParticipant(String name, Patch<String> approvalUrl, Patch<Quota
         approvalUrl.writeTo(writer, (value, target) -> target.writeString(value));
         quotas.writeTo(writer, Quotas::writeTo);
         writer.writeString(signingSecret);
+        // Levels 1 and 2 end here.
+        if (creditApprovalUrl.present()) {
+            creditApprovalUrl.writeTo(writer, (value, target) -> target.writeString(value));
+        }
     }
 
     private static PutParticipant readFields(ByteReader reader) {
@@ -144,6 +170,7 @@ public record PutParticipant(String name, Patch<String> approvalUrl, Patch<Quota
                 reader.readString(),
                 Patch.readFrom(reader, ByteReader::readString),
                 Patch.readFrom(reader, Quotas::readFrom),
-                reader.readString());
+                reader.readString(),
+                reader.hasRemaining() ? Patch.readFrom(reader, ByteReader::readString) : Patch.ofAbsent());
     }
 }
