@@ -226,6 +226,23 @@ paths:
         approving, gets 409 invalid_state.
       parameters:
         - $ref: '#/components/parameters/TransferId'
+      requestBody:
+        required: false
+        content: {application/json: {schema: {$ref: '#/components/schemas/Rejection'}}}
+      responses:
+        '200': {$ref: '#/components/responses/Transfer'}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/transfers/{id}/void:
+    post:
+      operationId: voidTransfer
+      tags: [transfers]
+      summary: Release a voidable hold (payer's participant)
+      description: >-
+        Answers with the terminal transfer, whichever decision won. Anything but a hold that was created with voidable
+        gets 409 invalid_state.
+      parameters:
+        - $ref: '#/components/parameters/TransferId'
       responses:
         '200': {$ref: '#/components/responses/Transfer'}
         default: {$ref: '#/components/responses/Problem'}
@@ -260,7 +277,7 @@ paths:
         - $ref: '#/components/parameters/IdempotencyKey'
       requestBody:
         required: true
-        content: {application/json: {schema: {$ref: '#/components/schemas/AmountRequest'}}}
+        content: {application/json: {schema: {$ref: '#/components/schemas/NewRefund'}}}
       responses:
         '200': {$ref: '#/components/responses/Transfer'}
         default: {$ref: '#/components/responses/Problem'}
@@ -1170,6 +1187,23 @@ components:
       required: [amount]
       properties:
         amount: {$ref: '#/components/schemas/Amount'}
+    Metadata:
+      type: object
+      description: Shown to both participants. The keys are not empty, and keys and values have at most 2,048 bytes of UTF-8 together.
+      additionalProperties: {type: string}
+    ReasonCode: {type: string, pattern: '^[A-Za-z0-9._-]{1,35}$', description: Such as AC04 of ISO 20022.}
+    Rejection:
+      type: object
+      additionalProperties: false
+      properties:
+        reason_code: {$ref: '#/components/schemas/ReasonCode'}
+    NewRefund:
+      type: object
+      additionalProperties: false
+      required: [amount]
+      properties:
+        amount: {$ref: '#/components/schemas/Amount'}
+        reason_code: {$ref: '#/components/schemas/ReasonCode'}
     NewTransfer:
       type: object
       additionalProperties: false
@@ -1180,6 +1214,8 @@ components:
         amount: {$ref: '#/components/schemas/Amount'}
         timeout_ms: {type: integer, minimum: 1, maximum: 25000, description: Defaults to 10000.}
         reference: {$ref: '#/components/schemas/Reference'}
+        currency: {$ref: '#/components/schemas/Currency'}
+        metadata: {$ref: '#/components/schemas/Metadata'}
     NewHold:
       type: object
       additionalProperties: false
@@ -1190,6 +1226,9 @@ components:
         amount: {$ref: '#/components/schemas/Amount'}
         timeout_ms: {type: integer, format: int64, minimum: 1, maximum: 7776000000}
         reference: {$ref: '#/components/schemas/Reference'}
+        currency: {$ref: '#/components/schemas/Currency'}
+        metadata: {$ref: '#/components/schemas/Metadata'}
+        voidable: {type: boolean, description: Lets the payer's participant release the hold.}
     Capture:
       type: object
       description: Captures amount and releases the rest. Without amount, captures the whole hold.
@@ -1239,9 +1278,13 @@ components:
             - refund_exceeds_captured
             - payee_declined
             - issuance_limit_exceeded
+            - voided
             - null
+        reason_code: {type: string, nullable: true, description: 'That of the verdict or reject that ended the transfer, or else that of a refund.'}
         deadline: {type: string, format: date-time}
         reference: {$ref: '#/components/schemas/Reference'}
+        metadata: {$ref: '#/components/schemas/Metadata'}
+        voidable: {type: boolean, description: Absent unless it is true.}
         refund_of: {type: string, description: The id of the refunded transfer.}
         steps: {type: array, items: {$ref: '#/components/schemas/Step'}}
     HoldPage:
@@ -1279,6 +1322,7 @@ components:
             - create_hold
             - accept_transfer
             - reject_transfer
+            - void_transfer
             - submit_verdict
             - create_refund
             - get_transfer
@@ -1307,6 +1351,9 @@ components:
         basis_points: {type: integer}
         timeout_ms: {type: integer, format: int64}
         reference: {$ref: '#/components/schemas/Reference'}
+        metadata: {$ref: '#/components/schemas/Metadata'}
+        voidable: {type: boolean}
+        reason_code: {$ref: '#/components/schemas/ReasonCode'}
         wait: {$ref: '#/components/schemas/Wait'}
         consistency: {$ref: '#/components/schemas/Consistency'}
         currency: {$ref: '#/components/schemas/Currency'}

@@ -131,7 +131,17 @@ public final class SagaledgerClient implements AutoCloseable {
     }
 
     public CompletableFuture<Transfer> rejectHold(String id) {
-        return submitWrite(createLine("reject_transfer").put("id", id), Transfer.class);
+        return rejectHold(id, null);
+    }
+
+    /** Releases a hold as its payee's participant, with a {@code reasonCode} such as {@code AC04}. */
+    public CompletableFuture<Transfer> rejectHold(String id, @Nullable String reasonCode) {
+        return submitWrite(putReasonCode(createLine("reject_transfer").put("id", id), reasonCode), Transfer.class);
+    }
+
+    /** Releases a voidable hold as its payer's participant. The result is completed if an accept came first. */
+    public CompletableFuture<Transfer> voidHold(String id) {
+        return submitWrite(createLine("void_transfer").put("id", id), Transfer.class);
     }
 
     public CompletableFuture<Transfer> submitVerdict(String id, boolean approved, long epoch) {
@@ -144,8 +154,13 @@ public final class SagaledgerClient implements AutoCloseable {
     }
 
     public CompletableFuture<Transfer> createRefund(String id, String key, long amount) {
-        return submitWrite(
-                createLine("create_refund").put("id", id).put("key", key).put("amount", amount), Transfer.class);
+        return createRefund(id, key, amount, null);
+    }
+
+    public CompletableFuture<Transfer> createRefund(String id, String key, long amount, @Nullable String reasonCode) {
+        ObjectNode line =
+                createLine("create_refund").put("id", id).put("key", key).put("amount", amount);
+        return submitWrite(putReasonCode(line, reasonCode), Transfer.class);
     }
 
     public CompletableFuture<Transfer> getTransfer(String id) {
@@ -406,6 +421,10 @@ public final class SagaledgerClient implements AutoCloseable {
 
     private static String getParticipantPath(String name) {
         return "/v1/participants/" + ApiUrls.encodeComponent(name);
+    }
+
+    private static ObjectNode putReasonCode(ObjectNode line, @Nullable String reasonCode) {
+        return reasonCode == null ? line : line.put("reason_code", reasonCode);
     }
 
     private static ObjectNode createParticipantLine(String name) {

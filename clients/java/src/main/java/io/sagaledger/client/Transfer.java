@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param payer 0 for a deposit or a fee sweep
  * @param payee 0 for a withdrawal
  * @param state null only if a newer node reports a state that this client does not know
+ * @param reasonCode that of the verdict or reject that ended the transfer, or else that of a refund
  * @param refundOf the id of the transfer that a refund returns
  * @param steps empty in events
  */
@@ -30,8 +32,14 @@ public record Transfer(
         State state,
         long capturedAmount,
         @JsonInclude @Nullable String reason,
+        @JsonInclude @Nullable String reasonCode,
         @Nullable String deadline,
         @Nullable String reference,
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        Map<String, String> metadata,
+
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean voidable,
         @Nullable String refundOf,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<Step> steps) {
     public enum State {

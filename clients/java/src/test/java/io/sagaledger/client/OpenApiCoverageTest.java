@@ -41,7 +41,8 @@ class OpenApiCoverageTest {
             Pattern.compile("/v1/batch|/v1/(backup|cluster).*|/(metrics|healthz|readyz|openapi.yaml)");
 
     private static final Account.Limits LIMITS = new Account.Limits(1L, 2L);
-    private static final NewTransfer TRANSFER = new NewTransfer("key", 1, 2, 3, 4L, "reference");
+    private static final NewTransfer TRANSFER =
+            new NewTransfer("key", 1, 2, 3, 4L, "reference", "EUR", Map.of("name", "value"), false);
 
     /** By operationId, calls that together send every parameter and field. */
     private static final Map<String, List<Call>> CALLS = new TreeMap<>();
@@ -58,13 +59,17 @@ class OpenApiCoverageTest {
         addCalls("createWithdrawal", client -> client.withdraw(1, "key", 2));
         addCalls("listEntries", client -> client.withLocalReads().listEntries(1, 2, "cursor"));
         addCalls("createTransfer", client -> client.createTransfer(TRANSFER), client -> client.startTransfer(TRANSFER));
-        addCalls("createHold", client -> client.createHold(TRANSFER), client -> client.startHold(TRANSFER));
+        addCalls(
+                "createHold",
+                client -> client.createHold(TRANSFER.withVoidable(true)),
+                client -> client.startHold(TRANSFER));
         addCalls("findTransfer", client -> client.withLocalReads().getTransferByKey(1, "key"));
         addCalls("getTransfer", client -> client.withLocalReads().getTransfer("id"));
         addCalls("acceptTransfer", client -> client.acceptHold("id"), client -> client.acceptHold("id", 1));
-        addCalls("rejectTransfer", client -> client.rejectHold("id"));
+        addCalls("rejectTransfer", client -> client.rejectHold("id", "AC04"));
+        addCalls("voidTransfer", client -> client.voidHold("id"));
         addCalls("submitVerdict", client -> client.submitVerdict("id", true, 1));
-        addCalls("createRefund", client -> client.createRefund("id", "key", 1));
+        addCalls("createRefund", client -> client.createRefund("id", "key", 1, "MD06"));
         addCalls("streamEvents", client -> client.listEvents("cursor", 1));
         addCalls("listLosses", client -> client.listLosses(1, "cursor"));
         addCalls("resolveLoss", client -> client.resolveLoss("id", 1L));

@@ -10,6 +10,7 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.ResponseCodec;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.Step;
+import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
@@ -56,7 +57,8 @@ final class WarmUpBackend implements Backend {
                 nowMillis,
                 null,
                 null,
-                List.of(new Step(Step.Name.HOLD, 0, 1, nowMillis)));
+                List.of(new Step(Step.Name.HOLD, 0, 1, nowMillis)),
+                TransferAttributes.NONE);
     }
 
     @Override

@@ -17,6 +17,7 @@ import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.Tokens;
+import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
@@ -129,7 +130,8 @@ class FakeBackend implements Backend {
                 TIME_MILLIS,
                 null,
                 null,
-                STEPS);
+                STEPS,
+                TransferAttributes.NONE);
     }
 
     static Response.Transfer createCompletedTransfer(String key) {

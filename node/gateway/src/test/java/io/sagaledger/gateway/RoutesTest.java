@@ -209,7 +209,7 @@ class RoutesTest extends GatewayTestBase {
 
         assertThat(transfer.toString()).startsWith(toJson("""
                 {'id':'1-7-0000000000001234','kind':'transfer','key':'key','payer':1,'payee':2,'amount':500,'fee':3,\
-                'currency':'EUR','state':'completed','captured_amount':400,'reason':null,\
+                'currency':'EUR','state':'completed','captured_amount':400,'reason':null,'reason_code':null,\
                 'deadline':'2027-01-08T03:04:05.067Z',\
                 'steps':[{'name':'hold','site':'s2','epoch':7,'time':'2027-01-08T03:04:05.067Z'}"""));
     }

@@ -26,7 +26,18 @@ class ValidationTest extends GatewayTestBase {
             POST /v1/transfers | {'payer':1,'payee':2} | amount
             POST /v1/transfers | {'payer':1,'payee':1,'amount':5} | payee
             POST /v1/transfers | {'payer':1,'payee':2,'amount':5,'memo':'a'} | memo
-            POST /v1/transfers | {'payer':1,'payee':2,'amount':5,'currency':'EUR'} | currency
+            POST /v1/transfers | {'payer':1,'payee':2,'amount':5,'status':'open'} | status
+            POST /v1/transfers | {'payer':1,'payee':2,'amount':5,'currency':'eur'} | currency
+            POST /v1/transfers | {'payer':1,'payee':2,'amount':5,'voidable':true} | voidable
+            POST /v1/transfers | {'payer':1,'payee':2,'amount':5,'metadata':'a'} | metadata
+            POST /v1/transfers | {'payer':1,'payee':2,'amount':5,'metadata':['a']} | metadata
+            POST /v1/transfers | {'payer':1,'payee':2,'amount':5,'metadata':{'a':1}} | metadata
+            POST /v1/transfers | {'payer':1,'payee':2,'amount':5,'metadata':{'a':null}} | metadata
+            POST /v1/transfers | {'payer':1,'payee':2,'amount':5,'metadata':{'a':{'b':'c'}}} | metadata
+            POST /v1/transfers | {'payer':1,'payee':2,'amount':5,'metadata':{'':'a'}} | metadata
+            POST /v1/transfers | {'payer':1,'payee':2,'amount':5,'metadata':{'a':'b','a':'b'}} | metadata
+            POST /v1/transfers | {'payer':1,'payee':2,'amount':5,'metadata':{'a':'\\ud800'}} | metadata
+            POST /v1/transfers/1-7-0000000000001234/reject | {'reason_code':'AC 04'} | reason_code
             POST /v1/transfers | {'payer':1,'payee':2,'amount':5,'key':'a'} | key
             POST /v1/transfers | {'payer':1,'payee':2,'amount':5,'timeout_ms':25001} | timeout_ms
             POST /v1/transfers | {'payer':1,'payee':2,'amount':5,'reference':'\\ud800'} | reference

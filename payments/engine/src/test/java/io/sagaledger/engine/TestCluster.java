@@ -297,6 +297,10 @@ final class TestCluster {
 
     /** Returns the request that a gateway would submit now. */
     CreateRefund createRefund(String key, Response.Transfer original, long amount) {
+        return createRefund(key, original, amount, null);
+    }
+
+    CreateRefund createRefund(String key, Response.Transfer original, long amount, String reasonCode) {
         return new CreateRefund(
                 original.payee(),
                 key,
@@ -305,7 +309,8 @@ final class TestCluster {
                 original.id(),
                 original.capturedAmount(),
                 original.steps().getLast().timeMillis(),
-                (Response.RefundTotal) readRefundTotal(original));
+                (Response.RefundTotal) readRefundTotal(original),
+                reasonCode);
     }
 
     /** Submits {@code write} again at each tick, as a replica would, until it has a response. */

@@ -17,7 +17,8 @@ public enum Reason implements Coded {
     EXPIRED(9),
     REFUND_EXCEEDS_CAPTURED(10),
     ISSUANCE_LIMIT_EXCEEDED(11),
-    PAYEE_DECLINED(12);
+    PAYEE_DECLINED(12),
+    VOIDED(13);
 
     public static final CodeTable<Reason> CODES = CodeTable.of(Reason.class);
 

@@ -76,9 +76,18 @@ public sealed interface Response extends MachineResponse, View {
             long deadlineMillis,
             @Nullable String reference,
             @Nullable TransferId refundOf,
-            List<Step> steps)
+            List<Step> steps,
+            TransferAttributes attributes)
             implements Response {
         public static final int UNKNOWN_PARTICIPANT = -1;
+
+        public Metadata metadata() {
+            return attributes.metadata();
+        }
+
+        public @Nullable String reasonCode() {
+            return attributes.getReasonCode();
+        }
 
         public String key() {
             return packedKey.toString();
@@ -107,7 +116,8 @@ public sealed interface Response extends MachineResponse, View {
                     deadlineMillis,
                     reference,
                     refundOf,
-                    steps);
+                    steps,
+                    attributes);
         }
 
         public boolean isVisibleTo(Principal principal) {

@@ -196,6 +196,7 @@ public final class ResponseCodec {
         writer.writeNullableString(transfer.reference());
         writer.writeNullable(transfer.refundOf(), TransferId::writeTo);
         StepList.copyOf(transfer.steps()).writeTo(writer);
+        transfer.attributes().writeTo(writer);
     }
 
     private static Response.Transfer readTransfer(ByteReader reader) {
@@ -216,7 +217,8 @@ public final class ResponseCodec {
                 reader.readVarLong(),
                 reader.readNullableString(),
                 reader.readNullable(TransferId::readFrom),
-                StepList.readFrom(reader));
+                StepList.readFrom(reader),
+                TransferAttributes.readFrom(reader));
     }
 
     private static void writeEntry(AccountEntry entry, ByteWriter writer) {

@@ -16,6 +16,7 @@ import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.function.BiConsumer;
@@ -88,7 +89,7 @@ class ProtocolCodecTest {
             Object first = generateValue(arguments[0], random);
             Object second = generateValue(arguments[arguments.length - 1], random);
             if (generic.getRawType().equals(Patch.class)) {
-                return new Patch<>(random.nextBoolean(), random.nextBoolean() ? first : null);
+                return random.nextBoolean() ? new Patch<>(true, random.nextBoolean() ? first : null) : Patch.ofAbsent();
             }
             return generic.getRawType().equals(List.class)
                     ? List.of(first, second)
@@ -103,6 +104,10 @@ class ProtocolCodecTest {
                 random.nextBoolean()
                         ? new UUID(random.nextLong(), random.nextLong()).toString()
                         : "\u20ac" + random.nextInt();
+            case "io.sagaledger.model.Metadata" ->
+                random.nextBoolean()
+                        ? Metadata.EMPTY
+                        : Metadata.of(Map.of("key", (String) generateValue(String.class, random)));
             case "io.sagaledger.model.PackedKey" -> PackedKey.of((String) generateValue(String.class, random));
             default -> generateInstance((Class<?>) type, random);
         };

@@ -4,6 +4,8 @@ import io.sagaledger.client.HoldFilter;
 import io.sagaledger.client.NewTransfer;
 import io.sagaledger.client.Transfer;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,11 +31,29 @@ public final class TransferCommand {
         @Option(names = "--reference", paramLabel = "TEXT", description = "Text to store with the transfer.")
         private @Nullable String reference;
 
+        @Option(names = "--currency", paramLabel = "CODE", description = "Fail unless the payer has this currency.")
+        private @Nullable String currency;
+
+        @Option(
+                names = "--metadata",
+                paramLabel = "KEY=VALUE",
+                description = "A pair to store with the transfer. Repeatable.")
+        private Map<String, String> metadata = new HashMap<>();
+
         @Mixin
         private KeyedAmount money = new KeyedAmount();
 
         NewTransfer toNewTransfer() {
-            return new NewTransfer(money.getOrGenerateKey(), payer, payee, money.getAmount(), timeoutMillis, reference);
+            return new NewTransfer(
+                    money.getOrGenerateKey(),
+                    payer,
+                    payee,
+                    money.getAmount(),
+                    timeoutMillis,
+                    reference,
+                    currency,
+                    metadata,
+                    false);
         }
     }
 
@@ -43,8 +63,13 @@ public final class TransferCommand {
     }
 
     @Command(name = "hold", description = "Hold an amount until it is accepted, rejected or expired.")
-    int createHold(@Mixin ApiInvocation api, @Mixin TransferOptions options) throws IOException {
-        return api.runTransfer(client -> client.createHold(options.toNewTransfer()));
+    int createHold(
+            @Mixin ApiInvocation api,
+            @Mixin TransferOptions options,
+            @Option(names = "--voidable", description = "Let the payer's participant void the hold.") boolean voidable)
+            throws IOException {
+        return api.runTransfer(
+                client -> client.createHold(options.toNewTransfer().withVoidable(voidable)));
     }
 
     @Command(name = "holds", description = "List open holds.")
@@ -87,12 +112,23 @@ public final class TransferCommand {
         return api.runTransfer(client -> amount == null ? client.acceptHold(id) : client.acceptHold(id, amount));
     }
 
-    @Command(name = "reject", description = "Release a hold.")
-    int rejectHold(@Mixin ApiInvocation api, @Parameters(paramLabel = "ID") String id) throws IOException {
+    @Command(name = "reject", description = "Release a hold as the payee's participant.")
+    int rejectHold(@Mixin ApiInvocation api, @Parameters(paramLabel = "ID") String id, @Mixin ReasonCodeOption reason)
+            throws IOException {
         return api.runOperation(
-                client -> client.rejectHold(id),
+                client -> client.rejectHold(id, reason.getReasonCode()),
                 ResultTables::formatTransfer,
-                transfer -> transfer.state() == Transfer.State.COMPENSATED);
+                TransferCommand::isReleased);
+    }
+
+    @Command(name = "void", description = "Release a voidable hold as the payer's participant.")
+    int voidHold(@Mixin ApiInvocation api, @Parameters(paramLabel = "ID") String id) throws IOException {
+        return api.runOperation(
+                client -> client.voidHold(id), ResultTables::formatTransfer, TransferCommand::isReleased);
+    }
+
+    private static boolean isReleased(Transfer hold) {
+        return hold.state() == Transfer.State.COMPENSATED;
     }
 
     @Command(name = "verdict", description = "Resolve a pending approval.")
@@ -114,9 +150,14 @@ public final class TransferCommand {
     }
 
     @Command(name = "refund", description = "Return money of a completed transfer.")
-    int createRefund(@Mixin ApiInvocation api, @Parameters(paramLabel = "ID") String id, @Mixin KeyedAmount money)
+    int createRefund(
+            @Mixin ApiInvocation api,
+            @Parameters(paramLabel = "ID") String id,
+            @Mixin KeyedAmount money,
+            @Mixin ReasonCodeOption reason)
             throws IOException {
-        return api.runTransfer(client -> client.createRefund(id, money.getOrGenerateKey(), money.getAmount()));
+        return api.runTransfer(
+                client -> client.createRefund(id, money.getOrGenerateKey(), money.getAmount(), reason.getReasonCode()));
     }
 
     @Command(name = "get", description = "Read a transfer by id, or by key if --payer is given.")

@@ -7,22 +7,35 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.async.ByteArrayFeeder;
 import io.sagaledger.gateway.json.Fields.ValueType;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Metadata;
 import io.sagaledger.model.api.Field;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Parses one JSON object, a request body or a batch line, into {@link Fields}. All objects of an event loop are fed to
- * one non-blocking Jackson parser, which is replaced only after invalid input.
+ * one non-blocking Jackson parser, which is replaced only after invalid input and after many metadata keys.
  */
 public final class FieldParser {
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+            .disable(JsonFactory.Feature.FAIL_ON_SYMBOL_HASH_OVERFLOW)
+            .build();
     private static final byte[] NULL_LITERAL = {'n', 'u', 'l', 'l'};
 
-    private final JsonFactory factory = new JsonFactory();
+    private static final int BYTES_PER_CACHED_KEY = 64;
+    private static final int MAX_CACHED_KEY_BYTES = 128 << 10;
+
     private JsonParser parser = createParser();
+
+    /** Estimates the metadata keys in the parser's symbol table, which retains every field name. */
+    private int cachedKeyBytes;
 
     /** Adds the object in {@code bytes[start, end)} to {@code fields}. Returns false if the range is blank. */
     public boolean parseObject(byte[] bytes, int start, int end, Fields fields) {
@@ -40,6 +53,10 @@ public final class FieldParser {
         }
         try {
             readRootObject(bytes, contentStart, contentEnd, fields);
+            if (cachedKeyBytes > MAX_CACHED_KEY_BYTES) {
+                cachedKeyBytes = 0;
+                parser = createParser();
+            }
             return true;
         } catch (IOException exception) {
             ApiException violation = describeSyntaxError(exception);
@@ -88,16 +105,51 @@ public final class FieldParser {
             case VALUE_TRUE -> fields.putValue(field, ValueType.BOOLEAN, 1);
             case VALUE_FALSE -> fields.putValue(field, ValueType.BOOLEAN, 0);
             case VALUE_NULL -> fields.putValue(field, ValueType.NULL, 0);
-            default -> {
-                if (!field.isObject() || !parser.isExpectedStartObjectToken()) {
-                    throw Fields.createViolation(
-                            field,
-                            parser.isExpectedStartArrayToken() ? "must not be an array" : "must not be an object");
-                }
-                fields.putValue(field, ValueType.OBJECT, 0);
-                readMembers(fields, field);
-            }
+            default -> readObject(field, fields);
         }
+    }
+
+    private void readObject(Field field, Fields fields) throws IOException {
+        if (parser.isExpectedStartArrayToken()) {
+            throw Fields.createViolation(field, "must not be an array");
+        }
+        if (field == Field.METADATA) {
+            fields.putMetadata(readMetadata());
+        } else if (field.isObject()) {
+            fields.putValue(field, ValueType.OBJECT, 0);
+            readMembers(fields, field);
+        } else {
+            throw Fields.createViolation(field, "must not be an object");
+        }
+    }
+
+    private Metadata readMetadata() throws IOException {
+        Map<String, String> pairs = new TreeMap<>();
+        int byteCount = 0;
+        while (readToken() == JsonToken.FIELD_NAME) {
+            String key = parser.currentName();
+            if (key.isEmpty() || readToken() != JsonToken.VALUE_STRING) {
+                throw Fields.createViolation(
+                        Field.METADATA, "must have keys that are not empty and values that are strings");
+            }
+            String value = parser.getText();
+            byteCount += countMetadataBytes(key) + countMetadataBytes(value);
+            if (byteCount > Metadata.MAX_BYTES) {
+                throw Fields.createViolation(
+                        Field.METADATA,
+                        "must have at most " + Metadata.MAX_BYTES + " bytes of keys and values in UTF-8");
+            }
+            if (pairs.put(key, value) != null) {
+                throw Fields.createViolation(Field.METADATA, "has a key that occurs more than once");
+            }
+            cachedKeyBytes += key.length() + BYTES_PER_CACHED_KEY;
+        }
+        return Metadata.of(pairs);
+    }
+
+    private static int countMetadataBytes(String text) {
+        var _ = Fields.countCodePoints(Field.METADATA, text);
+        return text.getBytes(StandardCharsets.UTF_8).length;
     }
 
     private JsonToken readToken() throws IOException {
@@ -118,9 +170,9 @@ public final class FieldParser {
                 : ApiException.ofInvalidField(field, "is followed by invalid JSON: " + message);
     }
 
-    private JsonParser createParser() {
+    private static JsonParser createParser() {
         try {
-            return factory.createNonBlockingByteArrayParser();
+            return FACTORY.createNonBlockingByteArrayParser();
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

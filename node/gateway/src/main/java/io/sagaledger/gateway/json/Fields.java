@@ -1,6 +1,7 @@
 package io.sagaledger.gateway.json;
 
 import io.sagaledger.model.IdempotencyKeys;
+import io.sagaledger.model.Metadata;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
@@ -33,6 +34,7 @@ public final class Fields implements RequestFields {
     private final int shardCount;
     private long presentMask;
     private boolean keyFromHeader;
+    private Metadata metadata = Metadata.EMPTY;
 
     public Fields(int shardCount) {
         this.shardCount = shardCount;
@@ -83,6 +85,16 @@ public final class Fields implements RequestFields {
     void putText(Field field, ValueType type, String text) {
         putValue(field, type, 0);
         texts[field.ordinal()] = text;
+    }
+
+    void putMetadata(Metadata value) {
+        putValue(Field.METADATA, ValueType.OBJECT, 0);
+        metadata = value;
+    }
+
+    @Override
+    public Metadata getMetadata() {
+        return hasObject(Field.METADATA) ? metadata : Metadata.EMPTY;
     }
 
     /** Adds a path, query or header value. An empty value counts as absent. */
@@ -161,6 +173,15 @@ public final class Fields implements RequestFields {
     @Override
     public String getText(Field field, int minLength, int maxLength) {
         String text = getString(field);
+        int length = countCodePoints(field, text);
+        if (length < minLength || length > maxLength) {
+            throw createViolation(field, "must have " + minLength + " to " + maxLength + " characters");
+        }
+        return text;
+    }
+
+    /** Refuses a {@code text} of {@code field} that is not valid Unicode. */
+    static int countCodePoints(Field field, String text) {
         int length = 0;
         for (int index = 0; index < text.length(); length++) {
             int codePoint = text.codePointAt(index);
@@ -170,10 +191,7 @@ public final class Fields implements RequestFields {
             }
             index += Character.charCount(codePoint);
         }
-        if (length < minLength || length > maxLength) {
-            throw createViolation(field, "must have " + minLength + " to " + maxLength + " characters");
-        }
-        return text;
+        return length;
     }
 
     public static ApiException createViolation(Field field, String violation) {

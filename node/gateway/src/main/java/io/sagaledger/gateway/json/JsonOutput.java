@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,6 +98,17 @@ public final class JsonOutput {
         } else {
             writeWithGenerator(json -> json.writeString(value));
         }
+    }
+
+    void writeStringMap(byte[] prefix, Map<String, String> pairs) throws IOException {
+        writeTemplate(prefix);
+        writeWithGenerator(json -> {
+            json.writeStartObject();
+            for (Map.Entry<String, String> pair : pairs.entrySet()) {
+                json.writeStringField(pair.getKey(), pair.getValue());
+            }
+            json.writeEndObject();
+        });
     }
 
     void writeKey(byte[] prefix, @Nullable PackedKey key) throws IOException {

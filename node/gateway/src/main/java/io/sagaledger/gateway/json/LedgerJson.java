@@ -31,6 +31,9 @@ public final class LedgerJson {
     private static final byte[] CURRENCY = encodeTemplate(",'currency':");
     private static final byte[] CAPTURED_AMOUNT = encodeTemplate(",'captured_amount':");
     private static final byte[] NO_REASON = encodeTemplate(",'reason':null");
+    private static final byte[] REASON_CODE = encodeTemplate(",'reason_code':");
+    private static final byte[] METADATA = encodeTemplate(",'metadata':");
+    private static final byte[] VOIDABLE = encodeTemplate(",'voidable':true");
     private static final byte[] DEADLINE = encodeTemplate(",'deadline':");
     private static final byte[] REFERENCE = encodeTemplate(",'reference':");
     private static final byte[] REFUND_OF = encodeTemplate(",'refund_of':");
@@ -98,9 +101,16 @@ public final class LedgerJson {
                 transfer.reason() == null
                         ? NO_REASON
                         : REASONS[transfer.reason().ordinal()]);
+        output.writeString(REASON_CODE, transfer.reasonCode());
         output.writeTime(DEADLINE, transfer.deadlineMillis());
         if (transfer.reference() != null) {
             output.writeString(REFERENCE, transfer.reference());
+        }
+        if (!transfer.metadata().isEmpty()) {
+            output.writeStringMap(METADATA, transfer.metadata().toMap());
+        }
+        if (transfer.attributes().voidable()) {
+            output.writeTemplate(VOIDABLE);
         }
         if (transfer.refundOf() != null) {
             output.writeTransferId(REFUND_OF, transfer.refundOf());

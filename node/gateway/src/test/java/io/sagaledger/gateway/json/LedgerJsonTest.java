@@ -14,6 +14,7 @@ import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
+import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
@@ -46,7 +47,7 @@ class LedgerJsonTest {
                         _ -> LedgerJson.writeTransfer(output, createTransfer(ID, "a\"é"), Principal.OPERATOR, true)))
                 .isEqualTo("""
                 {"id":"2a-1f4-09c3e1d27b6a5f80","kind":"transfer","key":"a\\"é","payer":7,"payee":null,"amount":500,"fee":3,\
-                "currency":"EUR","state":"completed","captured_amount":400,"reason":"insufficient_funds",\
+                "currency":"EUR","state":"completed","captured_amount":400,"reason":"insufficient_funds","reason_code":null,\
                 "deadline":"2027-01-08T03:04:05.067Z","reference":"invoice","refund_of":"0-1-0000000000000000","steps":[\
                 {"name":"hold","site":"s1","epoch":1,"time":"2027-01-08T03:04:05.067Z"},\
                 {"name":"resolve_payee","site":"s5","epoch":12,"time":"2027-01-09T03:04:05.067Z"}]}
@@ -152,6 +153,7 @@ class LedgerJsonTest {
                 new TransferId(0, 1, 0),
                 List.of(
                         new Step(Step.Name.HOLD, 0, 1, TIME_MILLIS),
-                        new Step(Step.Name.RESOLVE_PAYEE, 4, 12, TIME_MILLIS + 86_400_000)));
+                        new Step(Step.Name.RESOLVE_PAYEE, 4, 12, TIME_MILLIS + 86_400_000)),
+                TransferAttributes.NONE);
     }
 }

@@ -157,7 +157,9 @@ class GoldenBytesTest {
     private static TransferRecord createTransfer(SampleGenerator generator, TransferKind kind, int featureLevel) {
         var transfer = new TransferRecord(
                 generator.createSample(TransferId.class), kind, "EUR", generator.createSample(Long.class, "amount"));
-        transfer.setDetails(generator.createSample(SagaDetails.class));
+        // Levels 1 and 2 have no attributes. The samples of operations and responses cover their encoding.
+        SagaDetails details = generator.createSample(SagaDetails.class);
+        transfer.setDetails(new SagaDetails(details.key(), details.reference(), details.refundOf()));
         transfer.setPayer(generator.createSample(Long.class, "payer"));
         transfer.setPayee(generator.createSample(Long.class, "payee"));
         transfer.setPayerParticipantId(generator.createSample(Integer.class, "payerParticipantId"));

@@ -2,6 +2,7 @@ package io.sagaledger.server.format;
 
 import io.sagaledger.codec.Coded;
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.model.Metadata;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.Request;
@@ -83,6 +84,7 @@ public enum SampleGenerator {
             // Keys have a compact encoding for UUIDs.
             case "java.lang.String" ->
                 this == MINIMAL && path.endsWith("key") ? new UUID(number, 1).toString() : "s" + number;
+            case "io.sagaledger.model.Metadata" -> Metadata.of(this == FULL ? Map.of("k", "s" + number) : Map.of());
             case "io.sagaledger.model.PackedKey" ->
                 PackedKey.of((String) createValue(String.class, path.replace("packedKey", "key")));
             default -> createInstance(IMPLEMENTATIONS.getOrDefault((Class<?>) type, (Class<?>) type), path);

@@ -45,6 +45,7 @@ import io.sagaledger.model.operation.transfer.RecordCancelDelivered;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.model.operation.transfer.ReleaseHolds;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
+import io.sagaledger.model.operation.transfer.VoidHold;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Principal;
 import java.util.Objects;
@@ -88,6 +89,7 @@ public final class OperationHandlers {
         addHandler(SweepFees.SPEC, starter::startSweep);
         addHandler(AcceptHold.SPEC, decisions::acceptHold);
         addHandler(RejectHold.SPEC, decisions::rejectHold);
+        addHandler(VoidHold.SPEC, decisions::voidHold);
         addHandler(ReleaseHolds.SPEC, decisions::releaseHolds);
         addHandler(SubmitVerdict.SPEC, decisions::applyVerdict);
         addHandler(RecordCancelDelivered.SPEC, decisions::removeCancelNotice);

@@ -23,13 +23,14 @@ import io.sagaledger.model.operation.transfer.RecordCancelDelivered;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.model.operation.transfer.ReleaseHolds;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
+import io.sagaledger.model.operation.transfer.VoidHold;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Principal;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Applies what ends the wait of a saga for a participant: a verdict, an accept or a reject. The first one, or the deadline, wins. */
+/** Applies what ends the wait of a saga for a participant: a verdict, an accept, a reject or a void. The first one, or the deadline, wins. */
 final class SagaDecisions {
     /** Takes a worker about 10 ms. */
     private static final int MAX_RELEASES_PER_COMMAND = 8_192;
@@ -58,7 +59,30 @@ final class SagaDecisions {
     }
 
     ApplyResult rejectHold(Caller caller, RejectHold request) {
-        return decideHold(caller, request.id(), _ -> null, saga -> engine.compensateSaga(saga, Reason.REJECTED));
+        return decideHold(caller, request.id(), _ -> null, saga -> {
+            saga.setDecisionReasonCode(request.reasonCode());
+            engine.compensateSaga(saga, Reason.REJECTED);
+        });
+    }
+
+    /** Ends a voidable hold wherever its deadline could, so also while it is still approving. */
+    ApplyResult voidHold(Caller caller, VoidHold request) {
+        Principal principal = caller.principal();
+        Saga saga = state.sagas.findById(request.id());
+        if (saga == null) {
+            return answerFromHistory(request.id(), transfer -> validateVoid(principal, transfer));
+        }
+        if (saga.isResolvingPayee() && !saga.isVisibleTo(principal)) {
+            return new ApplyResult.Resubmit(true);
+        }
+        Response.Problem problem = validateVoid(principal, saga);
+        if (problem != null) {
+            return new ApplyResult.Ready(problem);
+        }
+        if (saga.isBeforePivot() && !engine.expireIfOverdue(saga)) {
+            engine.compensateSaga(saga, Reason.VOIDED);
+        }
+        return TransferResults.awaitState(caller, saga, TransferState::isTerminal);
     }
 
     ApplyResult releaseHolds(Caller caller, ReleaseHolds request) {
@@ -184,6 +208,18 @@ final class SagaDecisions {
         return payeeKnown || principal.isOperator()
                 ? null
                 : createProblem(ErrorCode.INVALID_STATE, transfer, "ended before its payee was confirmed");
+    }
+
+    private static Response.@Nullable Problem validateVoid(Principal principal, TransferRecord transfer) {
+        if (!transfer.isVisibleTo(principal)) {
+            return Problems.TRANSFER_NOT_FOUND;
+        }
+        if (!principal.canAccess(transfer.getPayerParticipantId())) {
+            return createProblem(ErrorCode.FORBIDDEN, transfer, "can be voided only by its payer's participant");
+        }
+        return transfer.getDetails().attributes().voidable()
+                ? null
+                : createProblem(ErrorCode.INVALID_STATE, transfer, "is not a hold with voidable=true");
     }
 
     private static Response.@Nullable Problem validateAccept(TransferRecord hold, AcceptHold request) {

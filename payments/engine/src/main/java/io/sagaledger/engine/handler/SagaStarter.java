@@ -18,6 +18,7 @@ import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.operation.fee.SweepFees;
@@ -52,13 +53,25 @@ final class SagaStarter {
 
     ApplyResult startTransfer(Caller caller, CreateTransfer request) {
         Account payer = state.ledger.getAccount(request.account());
+        if (request.currency() != null && !request.currency().equals(payer.getCurrency())) {
+            return new ApplyResult.Ready(Response.Problem.ofInvalidField(
+                    Field.CURRENCY.getName(),
+                    "currency=%s differs from the currency %s of payer=%d"
+                            .formatted(request.currency(), payer.getCurrency(), payer.getId())));
+        }
         ApplyResult refusal = checkAdmission(caller.principal(), payer.getParticipantId());
         if (refusal != null) {
             return refusal;
         }
         SagaDefinition definition = selectDefinition(request.hold() ? SagaDefinitions.HOLD : SagaDefinitions.TRANSFER);
-        Saga saga =
-                createSaga(request, definition, payer.getCurrencyNumber(), request.amount(), request.reference(), null);
+        Saga saga = createSaga(
+                request,
+                definition,
+                payer.getCurrencyNumber(),
+                request.amount(),
+                request.reference(),
+                null,
+                request.attributes());
         setPaymentTerms(saga, payer, request.payee(), request.timeoutMillis());
         return runSaga(caller, request, saga);
     }
@@ -86,8 +99,14 @@ final class SagaStarter {
             return new ApplyResult.Ready(problem);
         }
         SagaDefinition definition = selectDefinition(SagaDefinitions.REFUND);
-        Saga saga =
-                createSaga(request, definition, payer.getCurrencyNumber(), request.amount(), null, request.original());
+        Saga saga = createSaga(
+                request,
+                definition,
+                payer.getCurrencyNumber(),
+                request.amount(),
+                null,
+                request.original(),
+                TransferAttributes.ofRefund(request.reasonCode()));
         setPaymentTerms(saga, payer, request.payee(), CreateTransfer.DEFAULT_TIMEOUT_MILLIS);
         return runSaga(caller, request, saga);
     }
@@ -100,7 +119,8 @@ final class SagaStarter {
                     "account=%d has currency=%s, expected %s"
                             .formatted(payee.getId(), payee.getCurrency(), request.currency())));
         }
-        Saga saga = createSaga(request, SagaDefinitions.FEE_SWEEP, payee.getCurrencyNumber(), 0, null, null);
+        Saga saga = createSaga(
+                request, SagaDefinitions.FEE_SWEEP, payee.getCurrencyNumber(), 0, null, null, TransferAttributes.NONE);
         saga.setPayee(payee.getId());
         saga.setPayeeParticipantId(payee.getParticipantId());
         saga.setDeadlineMillis(state.context.getTimeMillis());
@@ -133,11 +153,12 @@ final class SagaStarter {
             long currencyNumber,
             long amount,
             @Nullable String reference,
-            @Nullable TransferId refundOf) {
+            @Nullable TransferId refundOf,
+            TransferAttributes attributes) {
         PackedKey key = keys.getStoredKey(request);
         Saga saga = state.sagas.createSaga(
                 state.sagas.allocateId(request.account(), key), definition, currencyNumber, amount);
-        saga.setDetails(new SagaDetails(key, reference, refundOf));
+        saga.setDetails(new SagaDetails(key, reference, refundOf, attributes));
         return saga;
     }
 

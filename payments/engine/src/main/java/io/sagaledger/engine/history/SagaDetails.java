@@ -3,25 +3,46 @@ package io.sagaledger.engine.history;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.PackedKey;
+import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
 import org.jspecify.annotations.Nullable;
 
 /** The variable-length fields of a saga. They stay encoded unless a client reads the saga. */
 public record SagaDetails(
-        PackedKey key, @Nullable String reference, @Nullable TransferId refundOf) {
+        PackedKey key, @Nullable String reference, @Nullable TransferId refundOf, TransferAttributes attributes) {
     private static final int TYPICAL_BYTES = 32;
 
+    public SagaDetails(PackedKey key, @Nullable String reference, @Nullable TransferId refundOf) {
+        this(key, reference, refundOf, TransferAttributes.NONE);
+    }
+
+    /** Returns whether there is only a key that is a UUID, which a {@link TransferRow} holds. */
+    boolean fitsInRow() {
+        return key.text() == null && reference == null && refundOf == null && attributes.isEmpty();
+    }
+
+    SagaDetails withAttributes(TransferAttributes newAttributes) {
+        return new SagaDetails(key, reference, refundOf, newAttributes);
+    }
+
+    /** Without attributes, the bytes are those of feature levels 1 and 2. */
     public byte[] encode() {
         ByteWriter writer = new ByteWriter(TYPICAL_BYTES);
         key.writeTo(writer);
         writer.writeNullableString(reference);
         writer.writeNullable(refundOf, TransferId::writeTo);
+        if (!attributes.isEmpty()) {
+            attributes.writeTo(writer);
+        }
         return writer.toByteArray();
     }
 
     public static SagaDetails decode(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
         return new SagaDetails(
-                PackedKey.readFrom(reader), reader.readNullableString(), reader.readNullable(TransferId::readFrom));
+                PackedKey.readFrom(reader),
+                reader.readNullableString(),
+                reader.readNullable(TransferId::readFrom),
+                reader.hasRemaining() ? TransferAttributes.readFrom(reader) : TransferAttributes.NONE);
     }
 }

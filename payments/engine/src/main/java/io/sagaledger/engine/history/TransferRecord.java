@@ -173,10 +173,21 @@ public class TransferRecord {
 
     public final void setDetails(SagaDetails newDetails) {
         PackedKey key = newDetails.key();
-        boolean fitsInRow = key.text() == null && newDetails.reference() == null && newDetails.refundOf() == null;
+        boolean fitsInRow = newDetails.fitsInRow();
         TransferRow.KEY_HIGH_BITS.set(values, fitsInRow ? key.highBits() : 0);
         TransferRow.KEY_LOW_BITS.set(values, fitsInRow ? key.lowBits() : 0);
         details = fitsInRow ? null : newDetails.encode();
+    }
+
+    /** Records the {@code reason_code} of a verdict or a reject. Does nothing if {@code reasonCode} is null, and the first one stays. */
+    public final void setDecisionReasonCode(@Nullable String reasonCode) {
+        if (reasonCode == null) {
+            return;
+        }
+        SagaDetails current = getDetails();
+        if (current.attributes().decisionReasonCode() == null) {
+            setDetails(current.withAttributes(current.attributes().withDecisionReasonCode(reasonCode)));
+        }
     }
 
     /** Returns the length of the encoded {@link #getDetails}. */
@@ -257,7 +268,8 @@ public class TransferRecord {
                 getDeadlineMillis(),
                 decoded.reference(),
                 decoded.refundOf(),
-                listSteps());
+                listSteps(),
+                decoded.attributes());
     }
 
     private int getStampNumber(Step.Name name) {

@@ -21,7 +21,6 @@ import io.sagaledger.model.operation.settings.PutProperty;
 import io.sagaledger.model.operation.settings.RevokeToken;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateRefund;
-import io.sagaledger.model.operation.transfer.RejectHold;
 
 /** Reads the writes in the log entries and channel messages of level 1: a type code, then the components without a length. */
 public final class Level1Requests {
@@ -55,7 +54,7 @@ public final class Level1Requests {
                         reader.readNullableCode(AccountStatus.CODES),
                         reader.readNullable(Limits::readFrom));
             case 7 -> new AcceptHold(TransferId.readFrom(reader), reader.readVarLong());
-            case 8 -> new RejectHold(TransferId.readFrom(reader));
+            case 8 -> Level2Requests.readReject(reader);
             case 9 -> Level2Requests.readVerdict(reader);
             case 10 ->
                 new PutParticipant(reader.readString(), Patch.of(reader.readNullableString()), reader.readString());

@@ -26,6 +26,10 @@ public final class Saga extends TransferRecord {
     public @Nullable Account settledPayer;
 
     int slot = SlotTable.NO_SLOT;
+
+    /** The length of the details in the table. Details only grow, so another length means that they have changed. */
+    int storedDetailBytes;
+
     private final CodeTable<SagaDefinition> definitions;
 
     Saga(CodeTable<SagaDefinition> definitions) {
@@ -44,6 +48,7 @@ public final class Saga extends TransferRecord {
         row.copyTo(values, SagaRow.COLUMN_COUNT);
         shard = ownShard;
         details = rowDetails;
+        storedDetailBytes = getDetailBytes();
         clearTransientFields(rowSlot);
     }
 

@@ -409,7 +409,18 @@ public final class SagaTable {
 
     private void storeDetails(Saga saga) {
         byte[] encoded = saga.getEncodedDetails();
+        saga.storedDetailBytes = saga.getDetailBytes();
         TransferRow.DETAILS_HANDLE.set(saga.getValues(), encoded == null ? SlotTable.NO_SLOT : details.add(encoded));
+    }
+
+    private void replaceDetails(Saga saga, Row row) {
+        detailBytes.add(
+                saga.getPayerParticipantId(),
+                BlobTable.getStoredBytes(saga.getDetailBytes()) - BlobTable.getStoredBytes(saga.storedDetailBytes));
+        allocatedDetailBytes = Math.max(allocatedDetailBytes, detailBytes.getTotal());
+        details.remove(SagaRow.getDetailsHandle(row));
+        storeDetails(saga);
+        TransferRow.DETAILS_HANDLE.set(row, TransferRow.DETAILS_HANDLE.get(saga.getValues()));
     }
 
     private void countUsage(Saga saga, int sign) {
@@ -433,6 +444,9 @@ public final class SagaTable {
 
     private void updateRow(Saga saga) {
         Row row = rows.get(saga.slot);
+        if (saga.storedDetailBytes != saga.getDetailBytes()) {
+            replaceDetails(saga, row);
+        }
         TransferState previousState = SagaRow.getState(row);
         stateCounts[previousState.getCode()]--;
         updateIndexes(saga, row, canExpire(row), isActive(previousState));

@@ -15,6 +15,9 @@ public final class FieldParsers {
     private static final int MAX_NAME_LENGTH = 64;
     private static final int DEFAULT_PAGE_SIZE = 100;
 
+    /** The length of a proprietary reason in ISO 20022. */
+    private static final int MAX_REASON_CODE_LENGTH = 35;
+
     private FieldParsers() {}
 
     /** Returns the value of 1 to 18 ASCII digits, or -1 for any other text. */
@@ -47,8 +50,18 @@ public final class FieldParsers {
         return currency;
     }
 
+    public static @Nullable String parseOptionalReasonCode(RequestFields fields) {
+        return fields.hasValue(Field.REASON_CODE)
+                ? parseIdentifier(fields, Field.REASON_CODE, MAX_REASON_CODE_LENGTH)
+                : null;
+    }
+
     public static String parseParticipantName(RequestFields fields, Field field) {
-        String name = fields.getText(field, 1, MAX_NAME_LENGTH);
+        return parseIdentifier(fields, field, MAX_NAME_LENGTH);
+    }
+
+    private static String parseIdentifier(RequestFields fields, Field field, int maxLength) {
+        String name = fields.getText(field, 1, maxLength);
         if (!matchesEveryCharacter(
                 name,
                 character ->

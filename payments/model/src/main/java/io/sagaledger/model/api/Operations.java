@@ -51,6 +51,7 @@ import io.sagaledger.model.operation.transfer.RecordCancelDelivered;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.model.operation.transfer.ReleaseHolds;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
+import io.sagaledger.model.operation.transfer.VoidHold;
 import java.util.List;
 
 /** The table of all operations. The gateway derives its routes from it, and frames and log entries their decoding. */
@@ -64,6 +65,7 @@ public final class Operations {
             UpdateAccount.SPEC,
             AcceptHold.SPEC,
             RejectHold.SPEC,
+            VoidHold.SPEC,
             SubmitVerdict.SPEC,
             PutParticipant.SPEC,
             UpdateParticipant.SPEC,

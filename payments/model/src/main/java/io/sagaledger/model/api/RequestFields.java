@@ -1,5 +1,6 @@
 package io.sagaledger.model.api;
 
+import io.sagaledger.model.Metadata;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.Response;
 import java.util.function.Supplier;
@@ -32,6 +33,9 @@ public interface RequestFields {
 
     /** Returns required free text, whose length is counted in code points. */
     String getText(Field field, int minLength, int maxLength);
+
+    /** Returns the optional {@code metadata}. */
+    Metadata getMetadata();
 
     /** Returns the required idempotency key in the syntax of the header. */
     String getKeySpelling();

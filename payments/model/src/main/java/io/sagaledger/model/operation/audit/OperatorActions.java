@@ -32,6 +32,7 @@ import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.model.operation.transfer.ReleaseHolds;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
+import io.sagaledger.model.operation.transfer.VoidHold;
 import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -71,10 +72,13 @@ public final class OperatorActions {
             case CreateRefund write ->
                 describeKeyed("create_refund", write)
                         .withText("refund_of", write.original().toApiString())
+                        .withText("reason_code", write.reasonCode())
                         .withNumber("amount", write.amount());
             case AcceptHold write ->
                 describeTransfer("accept_transfer", write).withNumberUnless("amount", write.amount(), 0);
-            case RejectHold write -> describeTransfer("reject_transfer", write);
+            case RejectHold write ->
+                describeTransfer("reject_transfer", write).withText("reason_code", write.reasonCode());
+            case VoidHold write -> describeTransfer("void_transfer", write);
             case SubmitVerdict write ->
                 describeTransfer("submit_verdict", write)
                         .withText("verdict", write.approved() ? "approved" : "declined");

@@ -16,6 +16,8 @@ import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Starts a saga from the original payee {@code account}. {@link RefundCall} copies the fields of the completed original, and the total of its refunds. */
 public record CreateRefund(
@@ -26,11 +28,12 @@ public record CreateRefund(
         TransferId original,
         long originalCapturedAmount,
         long originalFinishedAtMillis,
-        Response.RefundTotal storedTotal)
+        Response.RefundTotal storedTotal,
+        @Nullable String reasonCode)
         implements Request.Payment {
     public static final OperationSpec<CreateRefund> SPEC = new OperationSpec<>(
-            2,
-            FeatureLevel.LEVEL_1,
+            62,
+            FeatureLevel.LEVEL_3,
             CreateRefund.class,
             Authorization.ACCOUNT_OWNER,
             WorkClass.NEW_WRITE,
@@ -41,7 +44,7 @@ public record CreateRefund(
                     "create_refund",
                     "POST /v1/transfers/{id}/refunds",
                     Field.toMask(Field.ID, Field.KEY),
-                    Field.toMask(Field.AMOUNT),
+                    Field.toMask(Field.AMOUNT, Field.REASON_CODE),
                     ResultShape.STORED_OBJECT,
                     (fields, call) -> new RefundCall(fields, call).startRefund())));
 
@@ -61,12 +64,15 @@ public record CreateRefund(
                 original,
                 originalCapturedAmount,
                 originalFinishedAtMillis,
-                Response.RefundTotal.UNREAD);
+                Response.RefundTotal.UNREAD,
+                null);
     }
 
     @Override
     public boolean isRetryOf(Response.Transfer stored) {
-        return original.equals(stored.refundOf()) && amount == stored.amount();
+        return original.equals(stored.refundOf())
+                && amount == stored.amount()
+                && Objects.equals(reasonCode, stored.attributes().refundReasonCode());
     }
 
     @Override
@@ -84,6 +90,7 @@ public record CreateRefund(
         writer.writeVarLong(originalCapturedAmount);
         writer.writeVarLong(originalFinishedAtMillis);
         storedTotal.writeFields(writer);
+        writer.writeNullableString(reasonCode);
     }
 
     private static CreateRefund readFields(ByteReader reader) {
@@ -95,6 +102,7 @@ public record CreateRefund(
                 TransferId.readFrom(reader),
                 reader.readVarLong(),
                 reader.readVarLong(),
-                Response.RefundTotal.readFields(reader));
+                Response.RefundTotal.readFields(reader),
+                reader.readNullableString());
     }
 }

@@ -7,11 +7,13 @@ import io.sagaledger.codec.RowLayout;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param hold whether the saga stops before the credit until it is decided
  * @param waitForOutcome false to answer after the first commit; not compared on a retry
+ * @param currency what the sender states to be the currency of {@code account}
  */
 public record CreateTransfer(
         long account,
@@ -39,7 +42,9 @@ public record CreateTransfer(
         long timeoutMillis,
         @Nullable String reference,
         boolean hold,
-        boolean waitForOutcome)
+        boolean waitForOutcome,
+        @Nullable String currency,
+        TransferAttributes attributes)
         implements Request.Payment {
     private static final RowLayout LAYOUT = new RowLayout();
     private static final int ACCOUNT = LAYOUT.addColumn();
@@ -53,10 +58,15 @@ public record CreateTransfer(
     private static final int HOLD_FLAG = 1;
     private static final int WAIT_FLAG = 2;
 
-    /** These two announce texts after the row. */
+    /** These announce fields after the row. */
     private static final int KEY_TEXT_FLAG = 4;
 
     private static final int REFERENCE_FLAG = 8;
+    private static final int CURRENCY_FLAG = 16;
+    private static final int ATTRIBUTES_FLAG = 32;
+
+    private static final long BODY_MASK = Field.toMask(
+            Field.PAYER, Field.PAYEE, Field.AMOUNT, Field.CURRENCY, Field.TIMEOUT_MS, Field.REFERENCE, Field.METADATA);
 
     public static final OperationSpec<CreateTransfer> SPEC = new OperationSpec<>(
             100,
@@ -72,14 +82,14 @@ public record CreateTransfer(
                             "create_transfer",
                             "POST /v1/transfers",
                             Field.toMask(Field.KEY, Field.WAIT),
-                            Field.toMask(Field.PAYER, Field.PAYEE, Field.AMOUNT, Field.TIMEOUT_MS, Field.REFERENCE),
+                            BODY_MASK,
                             ResultShape.NEW_TRANSFER,
                             ApiRoute.submitParsed(fields -> parseFields(fields, false))),
                     new ApiRoute(
                             "create_hold",
                             "POST /v1/holds",
                             Field.toMask(Field.KEY, Field.WAIT),
-                            Field.toMask(Field.PAYER, Field.PAYEE, Field.AMOUNT, Field.TIMEOUT_MS, Field.REFERENCE),
+                            BODY_MASK | Field.VOIDABLE.getBit(),
                             ResultShape.NEW_TRANSFER,
                             ApiRoute.submitParsed(fields -> parseFields(fields, true)))));
     public static final long DEFAULT_TIMEOUT_MILLIS = 10_000;
@@ -98,6 +108,42 @@ public record CreateTransfer(
             boolean hold,
             boolean waitForOutcome) {
         this(account, PackedKey.of(key), payee, amount, timeoutMillis, reference, hold, waitForOutcome);
+    }
+
+    public CreateTransfer(
+            long account,
+            PackedKey packedKey,
+            long payee,
+            long amount,
+            long timeoutMillis,
+            @Nullable String reference,
+            boolean hold,
+            boolean waitForOutcome) {
+        this(
+                account,
+                packedKey,
+                payee,
+                amount,
+                timeoutMillis,
+                reference,
+                hold,
+                waitForOutcome,
+                null,
+                TransferAttributes.NONE);
+    }
+
+    public CreateTransfer withOptions(@Nullable String newCurrency, TransferAttributes newAttributes) {
+        return new CreateTransfer(
+                account,
+                packedKey,
+                payee,
+                amount,
+                timeoutMillis,
+                reference,
+                hold,
+                waitForOutcome,
+                newCurrency,
+                newAttributes);
     }
 
     @Override
@@ -119,7 +165,16 @@ public record CreateTransfer(
                 fields.hasValue(Field.REFERENCE) ? fields.getText(Field.REFERENCE, 0, MAX_REFERENCE_LENGTH) : null;
         boolean waitForOutcome = !fields.isAlternativeSelected(Field.WAIT, "terminal", "accepted");
         return new CreateTransfer(
-                payer, fields.getKeySpelling(), payee, amount, timeoutMillis, reference, hold, waitForOutcome);
+                payer,
+                PackedKey.of(fields.getKeySpelling()),
+                payee,
+                amount,
+                timeoutMillis,
+                reference,
+                hold,
+                waitForOutcome,
+                fields.hasValue(Field.CURRENCY) ? FieldParsers.parseCurrency(fields) : null,
+                TransferAttributes.of(fields.getMetadata(), fields.getBooleanOrDefault(Field.VOIDABLE, false)));
     }
 
     @Override
@@ -130,7 +185,10 @@ public record CreateTransfer(
                 && timeoutMillis
                         == original.deadlineMillis()
                                 - original.steps().getFirst().timeMillis()
-                && Objects.equals(reference, original.reference());
+                && Objects.equals(reference, original.reference())
+                && (currency == null || currency.equals(original.currency()))
+                && attributes.metadata().equals(original.metadata())
+                && attributes.voidable() == original.attributes().voidable();
     }
 
     @Override
@@ -163,13 +221,21 @@ public record CreateTransfer(
                 (hold ? HOLD_FLAG : 0)
                         | (waitForOutcome ? WAIT_FLAG : 0)
                         | (keyText == null ? 0 : KEY_TEXT_FLAG)
-                        | (reference == null ? 0 : REFERENCE_FLAG));
+                        | (reference == null ? 0 : REFERENCE_FLAG)
+                        | (currency == null ? 0 : CURRENCY_FLAG)
+                        | (attributes.isEmpty() ? 0 : ATTRIBUTES_FLAG));
         LAYOUT.writeRow(row, writer);
         if (keyText != null) {
             writer.writeString(keyText);
         }
         if (reference != null) {
             writer.writeString(reference);
+        }
+        if (currency != null) {
+            writer.writeString(currency);
+        }
+        if (!attributes.isEmpty()) {
+            attributes.writeTo(writer);
         }
     }
 
@@ -186,6 +252,8 @@ public record CreateTransfer(
                 row.get(TIMEOUT_MILLIS),
                 (flags & REFERENCE_FLAG) == 0 ? null : tail.readString(),
                 (flags & HOLD_FLAG) != 0,
-                (flags & WAIT_FLAG) != 0);
+                (flags & WAIT_FLAG) != 0,
+                (flags & CURRENCY_FLAG) == 0 ? null : tail.readString(),
+                (flags & ATTRIBUTES_FLAG) == 0 ? TransferAttributes.NONE : TransferAttributes.readFrom(tail));
     }
 }

@@ -23,6 +23,7 @@ final class RefundCall {
     private final RouteCall call;
     private final String key;
     private final long amount;
+    private final @Nullable String reasonCode;
     private final TransferId originalId;
     private int remainingShardCount;
     private Response searchFailure = Problems.TRANSFER_NOT_FOUND;
@@ -31,6 +32,7 @@ final class RefundCall {
         this.call = call;
         key = fields.getKeySpelling();
         amount = fields.getPositiveInteger(Field.AMOUNT);
+        reasonCode = FieldParsers.parseOptionalReasonCode(fields);
         originalId = FieldParsers.parseTransferId(fields);
         remainingShardCount = fields.getShardCount();
     }
@@ -77,7 +79,8 @@ final class RefundCall {
                         original.id(),
                         original.capturedAmount(),
                         finishedAtMillis,
-                        total));
+                        total,
+                        reasonCode));
             } else if (Problems.isTransferNotFound(response)) {
                 findEarlierRefund(original.payee(), Problems.TRANSFER_NOT_FOUND);
             } else {
@@ -139,7 +142,8 @@ final class RefundCall {
             if (response instanceof Response.Transfer stored) {
                 // The shard compares the retry and waits for the outcome. If the key expires first, no second
                 // refund can start, because originalFinishedAtMillis=0 is outside the refund window.
-                call.submitRequest(new CreateRefund(payer, key, stored.payee(), amount, originalId, 0, 0));
+                call.submitRequest(new CreateRefund(
+                        payer, key, stored.payee(), amount, originalId, 0, 0, Response.RefundTotal.UNREAD, reasonCode));
             } else {
                 boolean hidden = Problems.isTransferNotFound(response)
                         || ((Response.Problem) response).code() == ErrorCode.FORBIDDEN;

@@ -16,12 +16,13 @@ import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The payee's participant rejects a hold. */
-public record RejectHold(TransferId id) implements Request.ForTransfer {
+public record RejectHold(TransferId id, @Nullable String reasonCode) implements Request.ForTransfer {
     public static final OperationSpec<RejectHold> SPEC = new OperationSpec<>(
-            8,
-            FeatureLevel.LEVEL_1,
+            61,
+            FeatureLevel.LEVEL_3,
             RejectHold.class,
             Authorization.ANY_CALLER,
             WorkClass.DECISION,
@@ -32,12 +33,16 @@ public record RejectHold(TransferId id) implements Request.ForTransfer {
                     "reject_transfer",
                     "POST /v1/transfers/{id}/reject",
                     Field.toMask(Field.ID),
-                    Field.toMask(),
+                    Field.toMask(Field.REASON_CODE),
                     ResultShape.STORED_OBJECT,
                     ApiRoute.submitParsed(RejectHold::parseFields))));
 
+    public RejectHold(TransferId id) {
+        this(id, null);
+    }
+
     private static RejectHold parseFields(RequestFields fields) {
-        return new RejectHold(FieldParsers.parseTransferId(fields));
+        return new RejectHold(FieldParsers.parseTransferId(fields), FieldParsers.parseOptionalReasonCode(fields));
     }
 
     @Override
@@ -48,9 +53,10 @@ public record RejectHold(TransferId id) implements Request.ForTransfer {
     @Override
     public void writeFields(ByteWriter writer) {
         id.writeTo(writer);
+        writer.writeNullableString(reasonCode);
     }
 
     private static RejectHold readFields(ByteReader reader) {
-        return new RejectHold(TransferId.readFrom(reader));
+        return new RejectHold(TransferId.readFrom(reader), reader.readNullableString());
     }
 }

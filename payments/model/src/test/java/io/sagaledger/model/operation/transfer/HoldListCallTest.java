@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
@@ -69,7 +70,8 @@ class HoldListCallTest {
                         0,
                         null,
                         null,
-                        List.of()))
+                        List.of(),
+                        TransferAttributes.NONE))
                 .toList();
     }
 

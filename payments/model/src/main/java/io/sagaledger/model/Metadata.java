@@ -1,0 +1,95 @@
+package io.sagaledger.model;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.MalformedDataException;
+import java.util.Arrays;
+import java.util.Map;
+
+/** The sender's key-value pairs on a transfer. They stay encoded, in key order, so that many small pairs take no more heap than one. */
+public final class Metadata {
+    /** Limits the UTF-8 bytes of all keys and values together. */
+    public static final int MAX_BYTES = 2_048;
+
+    /** Bounds {@link #estimateJsonBytes}: every byte is escaped, and every key but 128 has at least two bytes. */
+    public static final int MAX_JSON_BYTES = 19 << 10;
+
+    public static final Metadata EMPTY = of(Map.of());
+
+    /** Two quotes, and a colon or a comma. */
+    private static final int JSON_BYTES_PER_STRING = 3;
+
+    private static final int JSON_ESCAPE_BYTES = 6;
+
+    private final byte[] encoded;
+
+    private Metadata(byte[] encoded) {
+        this.encoded = encoded;
+    }
+
+    public static Metadata of(Map<String, String> pairs) {
+        ByteWriter writer = new ByteWriter();
+        writer.writeMap(pairs, (value, target) -> target.writeString(value));
+        return new Metadata(writer.toByteArray());
+    }
+
+    public boolean isEmpty() {
+        return encoded[0] == 0;
+    }
+
+    /** Returns the pairs in key order. */
+    public Map<String, String> toMap() {
+        return new ByteReader(encoded).readMap(ByteReader::readString);
+    }
+
+    /** Returns an upper bound of the bytes that the pairs take in JSON, which is 0 if there are none. */
+    public int estimateJsonBytes() {
+        ByteReader reader = new ByteReader(encoded);
+        int total = 0;
+        for (int stringCount = 2 * reader.readCount(); stringCount > 0; stringCount--) {
+            total += JSON_BYTES_PER_STRING;
+            for (int index = reader.skipBytes(reader.readVarInt()); index < reader.getPosition(); index++) {
+                total += countJsonBytes(encoded[index] & 0xFF);
+            }
+        }
+        return total;
+    }
+
+    private static int countJsonBytes(int utf8Byte) {
+        if (utf8Byte >= 0xF0) {
+            // Starts a character that is written as two escapes, and has three more bytes.
+            return 2 * JSON_ESCAPE_BYTES - 3;
+        }
+        if (utf8Byte < ' ') {
+            return JSON_ESCAPE_BYTES;
+        }
+        return utf8Byte == '"' || utf8Byte == '\\' ? 2 : 1;
+    }
+
+    public void writeTo(ByteWriter writer) {
+        writer.writeBytes(encoded);
+    }
+
+    public static Metadata readFrom(ByteReader reader) {
+        byte[] encoded = reader.readBytes();
+        if (encoded.length == 0) {
+            throw new MalformedDataException("metadata has length=0, expected at least its pair count");
+        }
+        return new Metadata(encoded);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Metadata metadata && Arrays.equals(encoded, metadata.encoded);
+    }
+
+    @Override
+    public int hashCode() {
+        return Arrays.hashCode(encoded);
+    }
+
+    @Override
+    public String toString() {
+        return toMap().toString();
+    }
+}

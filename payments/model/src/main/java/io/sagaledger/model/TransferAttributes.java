@@ -1,0 +1,78 @@
+package io.sagaledger.model;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fields that most transfers lack. Those transfers share {@link #NONE}, and store nothing for it.
+ *
+ * @param refundReasonCode why a refund was sent. It is kept beside {@code decisionReasonCode}, because a retry is compared with it.
+ * @param decisionReasonCode why a bank declined or rejected the transfer
+ * @param voidable whether the payer's participant may release the hold
+ */
+public record TransferAttributes(
+        Metadata metadata,
+        @Nullable String refundReasonCode,
+        @Nullable String decisionReasonCode,
+        boolean voidable) {
+    public static final TransferAttributes NONE = new TransferAttributes(Metadata.EMPTY, null, null, false);
+
+    private static final int METADATA_FLAG = 1;
+    private static final int REFUND_REASON_CODE_FLAG = 2;
+    private static final int DECISION_REASON_CODE_FLAG = 4;
+    private static final int VOIDABLE_FLAG = 8;
+
+    public static TransferAttributes of(Metadata metadata, boolean voidable) {
+        return metadata.isEmpty() && !voidable ? NONE : new TransferAttributes(metadata, null, null, voidable);
+    }
+
+    public static TransferAttributes ofRefund(@Nullable String reasonCode) {
+        return reasonCode == null ? NONE : new TransferAttributes(Metadata.EMPTY, reasonCode, null, false);
+    }
+
+    public TransferAttributes withDecisionReasonCode(String reasonCode) {
+        return new TransferAttributes(metadata, refundReasonCode, reasonCode, voidable);
+    }
+
+    public boolean isEmpty() {
+        return getFlags() == 0;
+    }
+
+    /** Returns the public {@code reason_code}. */
+    public @Nullable String getReasonCode() {
+        return decisionReasonCode != null ? decisionReasonCode : refundReasonCode;
+    }
+
+    private int getFlags() {
+        return (metadata.isEmpty() ? 0 : METADATA_FLAG)
+                | (refundReasonCode == null ? 0 : REFUND_REASON_CODE_FLAG)
+                | (decisionReasonCode == null ? 0 : DECISION_REASON_CODE_FLAG)
+                | (voidable ? VOIDABLE_FLAG : 0);
+    }
+
+    public void writeTo(ByteWriter writer) {
+        writer.writeVarLong(getFlags());
+        if (!metadata.isEmpty()) {
+            metadata.writeTo(writer);
+        }
+        if (refundReasonCode != null) {
+            writer.writeString(refundReasonCode);
+        }
+        if (decisionReasonCode != null) {
+            writer.writeString(decisionReasonCode);
+        }
+    }
+
+    public static TransferAttributes readFrom(ByteReader reader) {
+        int flags = reader.readVarInt();
+        if (flags == 0) {
+            return NONE;
+        }
+        return new TransferAttributes(
+                (flags & METADATA_FLAG) == 0 ? Metadata.EMPTY : Metadata.readFrom(reader),
+                (flags & REFUND_REASON_CODE_FLAG) == 0 ? null : reader.readString(),
+                (flags & DECISION_REASON_CODE_FLAG) == 0 ? null : reader.readString(),
+                (flags & VOIDABLE_FLAG) != 0);
+    }
+}
