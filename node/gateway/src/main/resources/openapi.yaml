@@ -120,6 +120,22 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/EntryPage'}}}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/positions:
+    get:
+      operationId: getPositions
+      tags: [accounts]
+      summary: Read the totals sent, received and paid in fees, at one consistent cut
+      description: >-
+        A participant gets its own, and the operator those of all participants. The difference between two results is
+        the net settlement between them.
+      parameters:
+        - {name: participant, in: query, description: Only this participant's., schema: {$ref: '#/components/schemas/ParticipantName'}}
+      responses:
+        '200':
+          description: One position per participant and currency with a completed payment.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Positions'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
   /v1/transfers:
     post:
       operationId: createTransfer
@@ -1161,6 +1177,25 @@ components:
       required: [accounts]
       properties:
         accounts: {type: array, items: {$ref: '#/components/schemas/AccountBalance'}}
+    Positions:
+      type: object
+      additionalProperties: false
+      required: [time, positions]
+      properties:
+        time: {type: string, format: date-time}
+        positions: {type: array, items: {$ref: '#/components/schemas/Position'}}
+    Position:
+      type: object
+      additionalProperties: false
+      required: [participant, currency, sent, received, fees, net]
+      properties:
+        participant: {type: string, nullable: true, description: Null for the operator's own accounts.}
+        currency: {$ref: '#/components/schemas/Currency'}
+        sent: {$ref: '#/components/schemas/Total'}
+        received: {$ref: '#/components/schemas/Total'}
+        fees: {$ref: '#/components/schemas/Total'}
+        net: {$ref: '#/components/schemas/Total'}
+    Total: {type: number, multipleOf: 1, description: An exact sum of minor units. It can exceed 64 bits.}
     Entry:
       type: object
       description: Sequences start at 1 and have no gaps. The balance and held are the values after the entry.
@@ -1318,6 +1353,7 @@ components:
             - deposit
             - withdraw
             - list_entries
+            - get_positions
             - create_transfer
             - create_hold
             - accept_transfer
@@ -1395,6 +1431,7 @@ components:
         - $ref: '#/components/schemas/Transfer'
         - $ref: '#/components/schemas/Account'
         - $ref: '#/components/schemas/EntryPage'
+        - $ref: '#/components/schemas/Positions'
         - $ref: '#/components/schemas/HoldPage'
         - $ref: '#/components/schemas/LossPage'
         - $ref: '#/components/schemas/AccruedFees'

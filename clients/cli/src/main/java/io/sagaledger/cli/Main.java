@@ -10,6 +10,7 @@ import io.sagaledger.cli.api.AuditCommand;
 import io.sagaledger.cli.api.FeeCommand;
 import io.sagaledger.cli.api.OperatorCommand;
 import io.sagaledger.cli.api.ParticipantCommand;
+import io.sagaledger.cli.api.PositionsCommand;
 import io.sagaledger.cli.api.RetentionCommand;
 import io.sagaledger.cli.api.StatusCommand;
 import io.sagaledger.cli.api.TransferCommand;
@@ -41,6 +42,7 @@ public final class Main {
             AccountCommand.class,
             TransferCommand.class,
             ParticipantCommand.class,
+            PositionsCommand.class,
             OperatorCommand.class,
             FeeCommand.class,
             RetentionCommand.class,

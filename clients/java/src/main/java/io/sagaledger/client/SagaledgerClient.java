@@ -70,6 +70,12 @@ public final class SagaledgerClient implements AutoCloseable {
         return readList(path, "accounts", Account[].class);
     }
 
+    /** Reads the positions of {@code participant}, or all that the caller may see if it is null. */
+    public CompletableFuture<Positions> getPositions(@Nullable String participant) {
+        return submitLine(
+                createLine("get_positions").put("participant", participant), Operation.Kind.READ, Positions.class);
+    }
+
     public CompletableFuture<Account> setAccountStatus(long id, Account.Status status) {
         return updateAccount(id, "status", status);
     }

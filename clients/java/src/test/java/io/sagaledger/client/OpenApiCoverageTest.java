@@ -55,6 +55,7 @@ class OpenApiCoverageTest {
                 "updateAccount",
                 client -> client.setAccountStatus(1, Account.Status.OPEN),
                 client -> client.setAccountLimits(1, LIMITS));
+        addCalls("getPositions", client -> client.getPositions("bank"));
         addCalls("createDeposit", client -> client.deposit(1, "key", 2));
         addCalls("createWithdrawal", client -> client.withdraw(1, "key", 2));
         addCalls("listEntries", client -> client.withLocalReads().listEntries(1, 2, "cursor"));

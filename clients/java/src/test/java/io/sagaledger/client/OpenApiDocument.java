@@ -7,6 +7,7 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigInteger;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -51,7 +52,7 @@ final class OpenApiDocument {
             case "array" -> JSON.arrayNode().add(createExample(schema.get("items")));
             case "integer" ->
                 schema.path("format").asText().equals("int64") ? JSON.numberNode(5_000_000_000L) : JSON.numberNode(7);
-            case "number" -> JSON.numberNode(1.5);
+            case "number" -> schema.has("multipleOf") ? JSON.numberNode(BigInteger.TEN.pow(20)) : JSON.numberNode(1.5);
             case "boolean" -> JSON.booleanNode(true);
             case "string" -> JSON.textNode("text");
             default -> throw new IllegalArgumentException("no example for schema=" + schema);

@@ -9,6 +9,7 @@ import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Limits;
 import io.sagaledger.model.PackedKey;
+import io.sagaledger.model.ParticipantRows;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -22,6 +23,7 @@ import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.GetAccounts;
+import io.sagaledger.model.operation.account.GetPositions;
 import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.cluster.GetAudit;
@@ -193,6 +195,7 @@ class FakeBackend implements Backend {
             case GetAccounts(long[] ids) ->
                 new Response.Accounts(
                         Arrays.stream(ids).mapToObj(FakeBackend::createAccount).toList());
+            case GetPositions _ -> new Response.Positions(TIME_MILLIS, new ParticipantRows(Map.of(), new long[0]));
             case GetAudit _ -> new Response.Audit(Map.of("EUR", new Response.Audit.Totals(100, 90, 10)), 1);
             case GetStatus _ -> new Response.SiteStatus(List.of(createShardStatus(1, -1), createShardStatus(0, 2)));
             case FindRefundPayer _ -> new Response.Problem(ErrorCode.TRANSFER_NOT_FOUND, "");

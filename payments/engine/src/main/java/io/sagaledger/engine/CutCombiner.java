@@ -1,13 +1,16 @@
 package io.sagaledger.engine;
 
 import io.sagaledger.codec.ByteReader;
+import io.sagaledger.engine.handler.ParticipantReports;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.MessageCodec;
 import io.sagaledger.engine.message.StepReply;
 import io.sagaledger.model.Losses;
+import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.operation.account.GetAccounts;
+import io.sagaledger.model.operation.account.GetPositions;
 import io.sagaledger.model.operation.fee.GetAccruedFees;
 import io.sagaledger.replica.machine.CutRequest;
 import io.sagaledger.replica.machine.MachineResponse;
@@ -42,6 +45,8 @@ public final class CutCombiner {
         return switch (query) {
             case GetAccounts(long[] ids) -> credited && Arrays.stream(ids).anyMatch(id -> id == reply.getPayer());
             case GetAccruedFees(String currency) -> carriesFees && currency.equals(reply.getCurrency());
+            // A payment enters the positions when it is settled.
+            case Request.ParticipantReport _ -> false;
             default -> credited || carriesFees;
         };
     }
@@ -50,6 +55,7 @@ public final class CutCombiner {
         return switch (query) {
             case GetAccounts(long[] ids) -> buildAccounts(ids);
             case GetAccruedFees(String currency) -> buildAccruedFees(currency);
+            case GetPositions _ -> ParticipantReports.combinePositions(parts);
             default -> buildAudit();
         };
     }

@@ -9,6 +9,7 @@ import io.sagaledger.codec.SnapshotPart;
 import io.sagaledger.ledger.table.RowMap;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.Limits;
+import io.sagaledger.model.PositionTable;
 import io.sagaledger.model.Response;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,6 +24,7 @@ public final class Ledger {
     private final RowMap accounts = new RowMap(Account.COLUMN_COUNT);
     private final ProfilePool profiles = new ProfilePool();
     private final CreationTerms creationTerms = new CreationTerms();
+    private final PositionTable positions = new PositionTable();
     private final List<CurrencyTotals> currencies = new ArrayList<>();
     private final Map<String, CurrencyTotals> currenciesByCode = new HashMap<>();
 
@@ -32,6 +34,7 @@ public final class Ledger {
         LIMITS,
         /** The limits that apply, and the operator's. Those that differ count as the participant's. */
         LIMITS_AND_CEILING,
+        /** Both parties' controls. Only this format, that of level 3, also has the positions. */
         SEPARATE_CONTROLS
     }
 
@@ -58,6 +61,11 @@ public final class Ledger {
 
     public int getCurrencyCount() {
         return currencies.size();
+    }
+
+    /** Returns the totals of the payments that this shard has settled. */
+    public PositionTable getPositions() {
+        return positions;
     }
 
     public @Nullable Account findAccount(long id) {
@@ -139,11 +147,17 @@ public final class Ledger {
 
     public SnapshotPart takeSnapshot() {
 
+        long[] positionRows = positions.copyRows();
         return SnapshotPart.concatenateParts(
                 SnapshotPart.encodeItem(this::writeCurrencies),
                 profiles.takeSnapshot(),
                 creationTerms.takeSnapshot(),
-                accounts.takeSnapshot());
+                accounts.takeSnapshot(),
+                chunks -> {
+                    ByteWriter writer = new ByteWriter();
+                    writer.writeVarLongs(positionRows);
+                    chunks.writeLargeItem(writer);
+                });
     }
 
     /** Loads a snapshot into this empty ledger. */
@@ -155,6 +169,9 @@ public final class Ledger {
         profiles.restore(chunks, currencies, profileFormat);
         creationTerms.restore(chunks);
         accounts.restore(chunks);
+        if (profileFormat == ProfileFormat.SEPARATE_CONTROLS) {
+            positions.addRows(chunks.readLargeItem().readVarLongs());
+        }
     }
 
     private void writeCurrencies(ByteWriter writer) {

@@ -124,4 +124,12 @@ public interface Request extends MachineRequest {
             return IntStream.range(0, sharding.shardCount()).boxed().collect(Collectors.toCollection(TreeSet::new));
         }
     }
+
+    /** A report on participants. Its last part is that of the control shard, which has their names. */
+    interface ParticipantReport extends CutQuery {
+        @Override
+        default Set<Integer> getShards(Sharding sharding) {
+            return IntStream.range(0, sharding.getGroupCount()).boxed().collect(Collectors.toCollection(TreeSet::new));
+        }
+    }
 }

@@ -185,6 +185,18 @@ public sealed interface Response extends MachineResponse, View {
 
     record AccruedFees(String currency, long amount) implements Response {}
 
+    /** {@code rows} are those of a {@link PositionTable}, and {@code timeMillis} is the latest log time of their shards. */
+    record Positions(long timeMillis, ParticipantRows rows) implements Response {
+        public List<PositionTable.Position> listPositions() {
+            return PositionTable.listPositions(rows.values(), rows.namesById());
+        }
+
+        @Override
+        public long estimateHeapBytes() {
+            return rows.estimateHeapBytes();
+        }
+    }
+
     record Accounts(List<Account> accounts) implements Response {
         private static final long BYTES_PER_ACCOUNT = 64;
 

@@ -25,6 +25,7 @@ public final class ResponseCodec {
     private static final int LOSS_BOOKING = 31;
     private static final int REFUND_ORIGINAL = 32;
     private static final int AUDIT_RECORDS = 40;
+    private static final int POSITIONS = 80;
 
     private ResponseCodec() {}
 
@@ -43,6 +44,7 @@ public final class ResponseCodec {
             case Response.EventPage _ -> EVENT_PAGE;
             case Response.CurrentSettings _ -> CURRENT_SETTINGS;
             case Response.Accounts _ -> ACCOUNTS;
+            case Response.Positions _ -> POSITIONS;
             case Response.Audit _ -> AUDIT;
             case Response.SiteStatus _ -> SITE_STATUS;
             case Response.HoldPage _ -> HOLD_PAGE;
@@ -77,6 +79,10 @@ public final class ResponseCodec {
             }
             case Response.CurrentSettings value -> value.settings().writeTo(writer);
             case Response.Accounts value -> writer.writeList(value.accounts(), ResponseCodec::writeAccount);
+            case Response.Positions value -> {
+                writer.writeVarLong(value.timeMillis());
+                value.rows().writeTo(writer);
+            }
             case Response.Audit value -> {
                 writer.writeMap(value.currencies(), ResponseCodec::writeTotals);
                 writer.writeVarLong(value.inFlight());
@@ -134,6 +140,7 @@ public final class ResponseCodec {
                         reader.readList(ResponseCodec::readTransfer), reader.readVarLong(), reader.readInt());
             case CURRENT_SETTINGS -> new Response.CurrentSettings(Settings.readFrom(reader));
             case ACCOUNTS -> new Response.Accounts(reader.readList(ResponseCodec::readAccount));
+            case POSITIONS -> new Response.Positions(reader.readVarLong(), ParticipantRows.readFrom(reader));
             case AUDIT ->
                 new Response.Audit(
                         reader.readMap(ResponseCodec::readTotals), reader.readVarLong(), Losses.readFrom(reader));

@@ -24,6 +24,7 @@ public final class OperatorJson {
         switch (view) {
             case Response.Audit audit -> writeAudit(json, audit);
             case Response.AccruedFees fees -> writeAccruedFees(json, fees);
+            case Response.Positions positions -> ParticipantJson.writePositions(json, positions);
             case Response.LossPage page -> LossJson.writePage(json, page);
             case Response.ReleasedHolds released -> {
                 json.writeStartObject();

@@ -35,6 +35,7 @@ public final class CapacityGuard {
     private static final int PROFILE_BYTES = 200;
     private static final int CREATION_TERMS_BYTES = 24;
     private static final int CURRENCY_BYTES = 320;
+    private static final int POSITION_BYTES = 116;
     private static final int REFUND_COUNTER_BYTES = 120;
     private static final int CANCEL_NOTICE_BYTES = 96;
 
@@ -200,6 +201,7 @@ public final class CapacityGuard {
                 + (long) ledger.getProfileCount() * PROFILE_BYTES
                 + (long) ledger.getCreationTermsCount() * CREATION_TERMS_BYTES
                 + (long) ledger.getCurrencyCount() * CURRENCY_BYTES
+                + (long) ledger.getPositions().size() * POSITION_BYTES
                 + refunds.getCounts().getTotal() * REFUND_COUNTER_BYTES;
     }
 

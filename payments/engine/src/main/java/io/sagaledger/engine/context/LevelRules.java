@@ -45,6 +45,11 @@ public enum LevelRules {
         return isAtLeast(LEVEL_3);
     }
 
+    /** Returns whether a settled payment is added to the positions of its participants. */
+    public boolean countsPositions() {
+        return isAtLeast(LEVEL_3);
+    }
+
     // Idempotency keys
 
     /** Returns whether the spellings of a key are one key, and a key that a header cannot carry is refused. */

@@ -14,6 +14,7 @@ import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.model.operation.account.GetAccounts;
+import io.sagaledger.model.operation.account.GetPositions;
 import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.account.Withdraw;
@@ -112,6 +113,7 @@ public final class OperationHandlers {
         addHandler(EndLossBooking.SPEC, losses::endBooking);
 
         addHandler(GetAccounts.SPEC, cuts::captureAccounts);
+        addHandler(GetPositions.SPEC, new ParticipantReports(state)::capturePositions);
         addHandler(GetAudit.SPEC, cuts::captureAudit);
         addHandler(GetAccruedFees.SPEC, cuts::captureAccruedFees);
         addHandler(FencedWrite.SPEC, fencedWrites::applyWrite);

@@ -26,6 +26,18 @@ public final class SettleStep {
         Account payer = context.getAccount(saga.getPayer());
         payer.settleHold(saga.getCapturedAmount(), saga.getFee());
         saga.settledPayer = payer;
+        if (context.machine().getRules().countsPositions()) {
+            // A credit that a recovery of level 2 listed names no participant, and counts for the operator.
+            int payeeParticipantId = Math.max(0, saga.getPayeeParticipantId());
+            context.ledger()
+                    .getPositions()
+                    .addPayment(
+                            payer.getParticipantId(),
+                            payeeParticipantId,
+                            saga.getCurrencyNumber(),
+                            saga.getCapturedAmount(),
+                            saga.getFee());
+        }
         return StepResult.Progress.DONE;
     }
 }

@@ -6,6 +6,7 @@ import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.model.operation.account.GetAccounts;
+import io.sagaledger.model.operation.account.GetPositions;
 import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.account.Withdraw;
@@ -91,6 +92,7 @@ public final class Operations {
             ListEvents.SPEC,
             GetSettings.SPEC,
             GetAccounts.SPEC,
+            GetPositions.SPEC,
             GetAudit.SPEC,
             GetStatus.SPEC,
             FindRefundPayer.SPEC,

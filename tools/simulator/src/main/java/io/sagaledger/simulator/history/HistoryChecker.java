@@ -7,6 +7,7 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.GetAccount;
+import io.sagaledger.model.operation.account.GetPositions;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.fee.GetAccruedFees;
 import io.sagaledger.simulator.cluster.SimulatedCluster;
@@ -85,6 +86,8 @@ public final class HistoryChecker {
         Response.Audit audit = readAudit(node);
         FinalLedgerReader.SiteLedger ledger = new FinalLedgerReader(cluster, client, survivingAccounts).readAllSites();
         LossChecker.checkLosses(ledger, audit);
+        readPositions();
+        client.awaitAllResponses().forEach(PositionChecker::checkZeroSum);
         LossChecker.listRepeatedCredits(ledger)
                 .forEach(id -> cluster.getTrace().recordEvent(TraceEvent.CREDIT_LOST, id));
         audit.losses()
@@ -123,8 +126,15 @@ public final class HistoryChecker {
         operations.forEach(accountRules::checkOperation);
         ledger.getTransfers().forEach(accountRules::checkTransfer);
         new FeeChecker(ledger, observations, writes).checkFees(operations);
+        var positions = new PositionChecker(ledger, observations, writes);
+        operations.forEach(positions::checkPositions);
+        positions.checkFinalPositions(readPositions());
         new QuotaChecker(ledger, observations, writes).checkQuotas(operations);
         new ApprovalChecker(cluster, ledger, writes).checkApprovals();
+    }
+
+    private Response.Positions readPositions() {
+        return client.executeRequest(cluster.getNodes().getFirst(), new GetPositions(null), Response.Positions.class);
     }
 
     private Response.Audit readAudit(SimulatedNode node) {

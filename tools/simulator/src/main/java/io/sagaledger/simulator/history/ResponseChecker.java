@@ -45,6 +45,7 @@ final class ResponseChecker {
             case Response.CurrentSettings _,
                     Response.SettingsExcerpt _,
                     Response.AccruedFees _,
+                    Response.Positions _,
                     Response.ReleasedHolds _,
                     Response.AuditRecords _,
                     Response.LossPage _,

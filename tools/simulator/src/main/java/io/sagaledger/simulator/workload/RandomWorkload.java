@@ -14,6 +14,7 @@ import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.GetAccount;
+import io.sagaledger.model.operation.account.GetPositions;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.account.Withdraw;
 import io.sagaledger.model.operation.cluster.GetAudit;
@@ -129,7 +130,8 @@ public final class RandomWorkload {
         return switch (request) {
             case Deposit _, Withdraw _, SweepFees _ -> Principal.OPERATOR;
             case Request.ForAccount forAccount -> fixture.choosePrincipal(forAccount.account());
-            case GetTransfer _, ListHolds _ -> random.nextInt(3) == 0 ? Principal.OPERATOR : fixture.chooseAnyToken();
+            case GetTransfer _, GetPositions _, ListHolds _ ->
+                random.nextInt(3) == 0 ? Principal.OPERATOR : fixture.chooseAnyToken();
             default -> Principal.OPERATOR;
         };
     }

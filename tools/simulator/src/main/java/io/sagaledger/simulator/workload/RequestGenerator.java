@@ -10,6 +10,7 @@ import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.model.operation.account.GetAccounts;
+import io.sagaledger.model.operation.account.GetPositions;
 import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.account.Withdraw;
@@ -101,6 +102,7 @@ final class RequestGenerator {
         addOptionalFactory(2, () -> new GetAccruedFees(WorkloadFixture.CURRENCY));
         addOptionalFactory(2, () -> createHoldQuery(random.nextInt(shardCount), fixture.chooseAccount()));
         addOptionalFactory(3, () -> new GetAccounts(fixture.chooseAccounts()));
+        addOptionalFactory(1, () -> new GetPositions(null));
         addOptionalFactory(2, () -> new GetAudit(random.nextBoolean()));
         addOptionalFactory(1, () -> random.nextBoolean() ? new GetSettings(true) : new GetStatus());
     }

@@ -1,0 +1,63 @@
+package io.sagaledger.engine.handler;
+
+import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.model.ParticipantRows;
+import io.sagaledger.model.PositionTable;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.operation.account.GetPositions;
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.MachineResponse;
+import io.sagaledger.replica.machine.Principal;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/** Captures this shard's part of each report on participants, and combines the parts of all shards. */
+public record ParticipantReports(MachineState state) {
+    ApplyResult capturePositions(Caller caller, GetPositions query) {
+        Settings settings = state.settings.getSettings();
+        Principal principal = caller.principal();
+        String name = query.participant();
+        Response.Problem problem = name == null ? null : Authorizer.checkParticipant(settings, principal, name);
+        if (problem != null) {
+            return new ApplyResult.Ready(problem);
+        }
+        PositionTable table = state.ledger.getPositions();
+        long timeMillis = state.context.getTimeMillis();
+        if (name == null && principal.isOperator()) {
+            return new ApplyResult.Ready(new Response.Positions(
+                    timeMillis, addNames(settings.participants().values(), table.copyRows())));
+        }
+        Settings.Participant participant = name == null
+                ? Objects.requireNonNull(settings.participantsById().get(principal.participantId()))
+                : settings.getParticipant(name);
+        return new ApplyResult.Ready(
+                new Response.Positions(timeMillis, addNames(List.of(participant), table.copyRows(participant.id()))));
+    }
+
+    public static Response combinePositions(List<MachineResponse> parts) {
+        PositionTable table = new PositionTable();
+        long timeMillis = 0;
+        for (MachineResponse part : parts) {
+            table.addRows(((Response.Positions) part).rows().values());
+            timeMillis = Math.max(timeMillis, ((Response.Positions) part).timeMillis());
+        }
+        Map<Integer, String> namesById =
+                ((Response.Positions) parts.getLast()).rows().namesById();
+        return new Response.Positions(timeMillis, new ParticipantRows(namesById, table.copyRows()));
+    }
+
+    private ParticipantRows addNames(Collection<Settings.Participant> participants, long[] values) {
+        boolean control =
+                state.context.getShard() == state.context.getSharding().getControlShard();
+        return new ParticipantRows(
+                control
+                        ? participants.stream()
+                                .collect(Collectors.toMap(Settings.Participant::id, Settings.Participant::name))
+                        : Map.of(),
+                values);
+    }
+}
