@@ -35,13 +35,20 @@ paths:
     get:
       operationId: getAccounts
       tags: [accounts]
-      summary: Read up to 1,000 accounts at one consistent cut
+      summary: List accounts, or read up to 1,000 ids at one consistent cut
+      description: >-
+        Without ids, it lists the caller's accounts, or all for the operator, in an unspecified order. A sequence of
+        pages has every account that existed at its start exactly once. The parameters participant, limit and cursor
+        cannot be combined with ids.
       parameters:
         - $ref: '#/components/parameters/AccountIds'
         - $ref: '#/components/parameters/Consistency'
+        - {name: participant, in: query, description: Only this participant's accounts., schema: {$ref: '#/components/schemas/ParticipantName'}}
+        - {name: limit, in: query, description: 100 by default., schema: {type: integer, minimum: 1, maximum: 1000}}
+        - {name: cursor, in: query, description: The next_cursor of the previous page., schema: {type: string}}
       responses:
         '200':
-          description: The accounts, each once. The sum of balance and held over them counts every amount once.
+          description: The accounts, each once. With ids, the sum of balance and held over them counts every amount once.
           content: {application/json: {schema: {$ref: '#/components/schemas/AccountList'}}}
         default: {$ref: '#/components/responses/Problem'}
 
@@ -67,6 +74,10 @@ paths:
       parameters:
         - $ref: '#/components/parameters/AccountId'
         - $ref: '#/components/parameters/UpdateKey'
+        - name: If-Match
+          in: header
+          description: The version that the account must have, with or without quotes. Any other gets 412.
+          schema: {type: string}
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/AccountUpdate'}}}
@@ -947,7 +958,6 @@ components:
     AccountIds:
       name: ids
       in: query
-      required: true
       explode: false
       schema: {type: array, minItems: 1, maxItems: 1000, items: {$ref: '#/components/schemas/AccountId'}}
     IdempotencyKey:
@@ -1140,7 +1150,7 @@ components:
       type: object
       description: The balance is available and excludes held. The sequence is that of the newest entry.
       additionalProperties: false
-      required: [id, currency, status, balance, held, sequence]
+      required: [id, currency, status, balance, held, sequence, participant, version, daily_used]
       properties:
         id: {$ref: '#/components/schemas/AccountId'}
         currency: {$ref: '#/components/schemas/Currency'}
@@ -1151,6 +1161,9 @@ components:
         limits: {$ref: '#/components/schemas/Limits'}
         operator_controls: {$ref: '#/components/schemas/AccountControls'}
         participant_controls: {$ref: '#/components/schemas/AccountControls'}
+        participant: {type: string, nullable: true, description: Null for the operator's own accounts.}
+        version: {type: integer, format: int64, description: Starts at 1 and counts updates but no payments.}
+        daily_used: {type: integer, format: int64, description: What counts against the daily limit on this UTC day.}
     AccountControls:
       type: object
       description: >-
@@ -1163,6 +1176,7 @@ components:
         limits: {$ref: '#/components/schemas/Limits'}
     AccountBalance:
       type: object
+      description: A read by ids has only the required properties. A list has those of an Account.
       additionalProperties: false
       required: [id, currency, status, balance, held]
       properties:
@@ -1171,12 +1185,20 @@ components:
         status: {$ref: '#/components/schemas/AccountStatus'}
         balance: {$ref: '#/components/schemas/Balance'}
         held: {$ref: '#/components/schemas/Balance'}
+        sequence: {type: integer, format: int64}
+        limits: {$ref: '#/components/schemas/Limits'}
+        operator_controls: {$ref: '#/components/schemas/AccountControls'}
+        participant_controls: {$ref: '#/components/schemas/AccountControls'}
+        participant: {type: string, nullable: true}
+        version: {type: integer, format: int64}
+        daily_used: {type: integer, format: int64}
     AccountList:
       type: object
       additionalProperties: false
       required: [accounts]
       properties:
         accounts: {type: array, items: {$ref: '#/components/schemas/AccountBalance'}}
+        next_cursor: {type: string, nullable: true, description: Null on the last page. Absent in a read by ids.}
     Positions:
       type: object
       additionalProperties: false
@@ -1349,6 +1371,7 @@ components:
           enum:
             - create_account
             - get_account
+            - list_accounts
             - update_account
             - deposit
             - withdraw
@@ -1397,6 +1420,8 @@ components:
         opening_balance: {$ref: '#/components/schemas/Balance'}
         limits: {$ref: '#/components/schemas/Limits'}
         status: {$ref: '#/components/schemas/AccountStatus'}
+        if_match: {type: integer, format: int64}
+        ids: {type: string, description: Account ids separated by commas.}
         limit: {type: integer}
         cursor: {type: string}
         approved: {type: boolean}
@@ -1430,6 +1455,7 @@ components:
       oneOf:
         - $ref: '#/components/schemas/Transfer'
         - $ref: '#/components/schemas/Account'
+        - $ref: '#/components/schemas/AccountList'
         - $ref: '#/components/schemas/EntryPage'
         - $ref: '#/components/schemas/Positions'
         - $ref: '#/components/schemas/HoldPage'
@@ -1773,6 +1799,7 @@ components:
             - stale_epoch
             - conflict
             - cursor_expired
+            - precondition_failed
             - body_too_large
             - line_too_long
             - unsupported_media_type

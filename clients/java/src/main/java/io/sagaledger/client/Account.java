@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param sequence the sequence of the newest entry, or null in a multi-account read
  * @param operatorControls null if the operator has set nothing, and in a multi-account read
  * @param participantControls likewise; {@code status} and {@code limits} are the stricter of the two
+ * @param participant null for the operator's own accounts, and in a multi-account read
+ * @param version 1 plus the number of updates, or null in a multi-account read
+ * @param dailyUsed the amount that counts against the daily limit on this UTC day, or null in a multi-account read
  */
 public record Account(
         long id,
@@ -21,7 +24,10 @@ public record Account(
         @Nullable Long sequence,
         @Nullable Limits limits,
         @Nullable Controls operatorControls,
-        @Nullable Controls participantControls) {
+        @Nullable Controls participantControls,
+        @Nullable String participant,
+        @Nullable Long version,
+        @Nullable Long dailyUsed) {
     /** The status and limits that one party has set. */
     public record Controls(Status status, @Nullable Limits limits) {}
 

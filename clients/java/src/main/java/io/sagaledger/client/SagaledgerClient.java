@@ -70,6 +70,22 @@ public final class SagaledgerClient implements AutoCloseable {
         return readList(path, "accounts", Account[].class);
     }
 
+    /**
+     * Lists up to {@code limit} accounts, at most 1,000.
+     *
+     * @param participant null for all that the caller may see
+     * @param cursor null for the first page
+     */
+    public CompletableFuture<AccountPage> listAccounts(
+            @Nullable String participant, int limit, @Nullable String cursor) {
+        return submitRead(
+                createLine("list_accounts")
+                        .put("participant", participant)
+                        .put("limit", limit)
+                        .put("cursor", cursor),
+                AccountPage.class);
+    }
+
     /** Reads the positions of {@code participant}, or all that the caller may see if it is null. */
     public CompletableFuture<Positions> getPositions(@Nullable String participant) {
         return submitLine(
@@ -77,11 +93,21 @@ public final class SagaledgerClient implements AutoCloseable {
     }
 
     public CompletableFuture<Account> setAccountStatus(long id, Account.Status status) {
-        return updateAccount(id, "status", status);
+        return updateAccount(id, "status", status, null);
+    }
+
+    /** Fails with status 412 unless the account has {@code expectedVersion}. */
+    public CompletableFuture<Account> setAccountStatus(long id, Account.Status status, long expectedVersion) {
+        return updateAccount(id, "status", status, expectedVersion);
     }
 
     public CompletableFuture<Account> setAccountLimits(long id, Account.Limits limits) {
-        return updateAccount(id, "limits", limits);
+        return updateAccount(id, "limits", limits, null);
+    }
+
+    /** Fails with status 412 unless the account has {@code expectedVersion}. */
+    public CompletableFuture<Account> setAccountLimits(long id, Account.Limits limits, long expectedVersion) {
+        return updateAccount(id, "limits", limits, expectedVersion);
     }
 
     public CompletableFuture<Transfer> deposit(long account, String key, long amount) {
@@ -384,8 +410,10 @@ public final class SagaledgerClient implements AutoCloseable {
                 createLine("update_participant").put("name", name).putPOJO(field, value), Participant.class);
     }
 
-    private CompletableFuture<Account> updateAccount(long id, String field, Object value) {
-        return submitUpdate(createLine("update_account").put("id", id).putPOJO(field, value), Account.class);
+    private CompletableFuture<Account> updateAccount(
+            long id, String field, Object value, @Nullable Long expectedVersion) {
+        ObjectNode line = createLine("update_account").put("id", id).putPOJO(field, value);
+        return submitUpdate(expectedVersion == null ? line : line.put("if_match", expectedVersion), Account.class);
     }
 
     private <T> CompletableFuture<T> submitRead(ObjectNode line, Class<T> type) {

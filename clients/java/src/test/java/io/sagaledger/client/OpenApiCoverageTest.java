@@ -50,10 +50,14 @@ class OpenApiCoverageTest {
     static {
         addCalls("createAccount", client -> client.createAccount(new NewAccount(1, "EUR", "bank", 2, LIMITS)));
         addCalls("getAccount", client -> client.withLocalReads().getAccount(1));
-        addCalls("getAccounts", client -> client.withLocalReads().getAccounts(List.of(1L)));
+        addCalls(
+                "getAccounts",
+                client -> client.withLocalReads().getAccounts(List.of(1L)),
+                client -> client.listAccounts("bank", 1, "cursor"));
         addCalls(
                 "updateAccount",
                 client -> client.setAccountStatus(1, Account.Status.OPEN),
+                client -> client.setAccountStatus(1, Account.Status.OPEN, 2),
                 client -> client.setAccountLimits(1, LIMITS));
         addCalls("getPositions", client -> client.getPositions("bank"));
         addCalls("createDeposit", client -> client.deposit(1, "key", 2));
@@ -200,13 +204,21 @@ class OpenApiCoverageTest {
             page.putArray("transfers").add(example.get("transfer"));
             return page;
         }
+        if (operationId.equals("getAccounts") && result.isArray()) {
+            // A read by ids has no cursor.
+            return example.get("accounts");
+        }
         return result.isArray() && example.size() == 1 ? example.elements().next() : example;
     }
 
     private static List<String> listDeclaredInputs(ApiOperation operation) {
         List<String> names = new ArrayList<>();
         for (JsonNode parameter : operation.definition().path("parameters")) {
-            names.add(resolveReference(parameter).get("name").asText().replace("Idempotency-Key", "key"));
+            names.add(resolveReference(parameter)
+                    .get("name")
+                    .asText()
+                    .replace("Idempotency-Key", "key")
+                    .replace("If-Match", "if_match"));
         }
         JsonNode bodySchema = getContentSchema(operation.definition().path("requestBody"));
         if (!bodySchema.isMissingNode()) {

@@ -37,7 +37,8 @@ final class WarmUpBackend implements Backend {
 
     private static Response createSample(Request request) {
         if (request instanceof GetAccount) {
-            return new Response.Account(1_234_567, "EUR", 1, 10_000, 0, 1, AccountControls.NONE, AccountControls.NONE);
+            return new Response.Account(
+                    1_234_567, "EUR", 1, 10_000, 0, 1, AccountControls.NONE, AccountControls.NONE, "bank", 1, 0);
         }
         long nowMillis = System.currentTimeMillis();
         return new Response.Transfer(

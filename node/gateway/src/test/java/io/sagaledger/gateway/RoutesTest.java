@@ -46,6 +46,7 @@ import java.net.http.HttpResponse;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -183,6 +184,34 @@ class RoutesTest extends GatewayTestBase {
                 assertThat(backend.requests).last().isEqualTo(example.expectedRequest());
             }
         }
+    }
+
+    @Test
+    void readsTheExpectedVersionFromIfMatch() throws Exception {
+        Map<String, Long> versionsByHeader = Map.of("3", 3L, "\"0\"", 0L, "*", UpdateAccount.ANY_VERSION);
+        for (var entry : versionsByHeader.entrySet()) {
+            assertThat(sendConditionalUpdate(entry.getKey()).status()).isEqualTo(200);
+            assertThat(backend.requests).last().isEqualTo(new UpdateAccount(1, null, null, entry.getValue()));
+        }
+        for (String header : List.of("", "\"3", "W/\"3\"", "3, 4", "-1")) {
+            assertThat(sendConditionalUpdate(header).getText("field")).isEqualTo("If-Match");
+        }
+    }
+
+    private Reply sendConditionalUpdate(String ifMatch) throws Exception {
+        return sendRequest(buildRequest(FakeBackend.OPERATOR_TOKEN, "PATCH /v1/accounts/1", "{}")
+                .header("If-Match", ifMatch));
+    }
+
+    @Test
+    void listsTheAccountsOfAllShardsUnlessIdsIsPresent() throws Exception {
+        assertThat(sendAsOperator("GET /v1/accounts?participant=&cursor=", "")
+                        .body()
+                        .findValuesAsText("id"))
+                .containsExactly("1", "2", "3");
+        assertThat(sendAsOperator("GET /v1/accounts?ids=", "").getText("field")).isEqualTo("ids");
+        assertThat(sendAsOperator("GET /v1/accounts?ids=1&limit=1", "").getText("field"))
+                .isEqualTo("limit");
     }
 
     @Test
@@ -327,7 +356,8 @@ class RoutesTest extends GatewayTestBase {
                     .forEach(parameter -> names.add(OpenApiValidator.resolveReference(parameter)
                             .get("name")
                             .asText()
-                            .replace("Idempotency-Key", "key")));
+                            .replace("Idempotency-Key", "key")
+                            .replace("If-Match", "if_match")));
             OpenApiValidator.resolveReference(documented.at("/requestBody/content/application~1json/schema"))
                     .path("properties")
                     .fieldNames()

@@ -68,17 +68,7 @@ public final class CutCombiner {
         for (MachineResponse part : parts) {
             for (Response.Account account : ((Response.Accounts) part).accounts()) {
                 long held = account.held() - creditedByPayer.getOrDefault(account.id(), 0L);
-                accounts.put(
-                        account.id(),
-                        new Response.Account(
-                                account.id(),
-                                account.currency(),
-                                account.participantId(),
-                                account.balance(),
-                                held,
-                                account.sequence(),
-                                account.operatorControls(),
-                                account.participantControls()));
+                accounts.put(account.id(), account.withAmounts(account.balance(), held));
             }
         }
         return new Response.Accounts(Arrays.stream(accountIds)

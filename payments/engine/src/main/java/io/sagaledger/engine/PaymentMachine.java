@@ -116,6 +116,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     public void activateFeatureLevel(int level) {
         boolean leavesLevel1 = context.isLevel1();
         boolean enforcedLevel1Freezes = context.getRules().enforcesLevel1Freezes();
+        boolean orderedAccounts = context.getRules().ordersAccounts();
         boolean repairedLosses = context.getRules().repairsLosses();
         boolean hasUnskippedGeneration = !context.getRules().skipsLostIdentifiers()
                 && Generations.startsGeneration(0, context.getStamp().epoch());
@@ -123,6 +124,9 @@ public final class PaymentMachine implements ReplicatedStateMachine {
         state.restartStateHash(history.getNextOffset());
         if (leavesLevel1) {
             Level1Migration.migrateState(state, engine);
+        }
+        if (!orderedAccounts && context.getRules().ordersAccounts()) {
+            state.ledger.sortAccounts();
         }
         if (hasUnskippedGeneration) {
             state.skipLostIdentifiers(context.getStamp().epoch(), context.getTimeMillis());

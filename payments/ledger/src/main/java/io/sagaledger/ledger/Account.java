@@ -7,6 +7,7 @@ import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +15,11 @@ import org.jspecify.annotations.Nullable;
  * movement of money also updates the running totals of the currency.
  */
 public final class Account {
-    static final int BALANCE = 1;
-    static final int HELD = 2;
     static final int COLUMN_COUNT = 7;
+
+    // Each has an amount, and above it one byte of the update count. The profile has the count's other bytes.
+    private static final int BALANCE = 1;
+    private static final int HELD = 2;
     /** The day of {@code DAILY_USAGE} above {@code SEQUENCE_BITS} bits of entry sequence. */
     private static final int DAY_AND_SEQUENCE = 3;
 
@@ -25,6 +28,8 @@ public final class Account {
     /** From the low bits: profile index, status, operator lock, {@link CreationTerms} handle. */
     private static final int ATTRIBUTES = 6;
 
+    private static final int AMOUNT_BITS = Long.SIZE - Byte.SIZE;
+    private static final long AMOUNT_MASK = (1L << AMOUNT_BITS) - 1;
     private static final int SEQUENCE_BITS = 46;
     private static final long SEQUENCE_MASK = (1L << SEQUENCE_BITS) - 1;
     private static final long DAY_MASK = -1L >>> SEQUENCE_BITS;
@@ -76,11 +81,19 @@ public final class Account {
 
     /** Returns the available balance, which excludes the held amount. */
     public long getBalance() {
-        return row.get(BALANCE);
+        return getBalance(row);
+    }
+
+    static long getBalance(Row row) {
+        return row.get(BALANCE) & AMOUNT_MASK;
+    }
+
+    static long getHeld(Row row) {
+        return row.get(HELD) & AMOUNT_MASK;
     }
 
     public long getHeld() {
-        return row.get(HELD);
+        return getHeld(row);
     }
 
     /** Returns the sequence of the last entry, or 0. */
@@ -126,13 +139,33 @@ public final class Account {
         boolean locked = operator.status() != AccountStatus.OPEN;
         long statusBits = (long) (locked ? operator : participant).status().getCode() << STATUS_SHIFT;
         setAttributes(STATUS_MASK | OPERATOR_LOCK, statusBits | (locked ? OPERATOR_LOCK : 0));
-        profiles.releaseIndex(getProfileIndex(row));
-        profile = new AccountProfile(
+        setProfile(new AccountProfile(
                 profile.currency(),
                 profile.participantId(),
                 operator.limits(),
                 participant.limits(),
-                locked ? participant.status() : AccountStatus.OPEN);
+                locked ? participant.status() : AccountStatus.OPEN,
+                profile.updateCountHighBits()));
+    }
+
+    /** Returns 1 plus the number of updates. A movement of money is no update. */
+    public long getVersion() {
+        return 1
+                + ((profile.updateCountHighBits() << Short.SIZE)
+                        | ((row.get(HELD) >>> AMOUNT_BITS) << Byte.SIZE)
+                        | (row.get(BALANCE) >>> AMOUNT_BITS));
+    }
+
+    public void incrementVersion() {
+        long updateCount = getVersion();
+        row.set(BALANCE, (updateCount << AMOUNT_BITS) | getBalance());
+        row.set(HELD, ((updateCount >>> Byte.SIZE) << AMOUNT_BITS) | getHeld());
+        setProfile(profile.withUpdateCountHighBits(updateCount >>> Short.SIZE));
+    }
+
+    private void setProfile(AccountProfile newProfile) {
+        profiles.releaseIndex(getProfileIndex(row));
+        profile = newProfile;
         setAttributes(PROFILE_MASK, profiles.acquireIndex(profile));
     }
 
@@ -207,7 +240,8 @@ public final class Account {
         profile.currency().feeAccountBalance += fee;
     }
 
-    public Response.Account toResponse() {
+    public Response.Account toResponse(Settings settings, long timeMillis) {
+        Settings.Participant participant = settings.participantsById().get(getParticipantId());
         return new Response.Account(
                 getId(),
                 getCurrency(),
@@ -216,7 +250,10 @@ public final class Account {
                 getHeld(),
                 getSequence(),
                 getOperatorControls(),
-                getParticipantControls());
+                getParticipantControls(),
+                participant == null ? null : participant.name(),
+                getVersion(),
+                getDailyUsage(timeMillis));
     }
 
     private void addBalance(long delta) {
@@ -230,9 +267,10 @@ public final class Account {
     }
 
     private void addAmount(int column, long delta) {
-        if (row.get(column) + delta < 0) {
+        if (((row.get(column) & AMOUNT_MASK) + delta) >>> AMOUNT_BITS != 0) {
             throw new IllegalStateException(
-                    "delta=%d makes column=%d negative in %s".formatted(delta, column, toResponse()));
+                    "delta=%d makes column=%d negative or too large in account id=%d with balance=%d and held=%d"
+                            .formatted(delta, column, getId(), getBalance(), getHeld()));
         }
         row.add(column, delta);
     }

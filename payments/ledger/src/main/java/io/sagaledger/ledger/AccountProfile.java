@@ -10,19 +10,27 @@ import java.util.List;
  * The attributes that many accounts have in common, stored once.
  *
  * @param lockedParticipantStatus the participant's status while the row holds the operator's, and otherwise {@code OPEN}
+ * @param updateCountHighBits the bits of the update count that the row has no room for
  */
 record AccountProfile(
         CurrencyTotals currency,
         int participantId,
         Limits operatorLimits,
         Limits participantLimits,
-        AccountStatus lockedParticipantStatus) {
+        AccountStatus lockedParticipantStatus,
+        long updateCountHighBits) {
+    AccountProfile withUpdateCountHighBits(long bits) {
+        return new AccountProfile(
+                currency, participantId, operatorLimits, participantLimits, lockedParticipantStatus, bits);
+    }
+
     void writeTo(ByteWriter writer) {
         writer.writeVarLong(currency.index);
         writer.writeVarLong(participantId);
         participantLimits.writeTo(writer);
         operatorLimits.writeTo(writer);
         writer.writeCode(lockedParticipantStatus);
+        writer.writeVarLong(updateCountHighBits);
     }
 
     static AccountProfile readFrom(ByteReader reader, List<CurrencyTotals> currencies, Ledger.ProfileFormat format) {
@@ -32,12 +40,18 @@ record AccountProfile(
         Limits operatorLimits = format == Ledger.ProfileFormat.LIMITS ? limits : Limits.readFrom(reader);
         return format == Ledger.ProfileFormat.SEPARATE_CONTROLS
                 ? new AccountProfile(
-                        currency, participantId, operatorLimits, limits, reader.readCode(AccountStatus.CODES))
+                        currency,
+                        participantId,
+                        operatorLimits,
+                        limits,
+                        reader.readCode(AccountStatus.CODES),
+                        reader.readVarLong())
                 : new AccountProfile(
                         currency,
                         participantId,
                         operatorLimits,
                         limits.withoutLimitsOf(operatorLimits),
-                        AccountStatus.OPEN);
+                        AccountStatus.OPEN,
+                        0);
     }
 }

@@ -30,8 +30,8 @@ public final class DeepAudit {
         accounts.forEachRow(row -> {
             Sums sums =
                     currencies.get(profiles.get(Account.getProfileIndex(row)).currency().index);
-            sums.balances += row.get(Account.BALANCE);
-            sums.heldInAccounts += row.get(Account.HELD);
+            sums.balances += Account.getBalance(row);
+            sums.heldInAccounts += Account.getHeld(row);
         });
         Map<String, Response.Audit.Totals> totals = new TreeMap<>();
         for (Sums sums : currencies) {

@@ -16,17 +16,25 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The accounts, fee accounts and running totals of one shard. */
 public final class Ledger {
+    /** Selects the accounts of all participants and of the operator. */
+    public static final int ALL_PARTICIPANTS = -1;
 
-    private final RowMap accounts = new RowMap(Account.COLUMN_COUNT);
+    private static final int MAX_SCANNED_ROW_COUNT = 32 * ParticipantBlocks.ROWS_PER_BLOCK;
+
     private final ProfilePool profiles = new ProfilePool();
     private final CreationTerms creationTerms = new CreationTerms();
     private final PositionTable positions = new PositionTable();
     private final List<CurrencyTotals> currencies = new ArrayList<>();
     private final Map<String, CurrencyTotals> currenciesByCode = new HashMap<>();
+    private final ParticipantBlocks blocks = new ParticipantBlocks();
+
+    /** After {@link #sortAccounts} a row has the same index on every replica, because rows are only appended. */
+    private RowMap accounts = new RowMap(Account.COLUMN_COUNT);
 
     /** What a snapshot stores of the controls in an account profile. */
     public enum ProfileFormat {
@@ -95,10 +103,61 @@ public final class Ledger {
                 participantId,
                 limitsByOperator ? limits : Limits.NONE,
                 limitsByOperator ? Limits.NONE : limits,
-                AccountStatus.OPEN);
+                AccountStatus.OPEN,
+                0);
+        blocks.addRow(participantId, accounts.size());
 
         return Account.initializeRow(
                 accounts.findOrInsert(id), profiles, profile, creationTerms.createHandle(openingBalance, limits));
+    }
+
+    /**
+     * Passes up to {@code limit} accounts of {@code participantId} from the row {@code firstIndex} to {@code action}. It scans a bounded
+     * number of rows, and returns the index at which to continue, or -1 at the end.
+     */
+    public int scanAccounts(int participantId, int firstIndex, int limit, Consumer<Account> action) {
+        boolean all = participantId == ALL_PARTICIPANTS;
+        int remainingCount = limit;
+        int index = firstIndex;
+        for (int scannedCount = 0; ; scannedCount++, index++) {
+            if (!all && index % ParticipantBlocks.ROWS_PER_BLOCK == 0) {
+                index = blocks.findBlockStart(participantId, index);
+            }
+            if (index < 0 || index >= accounts.size()) {
+                return -1;
+            }
+            Row row = accounts.peekRow(index);
+            boolean matches = all || getParticipantId(row) == participantId;
+            if (scannedCount == MAX_SCANNED_ROW_COUNT || (matches && remainingCount == 0)) {
+                return index;
+            }
+            if (matches) {
+                action.accept(new Account(row, profiles));
+                remainingCount--;
+            }
+        }
+    }
+
+    /** Orders the rows by account id. A snapshot of level 1 or 2 has them in an order that differs between replicas. */
+    public void sortAccounts() {
+        accounts = accounts.copyInKeyOrder();
+        indexBlocks();
+    }
+
+    private void indexBlocks() {
+        blocks.clear();
+        for (int index = 0; index < accounts.size(); index++) {
+            blocks.addRow(getParticipantId(accounts.peekRow(index)), index);
+        }
+    }
+
+    private int getParticipantId(Row row) {
+        return profiles.get(Account.getProfileIndex(row)).participantId();
+    }
+
+    /** Returns the heap of the index of accounts by participant. It is equal on all replicas after {@link #sortAccounts}. */
+    public long getParticipantIndexBytes() {
+        return blocks.getByteCount();
     }
 
     public boolean wasCreatedWith(Account account, long openingBalance, Limits limits) {
@@ -169,6 +228,7 @@ public final class Ledger {
         profiles.restore(chunks, currencies, profileFormat);
         creationTerms.restore(chunks);
         accounts.restore(chunks);
+        indexBlocks();
         if (profileFormat == ProfileFormat.SEPARATE_CONTROLS) {
             positions.addRows(chunks.readLargeItem().readVarLongs());
         }

@@ -67,7 +67,10 @@ class LedgerTest {
         setLimits(ledger.getAccount(2), new Limits(7, 0));
         ledger.createAccount(3, "EUR", 0, new Limits(6, 0), false, 0);
         assertThat(LongStream.of(1, 2, 3)
-                        .map(id -> ledger.getAccount(id).toResponse().limits().perTransfer()))
+                        .map(id -> ledger.getAccount(id)
+                                .toResponse(Settings.EMPTY, 0)
+                                .limits()
+                                .perTransfer()))
                 .containsExactly(5L, 7L, 6L);
     }
 

@@ -27,7 +27,8 @@ public enum ErrorCode implements Coded {
     /** The attempt has no effect, ever. The participant has reached a quota that the operator set. */
     QUOTA_EXCEEDED(16, 429),
     /** The attempt has no effect, ever. A node's heap or disk has no room for what it would add. */
-    CAPACITY_EXCEEDED(17, 429);
+    CAPACITY_EXCEEDED(17, 429),
+    PRECONDITION_FAILED(18, 412);
 
     public static final CodeTable<ErrorCode> CODES = CodeTable.of(ErrorCode.class);
 

@@ -33,6 +33,12 @@ public sealed interface Response extends MachineResponse, View {
         }
     }
 
+    /**
+     * An account.
+     *
+     * @param participant null for the operator's own
+     * @param dailyUsed the amount that counts against the daily limit on the present UTC day
+     */
     record Account(
             long id,
             String currency,
@@ -41,8 +47,26 @@ public sealed interface Response extends MachineResponse, View {
             long held,
             long sequence,
             AccountControls operatorControls,
-            AccountControls participantControls)
+            AccountControls participantControls,
+            @Nullable String participant,
+            long version,
+            long dailyUsed)
             implements Response {
+        public Account withAmounts(long newBalance, long newHeld) {
+            return new Account(
+                    id,
+                    currency,
+                    participantId,
+                    newBalance,
+                    newHeld,
+                    sequence,
+                    operatorControls,
+                    participantControls,
+                    participant,
+                    version,
+                    dailyUsed);
+        }
+
         /** Returns the status that applies. */
         public AccountStatus status() {
             return AccountStatus.selectStricter(operatorControls.status(), participantControls.status());
@@ -139,6 +163,9 @@ public sealed interface Response extends MachineResponse, View {
             this(transfers, nextOffset, HistoryReader.UNKNOWN_CHECKSUM);
         }
     }
+
+    /** {@code nextCursor} is 0 on the last page. */
+    record AccountPage(List<Account> accounts, long nextCursor) implements Response {}
 
     /** A page of open holds; {@code nextCursor} is 0 after the last. */
     record HoldPage(List<Transfer> holds, long nextCursor) implements Response {}

@@ -26,6 +26,7 @@ public final class ResponseCodec {
     private static final int REFUND_ORIGINAL = 32;
     private static final int AUDIT_RECORDS = 40;
     private static final int POSITIONS = 80;
+    private static final int ACCOUNT_PAGE = 81;
 
     private ResponseCodec() {}
 
@@ -45,6 +46,7 @@ public final class ResponseCodec {
             case Response.CurrentSettings _ -> CURRENT_SETTINGS;
             case Response.Accounts _ -> ACCOUNTS;
             case Response.Positions _ -> POSITIONS;
+            case Response.AccountPage _ -> ACCOUNT_PAGE;
             case Response.Audit _ -> AUDIT;
             case Response.SiteStatus _ -> SITE_STATUS;
             case Response.HoldPage _ -> HOLD_PAGE;
@@ -79,6 +81,10 @@ public final class ResponseCodec {
             }
             case Response.CurrentSettings value -> value.settings().writeTo(writer);
             case Response.Accounts value -> writer.writeList(value.accounts(), ResponseCodec::writeAccount);
+            case Response.AccountPage value -> {
+                writer.writeList(value.accounts(), ResponseCodec::writeAccount);
+                writer.writeVarLong(value.nextCursor());
+            }
             case Response.Positions value -> {
                 writer.writeVarLong(value.timeMillis());
                 value.rows().writeTo(writer);
@@ -140,6 +146,8 @@ public final class ResponseCodec {
                         reader.readList(ResponseCodec::readTransfer), reader.readVarLong(), reader.readInt());
             case CURRENT_SETTINGS -> new Response.CurrentSettings(Settings.readFrom(reader));
             case ACCOUNTS -> new Response.Accounts(reader.readList(ResponseCodec::readAccount));
+            case ACCOUNT_PAGE ->
+                new Response.AccountPage(reader.readList(ResponseCodec::readAccount), reader.readVarLong());
             case POSITIONS -> new Response.Positions(reader.readVarLong(), ParticipantRows.readFrom(reader));
             case AUDIT ->
                 new Response.Audit(
@@ -171,6 +179,9 @@ public final class ResponseCodec {
         writer.writeVarLong(account.sequence());
         account.operatorControls().writeTo(writer);
         account.participantControls().writeTo(writer);
+        writer.writeNullableString(account.participant());
+        writer.writeVarLong(account.version());
+        writer.writeVarLong(account.dailyUsed());
     }
 
     private static Response.Account readAccount(ByteReader reader) {
@@ -182,7 +193,10 @@ public final class ResponseCodec {
                 reader.readVarLong(),
                 reader.readVarLong(),
                 AccountControls.readFrom(reader),
-                AccountControls.readFrom(reader));
+                AccountControls.readFrom(reader),
+                reader.readNullableString(),
+                reader.readVarLong(),
+                reader.readVarLong());
     }
 
     private static void writeTransfer(Response.Transfer transfer, ByteWriter writer) {

@@ -28,6 +28,14 @@ public final class AccountCommand {
         }
     }
 
+    static final class VersionOption {
+        @Option(
+                names = "--if-version",
+                paramLabel = "VERSION",
+                description = "Refuse unless the account has this version.")
+        private @Nullable Long expected;
+    }
+
     @Command(name = "create", description = "Create an account.")
     int createAccount(
             @Mixin ApiInvocation api,
@@ -49,14 +57,28 @@ public final class AccountCommand {
                 : api.runOperation(client -> client.getAccounts(ids), ResultTables::formatAccounts, _ -> true);
     }
 
+    @Command(name = "list", description = "List the caller's accounts, or all for the operator.")
+    int listAccounts(
+            @Mixin ApiInvocation api,
+            @Option(names = "--participant", paramLabel = "NAME") @Nullable String participant,
+            @Option(names = "--limit", paramLabel = "COUNT", defaultValue = "100") int limit,
+            @Option(names = "--cursor", paramLabel = "CURSOR") @Nullable String cursor)
+            throws IOException {
+        return api.runOperation(
+                client -> client.listAccounts(participant, limit, cursor), ResultTables::formatAccountPage, _ -> true);
+    }
+
     @Command(name = "set-status", description = "Set the caller's status of an account: open, frozen or closed.")
     int setStatus(
             @Mixin ApiInvocation api,
             @Parameters(paramLabel = "ID") long id,
             @Parameters(paramLabel = "STATUS") Account.Status status,
+            @Mixin VersionOption version,
             @Mixin KeyOption key)
             throws IOException {
-        return api.runAccount(client -> key.applyTo(client).setAccountStatus(id, status));
+        return api.runAccount(client -> version.expected == null
+                ? key.applyTo(client).setAccountStatus(id, status)
+                : key.applyTo(client).setAccountStatus(id, status, version.expected));
     }
 
     @Command(name = "set-limits", description = "Replace the caller's limits on an account.")
@@ -64,9 +86,12 @@ public final class AccountCommand {
             @Mixin ApiInvocation api,
             @Parameters(paramLabel = "ID") long id,
             @Mixin LimitOptions limits,
+            @Mixin VersionOption version,
             @Mixin KeyOption key)
             throws IOException {
-        return api.runAccount(client -> key.applyTo(client).setAccountLimits(id, limits.toLimits()));
+        return api.runAccount(client -> version.expected == null
+                ? key.applyTo(client).setAccountLimits(id, limits.toLimits())
+                : key.applyTo(client).setAccountLimits(id, limits.toLimits(), version.expected));
     }
 
     @Command(name = "deposit", description = "Issue money to an account.")

@@ -1,6 +1,7 @@
 package io.sagaledger.cli.api;
 
 import io.sagaledger.client.Account;
+import io.sagaledger.client.AccountPage;
 import io.sagaledger.client.Audit;
 import io.sagaledger.client.ClusterStatus;
 import io.sagaledger.client.EntryPage;
@@ -22,8 +23,24 @@ public final class ResultTables {
         return table.formatRows();
     }
 
+    static String formatAccountPage(AccountPage page) {
+        Table table = new Table("ID", "CURRENCY", "STATUS", "BALANCE", "HELD", "DAILY USED", "PARTICIPANT", "VERSION");
+        for (Account account : page.accounts()) {
+            table.addRow(
+                    account.id(),
+                    account.currency(),
+                    account.status(),
+                    account.balance(),
+                    account.held(),
+                    account.dailyUsed(),
+                    account.participant(),
+                    account.version());
+        }
+        return formatPage(table, page.nextCursor());
+    }
+
     static String formatAccount(Account account) {
-        String summary = formatAccounts(List.of(account));
+        String summary = formatAccountPage(new AccountPage(List.of(account), null));
         if (account.operatorControls() == null && account.participantControls() == null) {
             return summary;
         }

@@ -12,10 +12,13 @@ import io.sagaledger.model.IdempotencyKeys;
 import io.sagaledger.model.api.Field;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Serves one operation as single HTTP requests: collects its fields from the body, path, query and key header. */
 final class OperationEndpoint {
     private static final String KEY_HEADER = "Idempotency-Key";
+    private static final Pattern VERSION_TAG = Pattern.compile("(\"?)(\\d{1,15})\\1");
 
     private final LoopContext context;
     private final Operation operation;
@@ -80,8 +83,23 @@ final class OperationEndpoint {
         if (keyInHeader && !(operation.isFenced() && head.idempotencyKeys().isEmpty())) {
             fields.putKeyHeader(decodeKey(head));
         }
+        if (head.ifMatch() != null && (parameterMask & Field.IF_MATCH.getBit()) != 0) {
+            fields.putParameter(Field.IF_MATCH.getName(), decodeVersion(head.ifMatch()), parameterMask);
+        }
         fields.putQuery(request.query(), keyInHeader ? parameterMask & ~Field.KEY.getBit() : parameterMask);
         return fields;
+    }
+
+    /** Returns an empty string for {@code *}, which matches every version. */
+    private static String decodeVersion(CharSequence ifMatch) {
+        if ("*".contentEquals(ifMatch)) {
+            return "";
+        }
+        Matcher tag = VERSION_TAG.matcher(ifMatch);
+        if (!tag.matches()) {
+            throw ApiException.ofInvalidField("If-Match", "must be one version, such as \"3\", or *");
+        }
+        return tag.group(2);
     }
 
     /** Decodes the header as UTF-8, so that a key is the same in a header, a query and a batch line. */

@@ -41,8 +41,11 @@ final class ResultSize {
                         * (2L * FieldParsers.parsePageSize(fields, ListHolds.MAX_PAGE_SIZE) + fields.getShardCount());
             case ACCOUNT_LIST ->
                 ELEMENT_BYTES
-                        * Math.min(
-                                MAX_ELEMENT_COUNT, fields.getString(Field.IDS).length() / 2 + 1);
+                        * (fields.isPresent(Field.IDS)
+                                ? Math.min(
+                                        MAX_ELEMENT_COUNT,
+                                        fields.getString(Field.IDS).length() / 2 + 1)
+                                : 2L * FieldParsers.parsePageSize(fields, MAX_ELEMENT_COUNT) + fields.getShardCount());
             case AUDIT_LOG_PAGE ->
                 ELEMENT_BYTES
                         * (ListAuditLog.MAX_READ_COUNT

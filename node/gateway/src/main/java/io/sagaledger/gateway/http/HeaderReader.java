@@ -17,6 +17,8 @@ final class HeaderReader {
     private static final Map<AsciiString, BiConsumer<HeaderReader, CharSequence>> FIELD_READERS = Map.ofEntries(
             Map.entry(HttpHeaderNames.AUTHORIZATION, HeaderReader::readAuthorization),
             Map.entry(AsciiString.cached("idempotency-key"), HeaderReader::readIdempotencyKey),
+            Map.entry(
+                    HttpHeaderNames.IF_MATCH, (reader, value) -> reader.ifMatch = reader.ifMatch == null ? value : ""),
             Map.entry(HttpHeaderNames.EXPECT, HeaderReader::readExpectation),
             Map.entry(HttpHeaderNames.CONTENT_TYPE, HeaderReader::readContentType),
             Map.entry(HttpHeaderNames.CONTENT_ENCODING, HeaderReader::readContentEncoding),
@@ -32,6 +34,7 @@ final class HeaderReader {
             Map.entry(AsciiString.cached("x-forwarded-for"), (reader, _) -> reader.forwarded = true));
 
     private @Nullable CharSequence authorization;
+    private @Nullable CharSequence ifMatch;
     private List<CharSequence> idempotencyKeys = List.of();
     private boolean expectsContinue;
     private boolean forwarded;
@@ -52,6 +55,7 @@ final class HeaderReader {
                 uri,
                 authorization,
                 idempotencyKeys,
+                ifMatch,
                 contentLength,
                 expectsContinue && supportsContinue && contentLength != 0,
                 forwarded,

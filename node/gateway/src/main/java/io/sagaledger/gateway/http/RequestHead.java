@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param uri the path and the query
  * @param idempotencyKeys the first two values of the header
+ * @param ifMatch empty if the header occurs more than once
  * @param contentLength the length of the body, or {@link #UNKNOWN_LENGTH}
  * @param forwarded whether a proxy has added one of the usual headers
  * @param incremental whether the client asks for a response while it sends its request
@@ -29,6 +30,7 @@ public record RequestHead(
         String uri,
         @Nullable CharSequence authorization,
         List<? extends CharSequence> idempotencyKeys,
+        @Nullable CharSequence ifMatch,
         long contentLength,
         boolean expectsContinue,
         boolean forwarded,
@@ -46,7 +48,7 @@ public record RequestHead(
             HttpViolation violation = HttpViolation.ofMalformedRequest(
                     String.valueOf(request.decoderResult().cause().getMessage()));
             return new RequestHead(
-                    request.method().name(), "", null, List.of(), 0, false, false, false, false, violation);
+                    request.method().name(), "", null, List.of(), null, 0, false, false, false, false, violation);
         }
         HeaderReader reader = readHeaders(request.headers().iteratorCharSequence());
         String target = request.uri();
@@ -71,7 +73,8 @@ public record RequestHead(
     long estimateBytes() {
         long byteCount = method.length()
                 + (long) URI_COPY_COUNT * uri.length()
-                + (authorization == null ? 0 : authorization.length());
+                + (authorization == null ? 0 : authorization.length())
+                + (ifMatch == null ? 0 : ifMatch.length());
         for (CharSequence key : idempotencyKeys) {
             byteCount += key.length();
         }

@@ -42,6 +42,9 @@ public final class LedgerJson {
     private static final byte[] BALANCE = encodeTemplate(",'balance':");
     private static final byte[] HELD = encodeTemplate(",'held':");
     private static final byte[] SEQUENCE = encodeTemplate(",'sequence':");
+    private static final byte[] PARTICIPANT = encodeTemplate(",'participant':");
+    private static final byte[] VERSION = encodeTemplate(",'version':");
+    private static final byte[] DAILY_USED = encodeTemplate(",'daily_used':");
     private static final byte[] LIMITS_WITH_PER_TRANSFER = encodeTemplate(",'limits':{'per_transfer':");
     private static final byte[] LIMITS_WITH_DAILY = encodeTemplate(",'limits':{'daily':");
     private static final byte[] DAILY = encodeTemplate(",'daily':");
@@ -142,6 +145,9 @@ public final class LedgerJson {
         writeLimits(output, account.limits());
         writeControls(output, OPERATOR_CONTROLS, account.operatorControls());
         writeControls(output, PARTICIPANT_CONTROLS, account.participantControls());
+        output.writeString(PARTICIPANT, account.participant());
+        output.writeNumber(VERSION, account.version());
+        output.writeNumber(DAILY_USED, account.dailyUsed());
         output.writeTemplate(END_OBJECT);
     }
 
@@ -165,6 +171,11 @@ public final class LedgerJson {
         if (hasPerTransfer || hasDaily) {
             output.writeTemplate(END_OBJECT);
         }
+    }
+
+    public static void writeAccountPage(JsonOutput output, Response.AccountPage page) throws IOException {
+        writeArray(output, START_WITH_ACCOUNTS, page.accounts(), LedgerJson::writeAccount);
+        finishPage(output, page.nextCursor());
     }
 
     public static void writeAccounts(JsonOutput output, Response.Accounts accounts) throws IOException {

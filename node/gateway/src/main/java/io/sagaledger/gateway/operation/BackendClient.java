@@ -54,6 +54,7 @@ public final class BackendClient implements RequestSubmitter {
             case Response.EventPage page -> page.transfers().size();
             case Response.HoldPage page -> page.holds().size();
             case Response.AuditRecords page -> page.records().size();
+            case Response.AccountPage page -> page.accounts().size();
             case Response.Accounts list -> list.accounts().size();
             default -> 0;
         };

@@ -73,6 +73,7 @@ public final class OperationExecutor {
             case Response.EntryPage page -> (output, _) -> LedgerJson.writeEntries(output, page);
             case Response.HoldPage page ->
                 (output, includeSteps) -> LedgerJson.writeHolds(output, page, viewer, includeSteps);
+            case Response.AccountPage page -> (output, _) -> LedgerJson.writeAccountPage(output, page);
             case Response.Accounts accounts -> (output, _) -> LedgerJson.writeAccounts(output, accounts);
             case Response.SiteStatus status ->
                 (output, _) -> output.writeWithGenerator(json -> StatusJson.writeStatus(

@@ -64,13 +64,16 @@ class LedgerJsonTest {
                 10,
                 2,
                 new AccountControls(AccountStatus.OPEN, new Limits(5, Limits.UNLIMITED)),
-                new AccountControls(AccountStatus.CLOSED, new Limits(Limits.UNLIMITED, 6)));
-        var plain = new Response.Account(2, "USD", 1, 0, 0, 1, AccountControls.NONE, AccountControls.NONE);
+                new AccountControls(AccountStatus.CLOSED, new Limits(Limits.UNLIMITED, 6)),
+                "bank",
+                3,
+                4);
+        var plain = new Response.Account(2, "USD", 1, 0, 0, 1, AccountControls.NONE, AccountControls.NONE, null, 1, 0);
 
         assertThat(formatLine(_ -> LedgerJson.writeAccount(output, restricted))).isEqualTo("""
                 {"id":1,"currency":"EUR","status":"closed","balance":90,"held":10,"sequence":2,"limits":{"per_transfer":5,"daily":6},\
                 "operator_controls":{"status":"open","limits":{"per_transfer":5}},\
-                "participant_controls":{"status":"closed","limits":{"daily":6}}}
+                "participant_controls":{"status":"closed","limits":{"daily":6}},"participant":"bank","version":3,"daily_used":4}
                 """);
         assertThat(formatLine(_ -> LedgerJson.writeAccounts(output, new Response.Accounts(List.of(restricted, plain)))))
                 .isEqualTo("""

@@ -202,6 +202,7 @@ public final class CapacityGuard {
                 + (long) ledger.getCreationTermsCount() * CREATION_TERMS_BYTES
                 + (long) ledger.getCurrencyCount() * CURRENCY_BYTES
                 + (long) ledger.getPositions().size() * POSITION_BYTES
+                + (context.getRules().ordersAccounts() ? ledger.getParticipantIndexBytes() : 0)
                 + refunds.getCounts().getTotal() * REFUND_COUNTER_BYTES;
     }
 

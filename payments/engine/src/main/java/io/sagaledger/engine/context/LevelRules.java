@@ -50,6 +50,16 @@ public enum LevelRules {
         return isAtLeast(LEVEL_3);
     }
 
+    /** Returns whether the account rows have the same order on every replica. */
+    public boolean ordersAccounts() {
+        return isAtLeast(LEVEL_3);
+    }
+
+    /** Returns whether an update increments the account's version. */
+    public boolean countsAccountUpdates() {
+        return isAtLeast(LEVEL_3);
+    }
+
     // Idempotency keys
 
     /** Returns whether the spellings of a key are one key, and a key that a header cannot carry is refused. */

@@ -20,12 +20,16 @@ import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.ShardListCall;
 import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.GetAccount;
+import io.sagaledger.model.operation.account.ListAccounts;
 import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Principal;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Creates, updates and reads accounts. */
@@ -45,7 +49,22 @@ final class AccountOperations {
     }
 
     ApplyResult getAccount(Caller caller, GetAccount request) {
-        return new ApplyResult.Ready(ledger.getAccount(request.account()).toResponse());
+        return new ApplyResult.Ready(state.describeAccount(ledger.getAccount(request.account())));
+    }
+
+    ApplyResult listAccounts(Caller caller, ListAccounts request) {
+        return Authorizer.readForParticipant(
+                state.settings.getSettings(), caller.principal(), request.participant(), participant -> {
+                    List<Response.Account> accounts = new ArrayList<>();
+                    int nextIndex = ledger.scanAccounts(
+                            participant == null ? Ledger.ALL_PARTICIPANTS : participant.id(),
+                            request.firstSlot() - 1,
+                            request.limit(),
+                            account -> accounts.add(state.describeAccount(account)));
+                    return new Response.AccountPage(
+                            accounts,
+                            nextIndex < 0 ? 0 : ShardListCall.encodeCursor(context.getShard(), nextIndex + 1));
+                });
     }
 
     ApplyResult listEntries(Caller caller, ListEntries request) {
@@ -115,14 +134,14 @@ final class AccountOperations {
             account.depositFunds(request.openingBalance());
             history.appendEntry(account, AccountEntry.Type.OPENING, request.openingBalance(), null);
         }
-        return account.toResponse();
+        return state.describeAccount(account);
     }
 
     private Response handleRepeatedCreation(Account existing, int ownerId, CreateAccount request) {
         if (existing.getParticipantId() == ownerId
                 && existing.getCurrency().equals(request.currency())
                 && ledger.wasCreatedWith(existing, request.openingBalance(), request.limits())) {
-            return existing.toResponse();
+            return state.describeAccount(existing);
         }
         return new Response.Problem(
                 ErrorCode.ACCOUNT_EXISTS,
@@ -134,11 +153,22 @@ final class AccountOperations {
         Principal principal = caller.principal();
         Account account = ledger.getAccount(request.account());
         Response.Problem problem = authorizeUpdate(principal, account, request);
+        if (problem == null
+                && request.expectedVersion() != UpdateAccount.ANY_VERSION
+                && request.expectedVersion() != account.getVersion()) {
+            problem = new Response.Problem(
+                    ErrorCode.PRECONDITION_FAILED,
+                    "account id=%d has version=%d, expected %d"
+                            .formatted(request.account(), account.getVersion(), request.expectedVersion()));
+        }
         if (problem == null && request.limits() != null && !principal.isOperator()) {
             problem = state.capacity.checkAccount(principal, account.getParticipantId());
         }
         if (problem != null) {
             return new ApplyResult.Ready(problem);
+        }
+        if (context.getRules().countsAccountUpdates()) {
+            account.incrementVersion();
         }
         boolean separate = context.getRules().separatesControls();
         AccountStatus status =
@@ -156,7 +186,7 @@ final class AccountOperations {
                         request.account(), status == AccountStatus.FROZEN ? Reason.PAYER_FROZEN : Reason.PAYER_CLOSED);
             }
         }
-        return new ApplyResult.Ready(account.toResponse());
+        return new ApplyResult.Ready(state.describeAccount(account));
     }
 
     private void changeControls(

@@ -9,7 +9,10 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
+import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Principal;
+import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Enforces an operation's {@link Authorization} against the shard's own settings and accounts. */
@@ -49,6 +52,22 @@ final class Authorizer {
 
     private static String describeAccount(Request.ForAccount request) {
         return (request.getAccountField() == Field.PAYER ? "account payer=" : "account id=") + request.account();
+    }
+
+    /** Runs {@code read} for the participant {@code name}, by default the caller. For the operator, the default is null, which means all. */
+    static ApplyResult readForParticipant(
+            Settings settings,
+            Principal principal,
+            @Nullable String name,
+            Function<Settings.@Nullable Participant, Response> read) {
+        if (name == null) {
+            return new ApplyResult.Ready(read.apply(
+                    principal.isOperator()
+                            ? null
+                            : Objects.requireNonNull(settings.participantsById().get(principal.participantId()))));
+        }
+        Response.Problem problem = checkParticipant(settings, principal, name);
+        return new ApplyResult.Ready(problem == null ? read.apply(settings.getParticipant(name)) : problem);
     }
 
     /** Returns why {@code principal} may not act for the participant {@code name}, or null. */

@@ -34,7 +34,7 @@ final class CutQueries {
                 if (problem != null) {
                     return new ApplyResult.Ready(problem);
                 }
-                accounts.add(state.ledger.getAccount(id).toResponse());
+                accounts.add(state.describeAccount(state.ledger.getAccount(id)));
             }
         }
         return new ApplyResult.Ready(new Response.Accounts(accounts));

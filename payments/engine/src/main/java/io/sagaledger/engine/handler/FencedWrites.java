@@ -96,8 +96,7 @@ final class FencedWrites {
             Settings settings = state.settings.getSettings();
             return () -> new Response.SettingsExcerpt(settingsWrite.selectExcerpt(settings));
         }
-        Response account =
-                state.ledger.getAccount(((Request.ForAccount) write).account()).toResponse();
+        Response account = state.describeAccount(state.ledger.getAccount(((Request.ForAccount) write).account()));
         return () -> account;
     }
 }

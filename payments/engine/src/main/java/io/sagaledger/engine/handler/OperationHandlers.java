@@ -15,6 +15,7 @@ import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.model.operation.account.GetPositions;
+import io.sagaledger.model.operation.account.ListAccounts;
 import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.account.Withdraw;
@@ -97,6 +98,7 @@ public final class OperationHandlers {
         addHandler(CreateAccount.SPEC, accounts::createAccount);
         addHandler(UpdateAccount.SPEC, accounts::updateAccount);
         addHandler(GetAccount.SPEC, accounts::getAccount);
+        addHandler(ListAccounts.SPEC, accounts::listAccounts);
         addHandler(ListEntries.SPEC, accounts::listEntries);
         addHandler(Deposit.SPEC, issuance::applyDeposit);
         addHandler(Withdraw.SPEC, issuance::applyWithdrawal);

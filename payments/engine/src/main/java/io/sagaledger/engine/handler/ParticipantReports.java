@@ -8,34 +8,25 @@ import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.account.GetPositions;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.MachineResponse;
-import io.sagaledger.replica.machine.Principal;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Collectors;
 
 /** Captures this shard's part of each report on participants, and combines the parts of all shards. */
 public record ParticipantReports(MachineState state) {
     ApplyResult capturePositions(Caller caller, GetPositions query) {
         Settings settings = state.settings.getSettings();
-        Principal principal = caller.principal();
-        String name = query.participant();
-        Response.Problem problem = name == null ? null : Authorizer.checkParticipant(settings, principal, name);
-        if (problem != null) {
-            return new ApplyResult.Ready(problem);
-        }
         PositionTable table = state.ledger.getPositions();
-        long timeMillis = state.context.getTimeMillis();
-        if (name == null && principal.isOperator()) {
-            return new ApplyResult.Ready(new Response.Positions(
-                    timeMillis, addNames(settings.participants().values(), table.copyRows())));
-        }
-        Settings.Participant participant = name == null
-                ? Objects.requireNonNull(settings.participantsById().get(principal.participantId()))
-                : settings.getParticipant(name);
-        return new ApplyResult.Ready(
-                new Response.Positions(timeMillis, addNames(List.of(participant), table.copyRows(participant.id()))));
+        return Authorizer.readForParticipant(
+                settings,
+                caller.principal(),
+                query.participant(),
+                participant -> new Response.Positions(
+                        state.context.getTimeMillis(),
+                        participant == null
+                                ? addNames(settings.participants().values(), table.copyRows())
+                                : addNames(List.of(participant), table.copyRows(participant.id()))));
     }
 
     public static Response combinePositions(List<MachineResponse> parts) {

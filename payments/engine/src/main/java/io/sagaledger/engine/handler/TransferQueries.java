@@ -13,6 +13,7 @@ import io.sagaledger.model.IdempotencyKeys;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.api.ShardListCall;
 import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.GetRefundOriginal;
 import io.sagaledger.model.operation.transfer.GetTransfer;
@@ -124,6 +125,6 @@ final class TransferQueries {
                 match -> holds.size() < request.limit()
                         && holds.add(state.sagas.loadSaga(match).toResponse()));
         return new ApplyResult.Ready(new Response.HoldPage(
-                holds, slot == SlotTable.NO_SLOT ? 0 : ListHolds.encodeCursor(request.shard(), slot)));
+                holds, slot == SlotTable.NO_SLOT ? 0 : ShardListCall.encodeCursor(request.shard(), slot)));
     }
 }

@@ -31,6 +31,7 @@ import io.sagaledger.engine.table.Loss;
 import io.sagaledger.engine.table.LossTable;
 import io.sagaledger.engine.table.PartialReplies;
 import io.sagaledger.engine.table.RefundCounters;
+import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.Ledger;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.PackedKey;
@@ -127,6 +128,10 @@ public final class MachineState {
     /** Returns the retention that applies. It can differ between replicas, so no replicated state may depend on it. */
     public Retention getRetention() {
         return Objects.requireNonNullElse(settings.getSettings().retention(), defaultRetention);
+    }
+
+    public Response.Account describeAccount(Account account) {
+        return account.toResponse(settings.getSettings(), context.getTimeMillis());
     }
 
     public long getKeyCutoffMillis() {

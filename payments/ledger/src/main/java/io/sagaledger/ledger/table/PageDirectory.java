@@ -21,7 +21,7 @@ final class PageDirectory {
         return pages[index];
     }
 
-    /** Returns a page only for a prefetch, which needs no copy of it. */
+    /** Returns a page only for reading, which needs no copy of it. */
     long[] peekPage(int index) {
         return pages[index];
     }

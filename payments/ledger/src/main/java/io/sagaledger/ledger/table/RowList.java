@@ -35,6 +35,10 @@ public final class RowList {
         return new Row(pages.getPage(index >>> pageShift), getOffset(index));
     }
 
+    Row peekRow(int index) {
+        return new Row(pages.peekPage(index >>> pageShift), getOffset(index));
+    }
+
     int getCapacity() {
         return capacity;
     }

@@ -4,13 +4,14 @@ import com.carrotsearch.hppc.LongArrayList;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.Row;
 import io.sagaledger.codec.SnapshotPart;
+import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A table of fixed-width rows whose first column is a non-zero key. The rows are contiguous, and a {@link SlotIndex} finds them. Their
- * order is not part of the replicated state.
+ * A table of fixed-width rows whose first column is a non-zero key. The rows are contiguous, and a {@link SlotIndex} finds them. A new
+ * row is appended, and a snapshot keeps their order.
  */
 public final class RowMap {
     public static final int KEY_COLUMN = 0;
@@ -109,6 +110,24 @@ public final class RowMap {
         for (int rowIndex = 0; rowIndex < size(); rowIndex++) {
             action.accept(rows.get(rowIndex));
         }
+    }
+
+    /** Returns the row at {@code rowIndex}, which the caller must not modify. */
+    public Row peekRow(int rowIndex) {
+        return rows.peekRow(rowIndex);
+    }
+
+    public RowMap copyInKeyOrder() {
+        long[] keys = new long[size()];
+        Arrays.setAll(keys, rowIndex -> peekRow(rowIndex).get(KEY_COLUMN));
+        Arrays.sort(keys);
+        RowMap copy = new RowMap(columnCount);
+        long[] values = new long[columnCount];
+        for (long key : keys) {
+            peekRow(findSlot(key) - 1).copyTo(values, columnCount);
+            copy.findOrInsert(key).copyFrom(values);
+        }
+        return copy;
     }
 
     /** Captures the rows for a traversal. */

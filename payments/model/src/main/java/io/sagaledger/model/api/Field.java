@@ -33,6 +33,7 @@ public enum Field {
     QUOTA_ACCOUNTS(QUOTAS, "accounts"),
     QUOTA_OPEN_SAGAS(QUOTAS, "open_sagas"),
     STATUS,
+    IF_MATCH,
     LIMIT,
     CURSOR,
     APPROVED,

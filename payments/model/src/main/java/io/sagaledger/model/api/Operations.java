@@ -7,6 +7,7 @@ import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.model.operation.account.GetPositions;
+import io.sagaledger.model.operation.account.ListAccounts;
 import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.account.Withdraw;
@@ -92,6 +93,7 @@ public final class Operations {
             ListEvents.SPEC,
             GetSettings.SPEC,
             GetAccounts.SPEC,
+            ListAccounts.SPEC,
             GetPositions.SPEC,
             GetAudit.SPEC,
             GetStatus.SPEC,

@@ -9,7 +9,7 @@ public enum ResultShape {
     ACCOUNT,
     /** As many entries as the parameter {@code limit} allows. */
     ENTRY_PAGE,
-    /** An account for each of the parameter {@code ids}. */
+    /** An account for each of the parameter {@code ids}, or without it a page of accounts. */
     ACCOUNT_LIST,
     HOLD_PAGE,
     AUDIT_LOG_PAGE,

@@ -38,6 +38,7 @@ final class ResponseChecker {
             }
             case Response.EventPage page -> page.transfers().forEach(transfer -> checkTransfer(operation, transfer));
             case Response.Account account -> checkAccount(operation, account, 0);
+            case Response.AccountPage page -> page.accounts().forEach(account -> checkAccount(operation, account, 0));
             case Response.Accounts accounts -> checkCut(operation, new AccountCut(ledger, accounts));
             case Response.EntryPage page -> checkEntries(operation, page.entries());
             case Response.Audit audit -> audit.currencies().values().forEach(totals -> checkTotals(operation, totals));

@@ -58,7 +58,7 @@ class ResponseCheckerTest {
     private static void checkCut(long held) {
         var read = new Operation(Principal.OPERATOR, new GetAccounts(new long[] {PAYER}), node, 1);
         var account = new Response.Account(
-                PAYER, "EUR", 0, 70, held, HOLD_SEQUENCE, AccountControls.NONE, AccountControls.NONE);
+                PAYER, "EUR", 0, 70, held, HOLD_SEQUENCE, AccountControls.NONE, AccountControls.NONE, null, 1, 0);
         read.recordResponse(new Response.Accounts(List.of(account)), 2);
         checker.checkResponse(read);
     }

@@ -10,6 +10,7 @@ import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
+import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.api.ShardKey;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
@@ -33,16 +34,30 @@ public record GetAccounts(long[] accounts) implements Request.CutQuery {
             Idempotency.NATURAL,
             GetAccounts::readFields,
             List.of(new ApiRoute(
-                    null,
+                    "list_accounts",
                     "GET /v1/accounts",
-                    Field.toMask(Field.IDS, Field.CONSISTENCY),
+                    Field.toMask(Field.IDS, Field.PARTICIPANT, Field.LIMIT, Field.CURSOR, Field.CONSISTENCY),
                     Field.toMask(),
                     ResultShape.ACCOUNT_LIST,
-                    ApiRoute.submitParsed(GetAccounts::parseFields))));
+                    GetAccounts::executeRoute)));
 
     private static final int MAX_ACCOUNT_COUNT = 1_000;
 
+    /** An empty {@code ids} is refused, so that a client with an empty list of ids does not get other accounts. */
+    private static void executeRoute(RequestFields fields, RouteCall call) {
+        if (fields.isPresent(Field.IDS)) {
+            call.submitRequest(parseFields(fields));
+        } else {
+            ListAccounts.executeRoute(fields, call);
+        }
+    }
+
     private static GetAccounts parseFields(RequestFields fields) {
+        for (Field field : List.of(Field.PARTICIPANT, Field.LIMIT, Field.CURSOR)) {
+            if (fields.hasValue(field)) {
+                throw fields.createInvalidField(field, "cannot be combined with ids");
+            }
+        }
         // A cut is always confirmed, which also satisfies consistency=local.
         var _ = FieldParsers.parseConfirmed(fields);
         long[] accounts = Arrays.stream(fields.getString(Field.IDS).split(",", -1))

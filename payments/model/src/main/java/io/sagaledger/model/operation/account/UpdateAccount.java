@@ -19,11 +19,14 @@ import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Changes the status or replaces both limits of an account; null leaves them. */
+/** Changes the status or replaces both limits of an account; null leaves them. It is refused unless the account has {@code expectedVersion}. */
 public record UpdateAccount(
         long account,
         @Nullable AccountStatus status,
-        @Nullable Limits limits) implements Request.ForAccount, Request.Fenceable {
+        @Nullable Limits limits,
+        long expectedVersion) implements Request.ForAccount, Request.Fenceable {
+    public static final long ANY_VERSION = -1;
+
     public static final OperationSpec<UpdateAccount> SPEC = new OperationSpec<>(
             6,
             FeatureLevel.LEVEL_1,
@@ -36,14 +39,22 @@ public record UpdateAccount(
             List.of(new ApiRoute(
                     "update_account",
                     "PATCH /v1/accounts/{id}",
-                    Field.toMask(Field.ID, Field.KEY),
+                    Field.toMask(Field.ID, Field.KEY, Field.IF_MATCH),
                     Field.toMask(Field.STATUS, Field.LIMITS, Field.PER_TRANSFER, Field.DAILY),
                     ResultShape.ACCOUNT,
                     ApiRoute.submitParsed(UpdateAccount::parseFields))));
 
+    public UpdateAccount(long account, @Nullable AccountStatus status, @Nullable Limits limits) {
+        this(account, status, limits, ANY_VERSION);
+    }
+
     private static UpdateAccount parseFields(RequestFields fields) {
         AccountStatus status = fields.hasValue(Field.STATUS) ? parseStatus(fields) : null;
-        return new UpdateAccount(fields.getPositiveInteger(Field.ID), status, FieldParsers.parseOptionalLimits(fields));
+        return new UpdateAccount(
+                fields.getPositiveInteger(Field.ID),
+                status,
+                FieldParsers.parseOptionalLimits(fields),
+                fields.getIntegerOrDefault(Field.IF_MATCH, 0, RequestFields.MAX_INTEGER, ANY_VERSION));
     }
 
     private static AccountStatus parseStatus(RequestFields fields) {
@@ -53,6 +64,11 @@ public record UpdateAccount(
             case "closed" -> AccountStatus.CLOSED;
             default -> throw fields.createInvalidField(Field.STATUS, "must be open, frozen or closed");
         };
+    }
+
+    @Override
+    public int getMinFeatureLevel() {
+        return expectedVersion == ANY_VERSION ? SPEC.minFeatureLevel() : FeatureLevel.LEVEL_3;
     }
 
     /** A freeze or closure must pass when new writes are refused. */
@@ -71,12 +87,17 @@ public record UpdateAccount(
         writer.writeVarLong(account);
         writer.writeNullableCode(status);
         writer.writeNullable(limits, Limits::writeTo);
+        // Levels 1 and 2 end here.
+        if (expectedVersion != ANY_VERSION) {
+            writer.writeVarLong(expectedVersion);
+        }
     }
 
     private static UpdateAccount readFields(ByteReader reader) {
         return new UpdateAccount(
                 reader.readVarLong(),
                 reader.readNullableCode(AccountStatus.CODES),
-                reader.readNullable(Limits::readFrom));
+                reader.readNullable(Limits::readFrom),
+                reader.hasRemaining() ? reader.readVarLong() : ANY_VERSION);
     }
 }

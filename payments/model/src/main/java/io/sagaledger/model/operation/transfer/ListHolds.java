@@ -3,12 +3,17 @@ package io.sagaledger.model.operation.transfer;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
 import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.OperationSpec;
+import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
+import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.model.api.ShardListCall;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
@@ -45,11 +50,25 @@ public record ListHolds(
                     Field.toMask(Field.ACCOUNT, Field.PARTICIPANT, Field.LIMIT, Field.CURSOR, Field.CONSISTENCY),
                     Field.toMask(),
                     ResultShape.HOLD_PAGE,
-                    (fields, call) -> new HoldListCall(fields, call).buildPage())));
+                    ListHolds::executeRoute)));
 
-    /** Returns the cursor of the page that starts at {@code slot} of {@code shard}. */
-    public static long encodeCursor(int shard, int slot) {
-        return ((long) shard << Integer.SIZE) | slot;
+    static void executeRoute(RequestFields fields, RouteCall call) {
+        long account = fields.getIntegerOrDefault(Field.ACCOUNT, 1, RequestFields.MAX_INTEGER, 0);
+        String participant = FieldParsers.parseOptionalParticipant(fields);
+        boolean confirmed = FieldParsers.parseConfirmed(fields);
+        var pageType = new ShardListCall.PageType<>(
+                Response.HoldPage.class,
+                Response.HoldPage::holds,
+                Response.HoldPage::nextCursor,
+                Response.HoldPage::new);
+        new ShardListCall<>(
+                        fields,
+                        call,
+                        MAX_PAGE_SIZE,
+                        pageType,
+                        (shard, firstSlot, limit) ->
+                                new ListHolds(shard, firstSlot, limit, account, participant, confirmed))
+                .buildPage();
     }
 
     @Override

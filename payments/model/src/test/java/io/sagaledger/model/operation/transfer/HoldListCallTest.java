@@ -13,6 +13,7 @@ import io.sagaledger.model.View;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.RouteCall;
+import io.sagaledger.model.api.ShardListCall;
 import io.sagaledger.replica.machine.Principal;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -91,7 +92,7 @@ class HoldListCallTest {
         }
 
         Response.HoldPage readPage(long cursor, Random random) {
-            new HoldListCall(createFields(cursor), this).buildPage();
+            ListHolds.executeRoute(createFields(cursor), this);
             for (int roundCount = 1; result == null; roundCount++) {
                 assertThat(roundCount).isLessThanOrEqualTo(MAX_ROUND_COUNT);
                 assertThat(requestedCount).isLessThanOrEqualTo(pageSize + SHARD_COUNT);
@@ -128,7 +129,7 @@ class HoldListCallTest {
             requestedCount += read.limit();
             int lastSlot = Math.min(holdCounts[read.shard()], read.firstSlot() + read.limit() - 1);
             long nextCursor =
-                    lastSlot < holdCounts[read.shard()] ? ListHolds.encodeCursor(read.shard(), lastSlot + 1) : 0;
+                    lastSlot < holdCounts[read.shard()] ? ShardListCall.encodeCursor(read.shard(), lastSlot + 1) : 0;
             replies.add(() -> callback.accept(
                     new Response.HoldPage(listHolds(read.shard(), read.firstSlot(), lastSlot), nextCursor)));
         }

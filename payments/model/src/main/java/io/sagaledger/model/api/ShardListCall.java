@@ -1,37 +1,50 @@
-package io.sagaledger.model.operation.transfer;
+package io.sagaledger.model.api;
 
 import io.sagaledger.model.Problems;
+import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
-import io.sagaledger.model.api.Field;
-import io.sagaledger.model.api.FieldParsers;
-import io.sagaledger.model.api.RequestFields;
-import io.sagaledger.model.api.RouteCall;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds one page of open holds. A hold lives on its payer's shard, so those of a payee or a participant can be on any. An open hold
- * keeps its slot, so a sequence of pages lists it exactly once.
+ * Builds one page of a list whose elements can be on any shard. An element keeps its slot in its shard, so a sequence of pages lists it
+ * exactly once.
  *
  * <p>A page starts with the cursor's shard, which often fills it. Each further round divides one page size among the shards that can
- * still contribute. The call therefore holds at most two pages and one hold per shard, and takes a logarithmic number of rounds. A
- * shard bounds the work of one read, so it may return a cursor with fewer holds than were requested, which takes a further round.
+ * still contribute. The call therefore elements at most two pages and one element per shard, and takes a logarithmic number of rounds. A
+ * shard bounds the work of one read, so it may return a cursor with fewer elements than were requested, which takes a further round.
  */
-final class HoldListCall {
+public final class ShardListCall<P extends Response, T> {
     /** Slots start at 1, so no cursor is 0. */
     private static final int FIRST_SLOT = 1;
 
+    /** Takes apart and creates the responses of type {@code P}, which are pages of {@code T}. */
+    public record PageType<P, T>(
+            Class<P> type,
+            Function<P, List<T>> elements,
+            ToLongFunction<P> nextCursor,
+            BiFunction<List<T>, Long, P> factory) {}
+
+    /** Creates the read of one shard. */
+    @FunctionalInterface
+    public interface RequestFactory {
+        Request createRequest(int shard, int firstSlot, int limit);
+    }
+
     /** What has been read from one shard. */
-    private static final class Part {
+    private final class Part {
         final long startCursor;
-        final List<Response.Transfer> holds = new ArrayList<>();
+        final List<T> elements = new ArrayList<>();
         boolean queried;
 
-        /** 0 once the shard has no further hold. */
+        /** 0 once the shard has no further element. */
         long nextCursor;
 
-        /** How many further holds fit in the page, given those of the earlier shards. */
+        /** How many further elements fit in the page, given those of the earlier shards. */
         int maxAddedCount;
 
         Part(long startCursor) {
@@ -41,10 +54,9 @@ final class HoldListCall {
     }
 
     private final RouteCall call;
-    private final long account;
-    private final @Nullable String participant;
+    private final PageType<P, T> pageType;
+    private final RequestFactory requests;
     private final int pageSize;
-    private final boolean confirmed;
     private final List<Part> parts = new ArrayList<>();
 
     /** The start of the first shard after {@code parts}, or 0. */
@@ -53,23 +65,28 @@ final class HoldListCall {
     private int pendingReplyCount;
     private @Nullable Response problem;
 
-    HoldListCall(RequestFields fields, RouteCall call) {
+    public ShardListCall(
+            RequestFields fields, RouteCall call, int maxPageSize, PageType<P, T> pageType, RequestFactory requests) {
         this.call = call;
-        account = fields.getIntegerOrDefault(Field.ACCOUNT, 1, RequestFields.MAX_INTEGER, 0);
-        participant = FieldParsers.parseOptionalParticipant(fields);
-        pageSize = FieldParsers.parsePageSize(fields, ListHolds.MAX_PAGE_SIZE);
-        confirmed = FieldParsers.parseConfirmed(fields);
+        this.pageType = pageType;
+        this.requests = requests;
+        pageSize = FieldParsers.parsePageSize(fields, maxPageSize);
         long cursor = FieldParsers.parsePageCursor(fields);
         if (getShard(cursor) >= fields.getShardCount() || (cursor != 0 && getSlot(cursor) < FIRST_SLOT)) {
             throw fields.createRefusal(Problems.createInvalidCursor(cursor));
         }
-        parts.add(new Part(cursor == 0 ? ListHolds.encodeCursor(0, FIRST_SLOT) : cursor));
+        parts.add(new Part(cursor == 0 ? encodeCursor(0, FIRST_SLOT) : cursor));
         for (int shard = getShard(cursor) + 1; shard < fields.getShardCount(); shard++) {
-            parts.add(new Part(ListHolds.encodeCursor(shard, FIRST_SLOT)));
+            parts.add(new Part(encodeCursor(shard, FIRST_SLOT)));
         }
     }
 
-    void buildPage() {
+    /** Returns the cursor of the page that starts at {@code slot} of {@code shard}. */
+    public static long encodeCursor(int shard, int slot) {
+        return ((long) shard << Integer.SIZE) | slot;
+    }
+
+    public void buildPage() {
         startRound(trimParts().subList(0, 1));
     }
 
@@ -77,19 +94,19 @@ final class HoldListCall {
         pendingReplyCount = unfinishedParts.size();
         int maxLimit = Math.ceilDiv(pageSize, unfinishedParts.size());
         for (Part part : unfinishedParts) {
-            // Even a full page must learn whether another hold follows it.
+            // Even a full page must learn whether another element follows it.
             int limit = Math.clamp(part.maxAddedCount, 1, maxLimit);
-            var request = new ListHolds(
-                    getShard(part.nextCursor), getSlot(part.nextCursor), limit, account, participant, confirmed);
+            Request request = requests.createRequest(getShard(part.nextCursor), getSlot(part.nextCursor), limit);
             call.submitRequest(call.getPrincipal(), request, response -> onResponse(part, response));
         }
     }
 
     private void onResponse(Part part, Response response) {
-        if (response instanceof Response.HoldPage page) {
+        if (pageType.type().isInstance(response)) {
+            P page = pageType.type().cast(response);
             part.queried = true;
-            part.holds.addAll(page.holds());
-            part.nextCursor = page.nextCursor();
+            part.elements.addAll(pageType.elements().apply(page));
+            part.nextCursor = pageType.nextCursor().applyAsLong(page);
         } else {
             problem = response;
         }
@@ -104,9 +121,12 @@ final class HoldListCall {
             call.sendView(problem);
         } else if (unfinishedParts.isEmpty()) {
             long nextCursor = parts.getLast().nextCursor;
-            call.sendView(new Response.HoldPage(
-                    parts.stream().flatMap(part -> part.holds.stream()).toList(),
-                    nextCursor == 0 ? followingCursor : nextCursor));
+            call.sendView(pageType.factory()
+                    .apply(
+                            parts.stream()
+                                    .flatMap(part -> part.elements.stream())
+                                    .toList(),
+                            nextCursor == 0 ? followingCursor : nextCursor));
         } else {
             startRound(unfinishedParts);
         }
@@ -118,13 +138,14 @@ final class HoldListCall {
         int remainingCount = pageSize;
         for (int index = 0; index < parts.size(); index++) {
             Part part = parts.get(index);
-            boolean exceedsPage = part.holds.size() + (part.queried && part.nextCursor != 0 ? 1 : 0) > remainingCount;
-            if (part.holds.size() > remainingCount) {
-                // Only the shard knows the cursor of a hold within a part.
-                part.holds.clear();
+            boolean exceedsPage =
+                    part.elements.size() + (part.queried && part.nextCursor != 0 ? 1 : 0) > remainingCount;
+            if (part.elements.size() > remainingCount) {
+                // Only the shard knows the cursor of an element within a part.
+                part.elements.clear();
                 part.nextCursor = part.startCursor;
             }
-            remainingCount -= part.holds.size();
+            remainingCount -= part.elements.size();
             part.maxAddedCount = remainingCount;
             if (part.nextCursor != 0 && (remainingCount > 0 || !part.queried)) {
                 unfinishedParts.add(part);
