@@ -175,6 +175,37 @@ paths:
         '200': {$ref: '#/components/responses/Transfer'}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/transfer-groups:
+    post:
+      operationId: createTransferGroup
+      tags: [transfers]
+      summary: Make several transfers that all complete or are all compensated
+      description: >-
+        The caller must hold every payer. The key has the scope of the first leg's payer. Answers when every leg has
+        ended. A decline has status 200, state compensated, a reason and a failed_leg.
+      parameters:
+        - $ref: '#/components/parameters/IdempotencyKey'
+        - $ref: '#/components/parameters/Wait'
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/NewTransferGroup'}}}
+      responses:
+        '200': {$ref: '#/components/responses/TransferGroup'}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/transfer-groups/{id}:
+    get:
+      operationId: getTransferGroup
+      tags: [transfers]
+      summary: Read a transfer group (payers' participant)
+      description: If the group has been decided, the answer waits until every leg has ended.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200': {$ref: '#/components/responses/TransferGroup'}
+        default: {$ref: '#/components/responses/Problem'}
+
   /v1/holds:
     post:
       operationId: createHold
@@ -1005,6 +1036,9 @@ components:
     Transfer:
       description: The transfer in its current state.
       content: {application/json: {schema: {$ref: '#/components/schemas/Transfer'}}}
+    TransferGroup:
+      description: The group with its legs.
+      content: {application/json: {schema: {$ref: '#/components/schemas/TransferGroup'}}}
     Probe:
       description: The check passed.
       content: {application/json: {schema: {$ref: '#/components/schemas/Probe'}}}
@@ -1273,6 +1307,25 @@ components:
         reference: {$ref: '#/components/schemas/Reference'}
         currency: {$ref: '#/components/schemas/Currency'}
         metadata: {$ref: '#/components/schemas/Metadata'}
+    NewTransferGroup:
+      type: object
+      additionalProperties: false
+      required: [legs]
+      properties:
+        legs: {$ref: '#/components/schemas/NewLegs'}
+        timeout_ms: {type: integer, minimum: 1, maximum: 25000, description: Defaults to 10000.}
+        reference: {$ref: '#/components/schemas/Reference'}
+        metadata: {$ref: '#/components/schemas/Metadata'}
+    NewLegs: {type: array, minItems: 2, maxItems: 100, items: {$ref: '#/components/schemas/NewLeg'}}
+    NewLeg:
+      type: object
+      additionalProperties: false
+      required: [payer, payee, amount]
+      properties:
+        payer: {$ref: '#/components/schemas/AccountId'}
+        payee: {$ref: '#/components/schemas/AccountId'}
+        amount: {$ref: '#/components/schemas/Amount'}
+        currency: {$ref: '#/components/schemas/Currency'}
     NewHold:
       type: object
       additionalProperties: false
@@ -1334,6 +1387,9 @@ components:
             - expired
             - refund_exceeds_captured
             - payee_declined
+            - group_failed
+            - capacity_exceeded
+            - lost_in_recovery
             - issuance_limit_exceeded
             - voided
             - null
@@ -1343,7 +1399,23 @@ components:
         metadata: {$ref: '#/components/schemas/Metadata'}
         voidable: {type: boolean, description: Absent unless it is true.}
         refund_of: {type: string, description: The id of the refunded transfer.}
+        group_id: {type: string, description: The group of which this is a leg. Shown like key.}
+        leg: {type: integer, description: 'The index in that group, from 0.'}
         steps: {type: array, items: {$ref: '#/components/schemas/Step'}}
+    TransferGroup:
+      type: object
+      additionalProperties: false
+      required: [id, state, reason, failed_leg, legs]
+      properties:
+        id: {type: string, description: Opaque.}
+        state: {type: string, enum: [approving, completed, compensated]}
+        reason: {type: string, nullable: true, description: Why the group was compensated. It has the values of a transfer's reason.}
+        failed_leg: {type: integer, nullable: true, description: 'The index, from 0, of the leg to which reason applies.'}
+        legs: {type: array, items: {$ref: '#/components/schemas/Transfer'}}
+        missing_legs:
+          type: array
+          items: {type: integer}
+          description: The indexes that legs lacks, because a forced recovery lost them or the retention deleted them. Usually absent.
     HoldPage:
       type: object
       additionalProperties: false
@@ -1356,7 +1428,7 @@ components:
       additionalProperties: false
       required: [name, site, epoch, time]
       properties:
-        name: {type: string, enum: [hold, check, approve, resolve_payee, payee_approve, accept, collect_fees, credit, settle, release]}
+        name: {type: string, enum: [hold, check, approve, resolve_payee, payee_approve, accept, commit, collect_fees, credit, settle, release]}
         site: {type: string}
         epoch: {type: integer, format: int64}
         time: {type: string, format: date-time}
@@ -1384,6 +1456,8 @@ components:
             - void_transfer
             - submit_verdict
             - create_refund
+            - create_transfer_group
+            - get_transfer_group
             - get_transfer
             - list_holds
             - list_losses
@@ -1403,6 +1477,7 @@ components:
             - retire_signing_secrets
         id: {oneOf: [{$ref: '#/components/schemas/AccountId'}, {type: string}]}
         key: {$ref: '#/components/schemas/Key'}
+        legs: {$ref: '#/components/schemas/NewLegs'}
         payer: {$ref: '#/components/schemas/AccountId'}
         payee: {$ref: '#/components/schemas/AccountId'}
         amount: {$ref: '#/components/schemas/Amount'}
@@ -1459,6 +1534,7 @@ components:
         - $ref: '#/components/schemas/EntryPage'
         - $ref: '#/components/schemas/Positions'
         - $ref: '#/components/schemas/HoldPage'
+        - $ref: '#/components/schemas/TransferGroup'
         - $ref: '#/components/schemas/LossPage'
         - $ref: '#/components/schemas/AccruedFees'
         - $ref: '#/components/schemas/Fee'

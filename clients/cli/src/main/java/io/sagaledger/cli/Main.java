@@ -14,6 +14,7 @@ import io.sagaledger.cli.api.PositionsCommand;
 import io.sagaledger.cli.api.RetentionCommand;
 import io.sagaledger.cli.api.StatusCommand;
 import io.sagaledger.cli.api.TransferCommand;
+import io.sagaledger.cli.api.TransferGroupCommand;
 import io.sagaledger.cli.backup.BackupCommand;
 import io.sagaledger.cli.backup.RestoreCommand;
 import io.sagaledger.cli.cluster.ClusterCommand;
@@ -41,6 +42,7 @@ public final class Main {
             AuditCommand.class,
             AccountCommand.class,
             TransferCommand.class,
+            TransferGroupCommand.class,
             ParticipantCommand.class,
             PositionsCommand.class,
             OperatorCommand.class,

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.client.NewAccount;
 import io.sagaledger.client.NewTransfer;
+import io.sagaledger.client.NewTransferGroup;
 import io.sagaledger.client.SagaledgerClient;
 import io.sagaledger.client.Transfer;
+import io.sagaledger.client.TransferGroup;
 import io.sagaledger.devcluster.LocalCluster;
 import java.io.IOException;
 import java.net.Proxy;
@@ -92,6 +94,19 @@ class ConsoleTest {
         browser.waitForText("#result", "put its account first: 42 order-1");
         submitSearch(" 3000  " + key + " ");
         browser.waitForText("#result dl", Pattern.quote(key) + "Reference<i>rent</i>");
+    }
+
+    @Test
+    void findsAGroupAndLinksItsLegs() throws IOException {
+        var legs = List.of(new NewTransferGroup.Leg(3000, 3001, 5), new NewTransferGroup.Leg(3000, 3999, 6));
+        TransferGroup group =
+                client.createTransferGroup(new NewTransferGroup("group", legs)).join();
+        signIn();
+
+        submitSearch(group.id());
+        browser.waitForText("#result .explanation", "Leg 1 failed. The payee's account did not exist");
+        browser.findElement("#result tbody .link").sendKeys(Keys.ENTER);
+        browser.waitForText("#result dl", "Group" + group.id());
     }
 
     @Test

@@ -136,6 +136,20 @@ public final class SagaledgerClient implements AutoCloseable {
         return submitWrite(new CreationLine("create_transfer", transfer, "accepted"), Transfer.class);
     }
 
+    /** Completes when every leg is terminal. */
+    public CompletableFuture<TransferGroup> createTransferGroup(NewTransferGroup group) {
+        return submitWrite(new CreationLine("create_transfer_group", group, null), TransferGroup.class);
+    }
+
+    /** Completes once every leg exists, from which on the group survives the loss of a site. */
+    public CompletableFuture<TransferGroup> startTransferGroup(NewTransferGroup group) {
+        return submitWrite(new CreationLine("create_transfer_group", group, "accepted"), TransferGroup.class);
+    }
+
+    public CompletableFuture<TransferGroup> getTransferGroup(String id) {
+        return submitRead(createLine("get_transfer_group").put("id", id), TransferGroup.class);
+    }
+
     /** Completes when the hold is held or terminal. */
     public CompletableFuture<Transfer> createHold(NewTransfer hold) {
         return submitWrite(new CreationLine("create_hold", hold, null), Transfer.class);

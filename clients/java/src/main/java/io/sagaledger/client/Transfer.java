@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param state null only if a newer node reports a state that this client does not know
  * @param reasonCode that of the verdict or reject that ended the transfer, or else that of a refund
  * @param refundOf the id of the transfer that a refund returns
+ * @param groupId the group in which this transfer has the index {@code leg}; shown like {@code key}
  * @param steps empty in events
  */
 public record Transfer(
@@ -41,6 +42,8 @@ public record Transfer(
 
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean voidable,
         @Nullable String refundOf,
+        @Nullable String groupId,
+        @Nullable Integer leg,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<Step> steps) {
     public enum State {
         @JsonProperty("approving")

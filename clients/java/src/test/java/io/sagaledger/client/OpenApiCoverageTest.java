@@ -68,6 +68,13 @@ class OpenApiCoverageTest {
                 "createHold",
                 client -> client.createHold(TRANSFER.withVoidable(true)),
                 client -> client.startHold(TRANSFER));
+        var leg = new NewTransferGroup.Leg(1, 2, 3, "EUR");
+        var group = new NewTransferGroup("key", List.of(leg, leg), 4L, "reference", TRANSFER.metadata());
+        addCalls(
+                "createTransferGroup",
+                client -> client.createTransferGroup(group),
+                client -> client.startTransferGroup(group));
+        addCalls("getTransferGroup", client -> client.withLocalReads().getTransferGroup("id"));
         addCalls("findTransfer", client -> client.withLocalReads().getTransferByKey(1, "key"));
         addCalls("getTransfer", client -> client.withLocalReads().getTransfer("id"));
         addCalls("acceptTransfer", client -> client.acceptHold("id"), client -> client.acceptHold("id", 1));

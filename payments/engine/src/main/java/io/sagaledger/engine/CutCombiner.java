@@ -5,10 +5,12 @@ import io.sagaledger.engine.handler.ParticipantReports;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.MessageCodec;
 import io.sagaledger.engine.message.StepReply;
+import io.sagaledger.model.BranchCapture;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
+import io.sagaledger.model.TransferId;
 import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.model.operation.account.GetPositions;
 import io.sagaledger.model.operation.fee.GetAccruedFees;
@@ -19,25 +21,54 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Combines the shards' parts of a query at a cut with the money that is in a channel. An amount stops being an open hold when its
- * credit commits, and collected fees count as a balance all the way to their account.
+ * credit commits, and collected fees count as a balance all the way to their account. Every leg of a group counts as
+ * settled if a shard of the cut knows of the commit, and otherwise none has moved.
  */
 public final class CutCombiner {
     private final List<MachineResponse> parts;
     private final List<StepReply> repliesInTransit;
 
+    /** The branches that have yet to apply movements of a group whose commit the cut contains. */
+    private final List<BranchCapture> committedBranches;
+
     public CutCombiner(List<MachineResponse> parts, List<ByteReader> messagesInTransit) {
-        this.parts = parts;
+        this.parts = parts.stream()
+                .map(part -> part instanceof Response.WithBranches wrapper ? wrapper.result() : part)
+                .toList();
+        committedBranches = selectCommittedBranches(parts);
         repliesInTransit = messagesInTransit.stream()
                 .map(message -> (StepReply) MessageCodec.readMessage(message))
                 .toList();
     }
 
+    private static List<BranchCapture> selectCommittedBranches(List<MachineResponse> parts) {
+        List<BranchCapture> branches = parts.stream()
+                .flatMap(part ->
+                        part instanceof Response.WithBranches wrapper ? wrapper.branches().stream() : Stream.empty())
+                .toList();
+        Set<TransferId> committedIds = branches.stream()
+                .filter(BranchCapture::committed)
+                .map(BranchCapture::groupId)
+                .collect(Collectors.toSet());
+        return branches.stream()
+                .filter(branch -> committedIds.contains(branch.groupId())
+                        && !branch.unappliedMovements().isEmpty())
+                .toList();
+    }
+
+    private Stream<BranchCapture.Movement> streamGroupMovements() {
+        return committedBranches.stream().flatMap(branch -> branch.unappliedMovements().stream());
+    }
+
     public static boolean affectsResult(CutRequest query, Message message) {
-        if (!(message instanceof StepReply reply) || reply.getRefusal() != null) {
+        if (!(message instanceof StepReply reply) || reply.getRefusal() != null || reply.isForLeg()) {
             return false;
         }
         boolean credited = reply.getStep() == Step.Name.CREDIT;
@@ -52,10 +83,15 @@ public final class CutCombiner {
     }
 
     public Response buildResponse(CutRequest query) {
+        Response result = buildResult(query);
+        return committedBranches.isEmpty() ? result : new Response.WithBranches(result, committedBranches);
+    }
+
+    private Response buildResult(CutRequest query) {
         return switch (query) {
             case GetAccounts(long[] ids) -> buildAccounts(ids);
             case GetAccruedFees(String currency) -> buildAccruedFees(currency);
-            case GetPositions _ -> ParticipantReports.combinePositions(parts);
+            case GetPositions _ -> ParticipantReports.combinePositions(parts, streamGroupMovements());
             default -> buildAudit();
         };
     }
@@ -64,11 +100,17 @@ public final class CutCombiner {
         Map<Long, Long> creditedByPayer = new HashMap<>();
         repliesInTransit.forEach(
                 credit -> creditedByPayer.merge(credit.getPayer(), credit.getRequestedAmount(), Long::sum));
+        Map<Long, Long> balanceChanges = new HashMap<>();
+        streamGroupMovements().forEach(movement -> {
+            balanceChanges.merge(movement.account(), movement.getBalanceChange(), Long::sum);
+            creditedByPayer.merge(movement.account(), -movement.getHeldChange(), Long::sum);
+        });
         Map<Long, Response.Account> accounts = new HashMap<>();
         for (MachineResponse part : parts) {
             for (Response.Account account : ((Response.Accounts) part).accounts()) {
                 long held = account.held() - creditedByPayer.getOrDefault(account.id(), 0L);
-                accounts.put(account.id(), account.withAmounts(account.balance(), held));
+                long balance = account.balance() + balanceChanges.getOrDefault(account.id(), 0L);
+                accounts.put(account.id(), account.withAmounts(balance, held));
             }
         }
         return new Response.Accounts(Arrays.stream(accountIds)
@@ -83,7 +125,11 @@ public final class CutCombiner {
                 .sum();
         long inTransit =
                 repliesInTransit.stream().mapToLong(StepReply::getMovedAmount).sum();
-        return new Response.AccruedFees(currency, onShards + inTransit);
+        long ofGroups = streamGroupMovements()
+                .filter(movement -> movement.currency().equals(currency))
+                .mapToLong(BranchCapture.Movement::fee)
+                .sum();
+        return new Response.AccruedFees(currency, onShards + inTransit + ofGroups);
     }
 
     private Response buildAudit() {
@@ -103,6 +149,12 @@ public final class CutCombiner {
                     : new Response.Audit.Totals(0, reply.getMovedAmount(), 0);
             currencies.merge(reply.getCurrency(), correction, Response.Audit.Totals::plus);
         }
+        streamGroupMovements()
+                .forEach(movement -> currencies.merge(
+                        movement.currency(),
+                        new Response.Audit.Totals(
+                                0, movement.getBalanceChange() + movement.fee(), movement.getHeldChange()),
+                        Response.Audit.Totals::plus));
         return new Response.Audit(currencies, inFlight, losses);
     }
 }

@@ -6,17 +6,21 @@ import io.sagaledger.consensus.Generations;
 import io.sagaledger.engine.context.ApprovalTask;
 import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.handler.Caller;
+import io.sagaledger.engine.handler.GroupQueries;
 import io.sagaledger.engine.handler.KeyLookup;
 import io.sagaledger.engine.handler.OperationHandlers;
+import io.sagaledger.engine.handler.TransferGroups;
 import io.sagaledger.engine.handler.UpdateKeys;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.level1.Level1Migration;
+import io.sagaledger.engine.message.GroupMessage;
 import io.sagaledger.engine.message.IssuanceClaim;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.MessageCodec;
 import io.sagaledger.engine.message.StepReply;
 import io.sagaledger.engine.message.StepRequest;
 import io.sagaledger.engine.reconciliation.CreditRepeater;
+import io.sagaledger.engine.reconciliation.GroupReconciler;
 import io.sagaledger.engine.reconciliation.PaymentReconciler;
 import io.sagaledger.engine.saga.SagaEngine;
 import io.sagaledger.engine.saga.StepDefinition;
@@ -58,6 +62,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     private final KeyLookup keys;
     private final UpdateKeys updateKeys;
     private final OperationHandlers handlers;
+    private final TransferGroups groups;
     private final Prefetcher prefetcher;
     private final CreditRepeater creditRepeater;
     private final PaymentReconciler reconciler;
@@ -70,9 +75,11 @@ public final class PaymentMachine implements ReplicatedStateMachine {
         keys = new KeyLookup(state, history);
         updateKeys = new UpdateKeys(state);
         handlers = new OperationHandlers(state, history, engine, keys);
+        groups = handlers.getTransferGroups();
         prefetcher = new Prefetcher(state);
         creditRepeater = new CreditRepeater(state, history);
-        reconciler = new PaymentReconciler(state, engine, creditRepeater);
+        reconciler = new PaymentReconciler(
+                state, engine, creditRepeater, new GroupReconciler(state, groups::repeatMessages));
     }
 
     @Override
@@ -147,6 +154,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     @Override
     public @Nullable ApplyResult applyWrite(Principal principal, MachineRequest write, boolean respond) {
         ApplyResult result = handlers.executeRequest(new Caller(principal, respond), (Request) write);
+        groups.applyLocalMessages();
         return respond ? result : null;
     }
 
@@ -155,6 +163,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
         switch ((Message) message) {
             case StepRequest request -> engine.applyRequest(sourceShard, request);
             case Message.ForStep reply -> engine.applyReply(sourceShard, (StepReply) reply);
+            case Message.ForGroup group -> groups.applyMessage(sourceShard, (GroupMessage) group);
             case Message.SettingsChange(Request.SettingsWrite write) -> state.settings.applyChange(write);
             case Message.SettingsSnapshot(Settings snapshot) -> state.settings.applySnapshot(snapshot);
             case Message.SettingsConfirmation(long version) -> state.settings.applyConfirmation(sourceShard, version);
@@ -171,6 +180,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
             case Message.AllowanceReturn returned ->
                 state.getIssuancePool(returned.currency()).applyReturn(returned);
         }
+        groups.applyLocalMessages();
     }
 
     @Override
@@ -182,6 +192,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     public void applyTimers(long epoch, int maxCount) {
         if (!context.fenceDecision(epoch)) {
             engine.expireOverdueSagas(maxCount);
+            groups.applyLocalMessages();
         }
     }
 
@@ -197,7 +208,7 @@ public final class PaymentMachine implements ReplicatedStateMachine {
 
     @Override
     public ApplyResult captureCut(Principal principal, CutRequest query) {
-        return executeRead(principal, query);
+        return new GroupQueries(state, history).addBranches(query, executeRead(principal, query));
     }
 
     @Override

@@ -281,7 +281,8 @@ final class TestCluster {
                 }
             }
         }
-        return PaymentProtocol.INSTANCE.combineCut(query, parts, inTransit);
+        Response response = PaymentProtocol.INSTANCE.combineCut(query, parts, inTransit);
+        return response instanceof Response.WithBranches wrapper ? wrapper.result() : response;
     }
 
     /** Submits {@code write}, delivers all messages, and returns the resulting state of its transfer. */

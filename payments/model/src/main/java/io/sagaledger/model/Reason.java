@@ -18,7 +18,12 @@ public enum Reason implements Coded {
     REFUND_EXCEEDS_CAPTURED(10),
     ISSUANCE_LIMIT_EXCEEDED(11),
     PAYEE_DECLINED(12),
-    VOIDED(13);
+    VOIDED(13),
+    /** Another leg of the transfer's group failed. */
+    GROUP_FAILED(16),
+    /** A shard had no capacity or quota for its part of a group that had already started. */
+    CAPACITY_EXCEEDED(17),
+    LOST_IN_RECOVERY(18);
 
     public static final CodeTable<Reason> CODES = CodeTable.of(Reason.class);
 

@@ -210,10 +210,68 @@ public sealed interface Response extends MachineResponse, View {
         }
     }
 
+    /**
+     * A transfer group without the details of its legs.
+     *
+     * @param participantId the participant of all payers, or the operator's id if they have several
+     * @param state {@code APPROVING} until the group has ended
+     */
+    record GroupStatus(
+            TransferId id,
+            int participantId,
+            TransferState state,
+            @Nullable Reason reason,
+            int failedLegIndex,
+            List<TransferId> legIds)
+            implements Response {
+        public static final int NO_LEG = -1;
+
+        public void writeFields(ByteWriter writer) {
+            id.writeTo(writer);
+            writer.writeVarLong(participantId);
+            writer.writeCode(state);
+            writer.writeNullableCode(reason);
+            writer.writeSignedVarLong(failedLegIndex);
+            writer.writeList(legIds, TransferId::writeTo);
+        }
+
+        public static GroupStatus readFields(ByteReader reader) {
+            return new GroupStatus(
+                    TransferId.readFrom(reader),
+                    reader.readVarInt(),
+                    reader.readCode(TransferState.CODES),
+                    reader.readNullableCode(Reason.CODES),
+                    (int) reader.readSignedVarLong(),
+                    reader.readList(TransferId::readFrom));
+        }
+    }
+
+    /** A shard's part of a cut with its branches, or the result of a cut with the branches whose movements it has counted in advance. */
+    record WithBranches(Response result, List<BranchCapture> branches) implements Response {
+        private static final long BYTES_PER_OBJECT = 80;
+
+        @Override
+        public long estimateHeapBytes() {
+            return result.estimateHeapBytes()
+                    + branches.stream()
+                            .mapToLong(branch -> BYTES_PER_OBJECT
+                                    * (1 + branch.unappliedMovements().size()))
+                            .sum();
+        }
+    }
+
+    record MovementsApplied() implements Response {}
+
     record AccruedFees(String currency, long amount) implements Response {}
 
     /** {@code rows} are those of a {@link PositionTable}, and {@code timeMillis} is the latest log time of their shards. */
-    record Positions(long timeMillis, ParticipantRows rows) implements Response {
+    record Positions(long timeMillis, int participantId, ParticipantRows rows) implements Response {
+        public static final int ALL_PARTICIPANTS = -1;
+
+        public Positions(long timeMillis, ParticipantRows rows) {
+            this(timeMillis, ALL_PARTICIPANTS, rows);
+        }
+
         public List<PositionTable.Position> listPositions() {
             return PositionTable.listPositions(rows.values(), rows.namesById());
         }

@@ -27,6 +27,9 @@ public final class ResponseCodec {
     private static final int AUDIT_RECORDS = 40;
     private static final int POSITIONS = 80;
     private static final int ACCOUNT_PAGE = 81;
+    private static final int GROUP_STATUS = 55;
+    private static final int WITH_BRANCHES = 56;
+    private static final int MOVEMENTS_APPLIED = 57;
 
     private ResponseCodec() {}
 
@@ -56,6 +59,9 @@ public final class ResponseCodec {
             case Response.ReleasedHolds _ -> RELEASED_HOLDS;
             case Response.AuditRecords _ -> AUDIT_RECORDS;
             case Response.LossPage _ -> LOSS_PAGE;
+            case Response.GroupStatus _ -> GROUP_STATUS;
+            case Response.WithBranches _ -> WITH_BRANCHES;
+            case Response.MovementsApplied _ -> MOVEMENTS_APPLIED;
             case Response.RefundOriginal _ -> REFUND_ORIGINAL;
             case Response.LossBooking _ -> LOSS_BOOKING;
         };
@@ -87,6 +93,7 @@ public final class ResponseCodec {
             }
             case Response.Positions value -> {
                 writer.writeVarLong(value.timeMillis());
+                writer.writeSignedVarLong(value.participantId());
                 value.rows().writeTo(writer);
             }
             case Response.Audit value -> {
@@ -104,6 +111,12 @@ public final class ResponseCodec {
                 writer.writeList(value.records(), AuditLogRecord::writeTo);
                 writer.writeVarLong(value.nextOffset());
             }
+            case Response.GroupStatus value -> value.writeFields(writer);
+            case Response.WithBranches value -> {
+                writeResponse(value.result(), writer);
+                writer.writeList(value.branches(), BranchCapture::writeTo);
+            }
+            case Response.MovementsApplied _ -> {}
             case Response.LossPage value -> {
                 writer.writeList(value.losses(), Losses.Listing::writeTo);
                 writer.writeVarLong(value.nextCursor());
@@ -148,7 +161,9 @@ public final class ResponseCodec {
             case ACCOUNTS -> new Response.Accounts(reader.readList(ResponseCodec::readAccount));
             case ACCOUNT_PAGE ->
                 new Response.AccountPage(reader.readList(ResponseCodec::readAccount), reader.readVarLong());
-            case POSITIONS -> new Response.Positions(reader.readVarLong(), ParticipantRows.readFrom(reader));
+            case POSITIONS ->
+                new Response.Positions(
+                        reader.readVarLong(), (int) reader.readSignedVarLong(), ParticipantRows.readFrom(reader));
             case AUDIT ->
                 new Response.Audit(
                         reader.readMap(ResponseCodec::readTotals), reader.readVarLong(), Losses.readFrom(reader));
@@ -159,6 +174,10 @@ public final class ResponseCodec {
             case SETTINGS_EXCERPT -> new Response.SettingsExcerpt(Settings.readFrom(reader));
             case AUDIT_RECORDS ->
                 new Response.AuditRecords(reader.readList(AuditLogRecord::readFrom), reader.readVarLong());
+            case GROUP_STATUS -> Response.GroupStatus.readFields(reader);
+            case WITH_BRANCHES ->
+                new Response.WithBranches(readResponse(reader), reader.readList(BranchCapture::readFrom));
+            case MOVEMENTS_APPLIED -> new Response.MovementsApplied();
             case LOSS_PAGE -> new Response.LossPage(reader.readList(Losses.Listing::readFrom), reader.readVarLong());
             case REFUND_ORIGINAL -> new Response.RefundOriginal(readTransfer(reader), reader.readSignedVarLong());
             case LOSS_BOOKING ->

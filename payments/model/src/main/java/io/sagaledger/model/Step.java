@@ -14,6 +14,7 @@ public record Step(Name name, int site, long epoch, long timeMillis) {
         RESOLVE_PAYEE(7),
         PAYEE_APPROVE(9),
         ACCEPT(3),
+        COMMIT(10),
         COLLECT_FEES(8),
         CREDIT(4),
         SETTLE(5),

@@ -10,29 +10,36 @@ import org.jspecify.annotations.Nullable;
  * @param refundReasonCode why a refund was sent. It is kept beside {@code decisionReasonCode}, because a retry is compared with it.
  * @param decisionReasonCode why a bank declined or rejected the transfer
  * @param voidable whether the payer's participant may release the hold
+ * @param group present in a leg of a transfer group
  */
 public record TransferAttributes(
         Metadata metadata,
         @Nullable String refundReasonCode,
         @Nullable String decisionReasonCode,
-        boolean voidable) {
-    public static final TransferAttributes NONE = new TransferAttributes(Metadata.EMPTY, null, null, false);
+        boolean voidable,
+        @Nullable GroupMembership group) {
+    public static final TransferAttributes NONE = new TransferAttributes(Metadata.EMPTY, null, null, false, null);
 
     private static final int METADATA_FLAG = 1;
     private static final int REFUND_REASON_CODE_FLAG = 2;
     private static final int DECISION_REASON_CODE_FLAG = 4;
     private static final int VOIDABLE_FLAG = 8;
+    private static final int GROUP_FLAG = 16;
 
     public static TransferAttributes of(Metadata metadata, boolean voidable) {
-        return metadata.isEmpty() && !voidable ? NONE : new TransferAttributes(metadata, null, null, voidable);
+        return metadata.isEmpty() && !voidable ? NONE : new TransferAttributes(metadata, null, null, voidable, null);
     }
 
     public static TransferAttributes ofRefund(@Nullable String reasonCode) {
-        return reasonCode == null ? NONE : new TransferAttributes(Metadata.EMPTY, reasonCode, null, false);
+        return reasonCode == null ? NONE : new TransferAttributes(Metadata.EMPTY, reasonCode, null, false, null);
     }
 
     public TransferAttributes withDecisionReasonCode(String reasonCode) {
-        return new TransferAttributes(metadata, refundReasonCode, reasonCode, voidable);
+        return new TransferAttributes(metadata, refundReasonCode, reasonCode, voidable, group);
+    }
+
+    public TransferAttributes withGroup(GroupMembership newGroup) {
+        return new TransferAttributes(metadata, refundReasonCode, decisionReasonCode, voidable, newGroup);
     }
 
     public boolean isEmpty() {
@@ -48,7 +55,8 @@ public record TransferAttributes(
         return (metadata.isEmpty() ? 0 : METADATA_FLAG)
                 | (refundReasonCode == null ? 0 : REFUND_REASON_CODE_FLAG)
                 | (decisionReasonCode == null ? 0 : DECISION_REASON_CODE_FLAG)
-                | (voidable ? VOIDABLE_FLAG : 0);
+                | (voidable ? VOIDABLE_FLAG : 0)
+                | (group == null ? 0 : GROUP_FLAG);
     }
 
     public void writeTo(ByteWriter writer) {
@@ -62,6 +70,9 @@ public record TransferAttributes(
         if (decisionReasonCode != null) {
             writer.writeString(decisionReasonCode);
         }
+        if (group != null) {
+            group.writeTo(writer);
+        }
     }
 
     public static TransferAttributes readFrom(ByteReader reader) {
@@ -73,6 +84,7 @@ public record TransferAttributes(
                 (flags & METADATA_FLAG) == 0 ? Metadata.EMPTY : Metadata.readFrom(reader),
                 (flags & REFUND_REASON_CODE_FLAG) == 0 ? null : reader.readString(),
                 (flags & DECISION_REASON_CODE_FLAG) == 0 ? null : reader.readString(),
-                (flags & VOIDABLE_FLAG) != 0);
+                (flags & VOIDABLE_FLAG) != 0,
+                (flags & GROUP_FLAG) == 0 ? null : GroupMembership.readFrom(reader));
     }
 }

@@ -13,6 +13,7 @@ public sealed interface View
                 View.AuditLogPage,
                 View.SigningSecret,
                 View.Token,
+                View.TransferGroup,
                 View.Revocation,
                 View.Fee,
                 View.Fees,
@@ -30,6 +31,10 @@ public sealed interface View
             List<AuditLogRecord> records, @Nullable String nextCursor) implements View {}
 
     record SigningSecret(Settings.Participant participant) implements View {}
+
+    /** {@code missingLegIndexes} are those whose transfers a forced recovery has lost, or the retention has deleted. */
+    record TransferGroup(Response.GroupStatus status, List<Response.Transfer> legs, List<Integer> missingLegIndexes)
+            implements View {}
 
     record Token(int id, String secret) implements View {}
 

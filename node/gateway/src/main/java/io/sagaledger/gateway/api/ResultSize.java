@@ -5,6 +5,7 @@ import io.sagaledger.gateway.operation.Operation;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.operation.audit.ListAuditLog;
+import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.transfer.ListHolds;
 
 /** Estimates the most memory that an operation occupies from its start until its result is written. */
@@ -35,6 +36,13 @@ final class ResultSize {
         long variableBytes = switch (operation.route().resultShape()) {
             case NEW_TRANSFER -> includeSteps ? STEPS_BYTES : 0;
             case ACCOUNT -> 0;
+            case TRANSFER_GROUP ->
+                fields.isPresent(Field.LEGS)
+                        ? fields.getElementCount(Field.LEGS)
+                                * Math.min(
+                                        STORED_TRANSFER_BYTES,
+                                        MIN_BYTES + STEPS_BYTES + (long) ESCAPE_FACTOR * inputBytes)
+                        : CreateTransferGroup.MAX_LEG_COUNT * HOLD_BYTES;
             case ENTRY_PAGE -> ELEMENT_BYTES * FieldParsers.parsePageSize(fields, MAX_ELEMENT_COUNT);
             case HOLD_PAGE ->
                 HOLD_BYTES

@@ -3,6 +3,7 @@ package io.sagaledger.gateway.json;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.api.Field;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,12 @@ public final class ApiException extends RuntimeException implements Result {
                 500,
                 "internal_error",
                 "the node failed to process the request, and its outcome is unknown; see the node's log");
+    }
+
+    /** Returns this refusal of a field for the element with {@code index} of {@code array}. Its detail must start with the field's name. */
+    ApiException toElementViolation(Field array, int index) {
+        String prefix = array.getName() + "[" + index + "].";
+        return field == null ? this : new ApiException(status, code, prefix + getMessage(), prefix + field);
     }
 
     @Override

@@ -9,10 +9,13 @@ import io.sagaledger.gateway.json.Fields.ValueType;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Metadata;
 import io.sagaledger.model.api.Field;
+import io.sagaledger.model.operation.group.CreateTransferGroup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +32,7 @@ public final class FieldParser {
             .build();
     private static final byte[] NULL_LITERAL = {'n', 'u', 'l', 'l'};
 
+    private static final int TOP_LEVEL_VALUE_DEPTH = 2;
     private static final int BYTES_PER_CACHED_KEY = 64;
     private static final int MAX_CACHED_KEY_BYTES = 128 << 10;
 
@@ -110,6 +114,12 @@ public final class FieldParser {
     }
 
     private void readObject(Field field, Fields fields) throws IOException {
+        if (field == Field.LEGS
+                && parser.isExpectedStartArrayToken()
+                && parser.getParsingContext().getNestingDepth() == TOP_LEVEL_VALUE_DEPTH) {
+            fields.putElements(field, readLegs(fields.getShardCount()));
+            return;
+        }
         if (parser.isExpectedStartArrayToken()) {
             throw Fields.createViolation(field, "must not be an array");
         }
@@ -121,6 +131,27 @@ public final class FieldParser {
         } else {
             throw Fields.createViolation(field, "must not be an object");
         }
+    }
+
+    private List<Fields> readLegs(int shardCount) throws IOException {
+        List<Fields> legs = new ArrayList<>();
+        while (readToken() != JsonToken.END_ARRAY) {
+            if (!parser.isExpectedStartObjectToken()) {
+                throw Fields.createViolation(Field.LEGS, "must be an array of objects");
+            }
+            if (legs.size() == CreateTransferGroup.MAX_LEG_COUNT) {
+                throw Fields.createViolation(
+                        Field.LEGS, "must have at most " + CreateTransferGroup.MAX_LEG_COUNT + " elements");
+            }
+            Fields leg = new Fields(shardCount);
+            try {
+                readMembers(leg, null);
+            } catch (ApiException violation) {
+                throw violation.toElementViolation(Field.LEGS, legs.size());
+            }
+            legs.add(leg);
+        }
+        return legs;
     }
 
     private Metadata readMetadata() throws IOException {

@@ -6,8 +6,10 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.RequestFields;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
  * The inputs of one operation, collected from JSON, the path and the query. The getters validate, and throw an
@@ -24,6 +26,7 @@ public final class Fields implements RequestFields {
         STRING,
         BOOLEAN,
         OBJECT,
+        ARRAY,
         PARAMETER,
         UNSUPPORTED
     }
@@ -34,6 +37,10 @@ public final class Fields implements RequestFields {
     private final int shardCount;
     private long presentMask;
     private boolean keyFromHeader;
+
+    /** The elements of the one field that may be an array. */
+    private List<Fields> elements = List.of();
+
     private Metadata metadata = Metadata.EMPTY;
 
     public Fields(int shardCount) {
@@ -80,6 +87,33 @@ public final class Fields implements RequestFields {
         presentMask |= field.getBit();
         types[field.ordinal()] = type;
         numbers[field.ordinal()] = number;
+    }
+
+    void putElements(Field field, List<Fields> newElements) {
+        putValue(field, ValueType.ARRAY, 0);
+        elements = newElements;
+    }
+
+    /** Returns 0 unless {@code field} is an array. */
+    public int getElementCount(Field field) {
+        return hasValue(field) && getType(field) == ValueType.ARRAY ? elements.size() : 0;
+    }
+
+    @Override
+    public <T> List<T> parseObjects(Field field, long allowedMask, Function<RequestFields, T> parser) {
+        if (getType(field) != ValueType.ARRAY) {
+            throw createViolation(field, "must be an array of objects");
+        }
+        List<T> values = new ArrayList<>();
+        for (Fields element : elements) {
+            try {
+                element.checkAllowed(allowedMask);
+                values.add(parser.apply(element));
+            } catch (ApiException violation) {
+                throw violation.toElementViolation(field, values.size());
+            }
+        }
+        return values;
     }
 
     void putText(Field field, ValueType type, String text) {

@@ -7,12 +7,14 @@ import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.AccountControls;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.GroupMembership;
 import io.sagaledger.model.Limits;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.View;
 import io.sagaledger.replica.machine.Principal;
 import java.io.IOException;
 import java.util.Arrays;
@@ -37,6 +39,12 @@ public final class LedgerJson {
     private static final byte[] DEADLINE = encodeTemplate(",'deadline':");
     private static final byte[] REFERENCE = encodeTemplate(",'reference':");
     private static final byte[] REFUND_OF = encodeTemplate(",'refund_of':");
+    private static final byte[] GROUP_ID = encodeTemplate(",'group_id':");
+    private static final byte[] LEG = encodeTemplate(",'leg':");
+    private static final byte[] FAILED_LEG = encodeTemplate(",'failed_leg':");
+    private static final byte[] LEGS = encodeTemplate(",'legs':[");
+    private static final byte[] MISSING_LEGS = encodeTemplate(",'missing_legs':[");
+    private static final byte[] NO_PREFIX = {};
     private static final byte[] STEPS = encodeTemplate(",'steps':[");
     private static final byte[] TIME = encodeTemplate(",'time':");
     private static final byte[] BALANCE = encodeTemplate(",'balance':");
@@ -118,8 +126,36 @@ public final class LedgerJson {
         if (transfer.refundOf() != null) {
             output.writeTransferId(REFUND_OF, transfer.refundOf());
         }
+        GroupMembership group = transfer.attributes().group();
+        if (group != null && transfer.isKeyVisibleTo(viewer)) {
+            output.writeTransferId(GROUP_ID, group.groupId());
+            output.writeNumber(LEG, group.legIndex());
+        }
         if (includeSteps) {
             writeArray(output, STEPS, transfer.steps(), LedgerJson::writeStep);
+        }
+        output.writeTemplate(END_OBJECT);
+    }
+
+    public static void writeGroup(JsonOutput output, View.TransferGroup group, Principal viewer, boolean includeSteps)
+            throws IOException {
+        Response.GroupStatus status = group.status();
+        output.writeTransferId(START_WITH_ID, status.id());
+        output.writeTemplate(STATES[status.state().ordinal()]);
+        output.writeTemplate(
+                status.reason() == null ? NO_REASON : REASONS[status.reason().ordinal()]);
+        if (status.failedLegIndex() == Response.GroupStatus.NO_LEG) {
+            output.writeString(FAILED_LEG, null);
+        } else {
+            output.writeNumber(FAILED_LEG, status.failedLegIndex());
+        }
+        writeArray(output, LEGS, group.legs(), (_, leg) -> writeTransfer(output, leg, viewer, includeSteps));
+        if (!group.missingLegIndexes().isEmpty()) {
+            writeArray(
+                    output,
+                    MISSING_LEGS,
+                    group.missingLegIndexes(),
+                    (_, index) -> output.writeNumber(NO_PREFIX, index));
         }
         output.writeTemplate(END_OBJECT);
     }

@@ -41,7 +41,7 @@ public final class OperatorJson {
             case View.Fee(String currency, Settings.FeeSchedule schedule) -> writeFee(json, currency, schedule);
             case View.Fees fees -> writeFees(json, fees);
             case View.RetentionPeriods(Retention retention) -> writeRetention(json, retention);
-            case Response _ ->
+            case Response _, View.TransferGroup _ ->
                 throw new IllegalStateException("no route answers with a response of type "
                         + view.getClass().getSimpleName());
         }

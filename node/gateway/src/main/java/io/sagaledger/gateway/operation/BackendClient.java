@@ -6,6 +6,7 @@ import io.sagaledger.gateway.RequestChannel;
 import io.sagaledger.gateway.http.FlushQueue;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.replica.machine.Principal;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -27,6 +28,9 @@ public final class BackendClient implements RequestSubmitter {
 
     @Override
     public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
+        if (request instanceof CreateTransferGroup group) {
+            queues.getQueue(principal).chargeLegs(group.legs().size());
+        }
         channel.submitRequest(
                 principal, request, request.getWorkClass().isWrite() ? callback : chargeRead(principal, callback));
         channelFlush.scheduleFlush();

@@ -74,6 +74,8 @@ public final class OperationExecutor {
             case Response.HoldPage page ->
                 (output, includeSteps) -> LedgerJson.writeHolds(output, page, viewer, includeSteps);
             case Response.AccountPage page -> (output, _) -> LedgerJson.writeAccountPage(output, page);
+            case View.TransferGroup group ->
+                (output, includeSteps) -> LedgerJson.writeGroup(output, group, viewer, includeSteps);
             case Response.Accounts accounts -> (output, _) -> LedgerJson.writeAccounts(output, accounts);
             case Response.SiteStatus status ->
                 (output, _) -> output.writeWithGenerator(json -> StatusJson.writeStatus(

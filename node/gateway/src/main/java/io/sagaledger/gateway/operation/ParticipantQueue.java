@@ -136,6 +136,11 @@ public final class ParticipantQueue {
         return nanosPerCost != 0;
     }
 
+    /** Charges the legs of a transfer group, each of which sends about twice the messages of a transfer. */
+    void chargeLegs(int legCount) {
+        addCost(2L * WRITE_COST * legCount);
+    }
+
     /** Charges one read of one shard. */
     void chargeRead() {
         addCost(SHARD_READ_COST);

@@ -12,7 +12,10 @@
  * @typedef {{name: string, site: string, epoch: number, time: string}} Step
  * @typedef {{id: string, kind: string, key: string | null, payer: number | null, payee: number | null, amount: number,
  *   captured_amount: number, fee: number, currency: string, state: string, reason: string | null,
- *   deadline: string, reference?: string, refund_of?: string, steps: Step[]}} Transfer
+ *   deadline: string, reference?: string, refund_of?: string, group_id?: string, leg?: number,
+ *   steps: Step[]}} Transfer
+ * @typedef {{id: string, state: string, reason: string | null, failed_leg: number | null,
+ *   legs: Transfer[]}} TransferGroup
  * @typedef {{id: number, currency: string, status: string, balance: number, held: number,
  *   limits?: {per_transfer?: number, daily?: number}, operator_controls?: {status: string},
  *   participant_controls?: {status: string}}} Account

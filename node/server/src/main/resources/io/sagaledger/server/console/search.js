@@ -1,10 +1,10 @@
 /** @file The search box. */
 
 import { loadAccountDetails } from "./account.js";
-import { fetchJson } from "./api.js";
+import { ApiError, fetchJson } from "./api.js";
 import { createElement, getElement, getInput } from "./dom.js";
 import { formatError } from "./format.js";
-import { createTransferDetails } from "./transfer.js";
+import { createGroupDetails, createTransferDetails } from "./transfer.js";
 
 const TRANSFER_ID_PATTERN = /^[0-9a-f]+-[0-9a-f]+-[0-9a-f]{16}$/i;
 const ACCOUNT_AND_KEY_PATTERN = /^(\d+)(?:\s+(.+))?$/s;
@@ -23,7 +23,7 @@ export async function runSearch() {
 /** @param {string} query */
 async function loadResult(query) {
   if (TRANSFER_ID_PATTERN.test(query)) {
-    return createTransferDetails(await fetchJson(`/v1/transfers/${query.toLowerCase()}`));
+    return loadTransferOrGroup(query.toLowerCase());
   }
   const [, account, key] = ACCOUNT_AND_KEY_PATTERN.exec(query) ?? [];
   if (account === undefined) {
@@ -34,4 +34,24 @@ async function loadResult(query) {
   return key === undefined
     ? loadAccountDetails(account)
     : createTransferDetails(await fetchJson(`/v1/transfers?${new URLSearchParams({ payer: account, key })}`));
+}
+
+/** @param {string} id The ids of transfers and of groups have the same form. */
+async function loadTransferOrGroup(id) {
+  try {
+    return createTransferDetails(await fetchJson(`/v1/transfers/${id}`));
+  } catch (transferError) {
+    if (!isNotFound(transferError)) {
+      throw transferError;
+    }
+    const group = await fetchJson(`/v1/transfer-groups/${id}`).catch((groupError) => {
+      throw isNotFound(groupError) ? transferError : groupError;
+    });
+    return createGroupDetails(group);
+  }
+}
+
+/** @param {unknown} error Until an upgrade is finalized, no group exists and reading one gets 409. */
+function isNotFound(error) {
+  return error instanceof ApiError && (error.status === 404 || error.status === 409);
 }

@@ -1,6 +1,6 @@
-/** @file Shows one transfer and its steps. */
+/** @file Shows one transfer and its steps, or one group and its legs. */
 
-/** @import {Step, Transfer} from "./api.js" */
+/** @import {Step, Transfer, TransferGroup} from "./api.js" */
 import {
   createBadge,
   createDescriptionList,
@@ -20,6 +20,8 @@ const STATE_DESCRIPTIONS = {
   compensated: "No money was paid, and none remains reserved.",
 };
 
+const WAITING_LEG_DESCRIPTION = "The money is reserved until the other legs of the group are ready.";
+
 /** @type {Record<string, string>} */
 const REASON_DESCRIPTIONS = {
   insufficient_funds: "The payer's available balance was too low.",
@@ -32,6 +34,9 @@ const REASON_DESCRIPTIONS = {
   declined: "The payer's bank declined the payment.",
   rejected: "The payee or the operator rejected the hold.",
   expired: "The deadline passed without a decision.",
+  group_failed: "Another leg of the group failed.",
+  capacity_exceeded: "A shard had no capacity or quota for its part of the group.",
+  lost_in_recovery: "A forced recovery lost a part of the group.",
   refund_exceeds_captured: "The refunds would have exceeded the amount that was paid.",
   payee_declined: "The payee's bank declined the credit.",
   issuance_limit_exceeded: "The deposit would have exceeded the limit of money issued in this currency.",
@@ -40,13 +45,11 @@ const REASON_DESCRIPTIONS = {
 /** @param {Transfer} transfer */
 export function createTransferDetails(transfer) {
   const { state, reason, currency } = transfer;
+  const stateDescription =
+    state === "held" && transfer.group_id !== undefined ? WAITING_LEG_DESCRIPTION : STATE_DESCRIPTIONS[state];
   return [
-    createElement(
-      "p.summary",
-      createBadge(state === "completed" ? "success" : "warning", reason === null ? state : `${state}: ${reason}`),
-      createElement("span.muted", `${transfer.kind} `, createElement("code", transfer.id)),
-    ),
-    createElement("p.explanation", [REASON_DESCRIPTIONS[reason ?? ""], STATE_DESCRIPTIONS[state]].join(" ").trim()),
+    createSummary(transfer.kind, transfer),
+    createElement("p.explanation", [REASON_DESCRIPTIONS[reason ?? ""], stateDescription].join(" ").trim()),
     createDescriptionList({
       Accounts: createElement("span", createSearchLink(transfer.payer), " → ", createSearchLink(transfer.payee)),
       Amount: formatAmount(transfer.amount, currency),
@@ -54,11 +57,44 @@ export function createTransferDetails(transfer) {
       Fee: formatAmount(transfer.fee, currency),
       Deadline: formatTime(transfer.deadline),
       ...(transfer.refund_of === undefined ? {} : { "Refund of": createSearchLink(transfer.refund_of) }),
+      ...(transfer.group_id === undefined ? {} : { Group: createSearchLink(transfer.group_id) }),
       Key: transfer.key ?? UNKNOWN_VALUE,
       ...(transfer.reference === undefined ? {} : { Reference: transfer.reference }),
     }),
     createStepTable(transfer.steps),
   ];
+}
+
+/** @param {TransferGroup} group */
+export function createGroupDetails(group) {
+  const failure = group.reason === null ? "" : `Leg ${group.failed_leg} failed.`;
+  return [
+    createSummary("transfer group", group),
+    createElement("p.explanation", [failure, REASON_DESCRIPTIONS[group.reason ?? ""]].join(" ").trim()),
+    createTable(
+      ["Leg", "Transfer", "Payer", "Payee", "Amount", "State"],
+      group.legs.map((leg) => [
+        String(leg.leg),
+        createSearchLink(leg.id),
+        createSearchLink(leg.payer),
+        createSearchLink(leg.payee),
+        formatAmount(leg.amount, leg.currency),
+        leg.state,
+      ]),
+    ),
+  ];
+}
+
+/**
+ * @param {string} kind
+ * @param {Transfer | TransferGroup} subject
+ */
+function createSummary(kind, { id, state, reason }) {
+  return createElement(
+    "p.summary",
+    createBadge(state === "completed" ? "success" : "warning", reason === null ? state : `${state}: ${reason}`),
+    createElement("span.muted", `${kind} `, createElement("code", id)),
+  );
 }
 
 /** @param {Step[]} steps */

@@ -8,10 +8,12 @@ import io.sagaledger.consensus.ConsensusSamples;
 import io.sagaledger.engine.context.KeyHasher;
 import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.context.SagaConfig;
+import io.sagaledger.engine.history.GroupRecord;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.history.OperatorWriteRecord;
 import io.sagaledger.engine.history.SagaDetails;
 import io.sagaledger.engine.history.TransferRecord;
+import io.sagaledger.engine.message.GroupMessage;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.MessageCodec;
 import io.sagaledger.engine.message.Stamp;
@@ -36,6 +38,7 @@ import io.sagaledger.replica.machine.Sharding;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Pins the bytes that nodes store or exchange. Each list of types comes from the product, so an addition fails until it has golden bytes. */
@@ -88,7 +91,9 @@ class GoldenBytesTest {
     void pinsEveryChannelMessage() throws IOException {
         GoldenFile golden = new GoldenFile("channel-messages");
         golden.addSamples(
-                SampleGenerator.streamVariants(Message.class).filter(Class::isRecord),
+                Stream.<Class<? extends Message>>concat(
+                        SampleGenerator.streamVariants(Message.class).filter(Class::isRecord),
+                        SampleGenerator.streamVariants(GroupMessage.class)),
                 MessageCodec::writeMessage,
                 MessageCodec::readMessage);
         var request = StepRequest.create(2, Step.Name.CREDIT, 12, new TransferId(1, 13, 14))
@@ -137,6 +142,14 @@ class GoldenBytesTest {
         createAppender(golden, FeatureLevel.LATEST, "OperatorWrite")
                 .appendOperatorWrite(new OperatorWriteRecord(
                         HISTORY_OFFSET - 100, 1_700_000_000_000L, "init", 1, new Deposit(21, "key", 25)));
+        golden.assertUnchanged();
+    }
+
+    @Test
+    void pinsTheGroupRecord() throws IOException {
+        GoldenFile golden = new GoldenFile("group-records");
+        createAppender(golden, FeatureLevel.LATEST, "Group")
+                .appendGroup(SampleGenerator.FULL.createSample(GroupRecord.class));
         golden.assertUnchanged();
     }
 

@@ -6,6 +6,7 @@ import io.sagaledger.model.Metadata;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.settings.PutFee;
@@ -38,6 +39,8 @@ public enum SampleGenerator {
     MINIMAL;
 
     private static final Map<Class<?>, Class<?>> IMPLEMENTATIONS = Map.of(
+            Response.class,
+            Response.AccruedFees.class,
             MachineStatistics.class,
             SagaStatistics.class,
             Request.SettingsWrite.class,

@@ -3,6 +3,7 @@ package io.sagaledger.engine.capacity;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.context.MachineContext;
+import io.sagaledger.engine.group.GroupTable;
 import io.sagaledger.engine.saga.SagaTable;
 import io.sagaledger.engine.table.CancelNotices;
 import io.sagaledger.engine.table.RefundCounters;
@@ -18,6 +19,7 @@ import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.account.Withdraw;
 import io.sagaledger.model.operation.cluster.FencedWrite;
+import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ShardCapacity;
 import org.jspecify.annotations.Nullable;
@@ -42,9 +44,13 @@ public final class CapacityGuard {
     /** The records, entries and index entry of a transfer without its texts. */
     private static final int HISTORY_BYTES = 160;
 
+    /** An audit copies every branch on the apply thread, which takes a few milliseconds at this size. */
+    private static final long MAX_GROUP_BYTES = 65_536L * GroupTable.LEG_BYTES;
+
     private final MachineContext context;
     private final Ledger ledger;
     private final SagaTable sagas;
+    private final GroupTable groups;
     private final RefundCounters refunds;
     private final CancelNotices cancelNotices;
     private final RecentHistory recentHistory = new RecentHistory();
@@ -54,11 +60,13 @@ public final class CapacityGuard {
             MachineContext context,
             Ledger ledger,
             SagaTable sagas,
+            GroupTable groups,
             RefundCounters refunds,
             CancelNotices cancelNotices) {
         this.context = context;
         this.ledger = ledger;
         this.sagas = sagas;
+        this.groups = groups;
         this.refunds = refunds;
         this.cancelNotices = cancelNotices;
     }
@@ -80,7 +88,7 @@ public final class CapacityGuard {
     public Response.@Nullable Problem checkWrite(Principal principal, Request write, int unappliedCount) {
         int participantId = principal.participantId();
         return switch (write) {
-            case Request.Payment _ -> {
+            case Request.Payment _, CreateTransferGroup _ -> {
                 Response.Problem problem = checkSaga(principal, participantId, unappliedCount);
                 yield problem != null ? problem : checkHistory(principal, participantId, unappliedCount);
             }
@@ -130,6 +138,19 @@ public final class CapacityGuard {
                 : createMemoryProblem("open sagas");
     }
 
+    /** Checks a group or a branch of {@code legCount} legs, of which this shard starts {@code sagaCount}. */
+    public Response.@Nullable Problem checkGroup(Principal principal, int participantId, int legCount, int sagaCount) {
+        UsageCounter usedBytes = groups.getUsedBytes();
+        long addedBytes = (long) GroupTable.LEG_BYTES * legCount;
+        if (!hasShare(
+                principal,
+                usedBytes.get(participantId) + addedBytes,
+                MAX_GROUP_BYTES - usedBytes.getTotal() - addedBytes)) {
+            return createProblem("its limit for all participants", "open transfer groups");
+        }
+        return checkSaga(principal, participantId, Math.max(0, sagaCount - 1));
+    }
+
     /** Rows and texts have separate tables, so the freed space of one is of no use to the other. */
     private boolean hasSagaMemory(Principal principal, int participantId, long unappliedBytes) {
         long unallocatedBytes = Math.max(capacity.heapBytes() - getPermanentBytes(), capacity.reservedHeapBytes())
@@ -142,7 +163,11 @@ public final class CapacityGuard {
         long ownNoticeBytes = cancelNotices.getCounts().get(participantId) * CANCEL_NOTICE_BYTES;
         return hasShare(
                         principal,
-                        ownRowBytes + ownDetailBytes + ownNoticeBytes + unappliedBytes,
+                        ownRowBytes
+                                + ownDetailBytes
+                                + groups.getUsedBytes().get(participantId)
+                                + ownNoticeBytes
+                                + unappliedBytes,
                         unallocatedBytes + unusedRowBytes + unusedDetailBytes - unappliedBytes)
                 && hasShare(principal, ownRowBytes, Math.max(0, unallocatedBytes) + unusedRowBytes)
                 && hasShare(principal, ownDetailBytes, Math.max(0, unallocatedBytes) + unusedDetailBytes);
@@ -209,6 +234,7 @@ public final class CapacityGuard {
     public long getAllocatedSagaBytes() {
         return (long) sagas.getAllocatedCount() * SAGA_ROW_BYTES
                 + sagas.getAllocatedDetailBytes()
+                + groups.getUsedBytes().getTotal()
                 + cancelNotices.getCounts().getTotal() * CANCEL_NOTICE_BYTES;
     }
 

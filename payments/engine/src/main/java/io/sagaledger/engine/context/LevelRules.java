@@ -69,6 +69,11 @@ public enum LevelRules {
 
     // Sagas
 
+    /** Returns whether a snapshot has the open transfer groups and their branches. */
+    public boolean hasTransferGroups() {
+        return isAtLeast(LEVEL_3);
+    }
+
     /** Returns whether new holds and refunds have the definitions of level 1. */
     public boolean usesLevel1Definitions() {
         return this == LEVEL_1;

@@ -39,8 +39,10 @@ final class AccountOperations {
     private final Ledger ledger;
     private final HistoryAppender history;
     private final SagaEngine engine;
+    private final TransferGroups groups;
 
-    AccountOperations(MachineState state, HistoryAppender history, SagaEngine engine) {
+    AccountOperations(MachineState state, HistoryAppender history, SagaEngine engine, TransferGroups groups) {
+        this.groups = groups;
         this.state = state;
         this.context = state.context;
         this.ledger = state.ledger;
@@ -251,6 +253,7 @@ final class AccountOperations {
     private void endApprovingSagas(long account, Reason reason) {
         if (context.getRules().endsApprovalsInSlotOrder()) {
             state.sagas.forEachApprovingSaga(account, saga -> engine.compensateSaga(saga, reason));
+            groups.abortVotedLegs(account, reason);
             return;
         }
         state.sagas.forEachActiveSaga(

@@ -26,6 +26,9 @@ import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.cluster.SetCapacity;
 import io.sagaledger.model.operation.fee.GetAccruedFees;
 import io.sagaledger.model.operation.fee.SweepFees;
+import io.sagaledger.model.operation.group.AwaitGroupMovements;
+import io.sagaledger.model.operation.group.CreateTransferGroup;
+import io.sagaledger.model.operation.group.GetTransferGroup;
 import io.sagaledger.model.operation.loss.BeginLossBooking;
 import io.sagaledger.model.operation.loss.BookLoss;
 import io.sagaledger.model.operation.loss.EndLossBooking;
@@ -68,6 +71,7 @@ public final class OperationHandlers {
     private final KeyLookup keys;
     private final FencedWrites fencedWrites;
     private final AuditLog auditLog;
+    private final TransferGroups groups;
     private final @Nullable Handler<?>[] handlersByCode = new Handler<?>[CODE_COUNT];
 
     public OperationHandlers(MachineState state, HistoryAppender history, SagaEngine engine, KeyLookup keys) {
@@ -77,8 +81,11 @@ public final class OperationHandlers {
         fencedWrites = new FencedWrites(state, history, this::executeRequest);
         auditLog = new AuditLog(state, history);
         var starter = new SagaStarter(state, history, engine, keys);
+        groups = new TransferGroups(
+                state, keys, new GroupCoordinator(state, history), new GroupBranches(state, engine, starter));
         var decisions = new SagaDecisions(state, engine);
-        var accounts = new AccountOperations(state, history, engine);
+        var accounts = new AccountOperations(state, history, engine, groups);
+        var groupQueries = new GroupQueries(state, history);
         var issuance = new IssuanceOperations(state, history, keys);
         var transfers = new TransferQueries(state, history, keys);
         var refunds = new RefundQueries(state);
@@ -89,6 +96,9 @@ public final class OperationHandlers {
         addHandler(CreateTransfer.SPEC, starter::startTransfer);
         addHandler(CreateRefund.SPEC, starter::startRefund);
         addHandler(SweepFees.SPEC, starter::startSweep);
+        addHandler(CreateTransferGroup.SPEC, groups::startGroup);
+        addHandler(GetTransferGroup.SPEC, groupQueries::getGroup);
+        addHandler(AwaitGroupMovements.SPEC, groupQueries::awaitMovements);
         addHandler(AcceptHold.SPEC, decisions::acceptHold);
         addHandler(RejectHold.SPEC, decisions::rejectHold);
         addHandler(VoidHold.SPEC, decisions::voidHold);
@@ -134,6 +144,10 @@ public final class OperationHandlers {
 
     private <R extends Request> void addHandler(OperationSpec<R> spec, Handler<R> handler) {
         handlersByCode[spec.code()] = handler;
+    }
+
+    public TransferGroups getTransferGroups() {
+        return groups;
     }
 
     public boolean hasHandler(OperationSpec<?> spec) {

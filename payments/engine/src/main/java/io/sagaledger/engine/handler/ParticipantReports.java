@@ -1,6 +1,8 @@
 package io.sagaledger.engine.handler;
 
 import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.model.BranchCapture;
+import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.ParticipantRows;
 import io.sagaledger.model.PositionTable;
 import io.sagaledger.model.Response;
@@ -12,6 +14,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Captures this shard's part of each report on participants, and combines the parts of all shards. */
 public record ParticipantReports(MachineState state) {
@@ -24,21 +27,37 @@ public record ParticipantReports(MachineState state) {
                 query.participant(),
                 participant -> new Response.Positions(
                         state.context.getTimeMillis(),
+                        participant == null ? Response.Positions.ALL_PARTICIPANTS : participant.id(),
                         participant == null
                                 ? addNames(settings.participants().values(), table.copyRows())
                                 : addNames(List.of(participant), table.copyRows(participant.id()))));
     }
 
-    public static Response combinePositions(List<MachineResponse> parts) {
+    /** {@code groupMovements} are those of committed groups that the parts do not include yet. */
+    public static Response combinePositions(
+            List<MachineResponse> parts, Stream<BranchCapture.Movement> groupMovements) {
         PositionTable table = new PositionTable();
         long timeMillis = 0;
         for (MachineResponse part : parts) {
             table.addRows(((Response.Positions) part).rows().values());
             timeMillis = Math.max(timeMillis, ((Response.Positions) part).timeMillis());
         }
-        Map<Integer, String> namesById =
-                ((Response.Positions) parts.getLast()).rows().namesById();
-        return new Response.Positions(timeMillis, new ParticipantRows(namesById, table.copyRows()));
+        groupMovements
+                .filter(movement -> !movement.credit())
+                .forEach(debit -> table.addPayment(
+                        debit.payerParticipantId(),
+                        Math.max(0, debit.payeeParticipantId()),
+                        CurrencyCodes.toNumber(debit.currency()),
+                        debit.amount(),
+                        debit.fee()));
+        var last = (Response.Positions) parts.getLast();
+        long[] rows = last.participantId() == Response.Positions.ALL_PARTICIPANTS
+                ? table.copyRows()
+                : table.copyRows(last.participantId());
+        return new Response.Positions(
+                timeMillis,
+                last.participantId(),
+                new ParticipantRows(last.rows().namesById(), rows));
     }
 
     private ParticipantRows addNames(Collection<Settings.Participant> participants, long[] values) {

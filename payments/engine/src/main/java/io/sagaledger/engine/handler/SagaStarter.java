@@ -7,6 +7,7 @@ import io.sagaledger.engine.reconciliation.LostDebits;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.saga.SagaDefinition;
 import io.sagaledger.engine.saga.SagaEngine;
+import io.sagaledger.engine.saga.StepResult;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.engine.step.Level1Definitions;
 import io.sagaledger.engine.step.SagaDefinitions;
@@ -14,8 +15,12 @@ import io.sagaledger.engine.table.CancelNotices;
 import io.sagaledger.engine.table.RefundCounters;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.Money;
+import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.GroupLeg;
+import io.sagaledger.model.GroupMembership;
 import io.sagaledger.model.PackedKey;
+import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferAttributes;
@@ -26,6 +31,7 @@ import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Principal;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the saga of a transfer, hold, refund or fee sweep, and runs it as far as its first commit gets. */
@@ -111,6 +117,48 @@ final class SagaStarter {
         return runSaga(caller, request, saga);
     }
 
+    /**
+     * Runs the saga of {@code leg}, or only records it as compensated with {@code refusal}. The result is valid until the next saga starts.
+     *
+     * @param firstDetails those of the group's first leg
+     */
+    Saga startLeg(GroupLeg leg, SagaDetails firstDetails, long deadlineMillis, @Nullable Reason refusal) {
+        GroupMembership group =
+                Objects.requireNonNull(firstDetails.attributes().group()).withLegIndex(leg.index());
+        Saga saga = state.sagas.createSaga(
+                state.sagas.allocateId(group.getLegKeyHash()),
+                leg.index() == 0 ? SagaDefinitions.FIRST_LEG : SagaDefinitions.LEG,
+                CurrencyCodes.toNumber(leg.currency()),
+                leg.amount());
+        saga.setDetails(firstDetails.withAttributes(firstDetails.attributes().withGroup(group)));
+        saga.setPayer(leg.payer());
+        saga.setPayerParticipantId(leg.payerParticipantId());
+        setPaymentTerms(saga, leg.currency(), leg.payee(), deadlineMillis);
+        Reason reason = refusal != null ? refusal : findLegRefusal(saga);
+        if (reason != null) {
+            engine.continueSaga(saga, StepResult.ofCheck(reason));
+        } else if (!saga.getState().isTerminal()) {
+            engine.runSaga(saga);
+        }
+        return saga;
+    }
+
+    /** Completes {@code leg} instead if it retries a loss that the operator has booked. */
+    private @Nullable Reason findLegRefusal(Saga leg) {
+        Account payer = state.ledger.findAccount(leg.getPayer());
+        if (payer == null
+                || payer.getParticipantId() != leg.getPayerParticipantId()
+                || payer.getCurrencyNumber() != leg.getCurrencyNumber()
+                || (!state.losses.isEmpty()
+                        && LostDebits.answerBookedRetry(leg, state, history)
+                                instanceof ApplyResult.Ready(Response.Problem _))) {
+            return Reason.LOST_IN_RECOVERY;
+        }
+        return !leg.getState().isTerminal() && state.context.getTimeMillis() >= leg.getDeadlineMillis()
+                ? Reason.EXPIRED
+                : null;
+    }
+
     ApplyResult startSweep(Caller caller, SweepFees request) {
         Account payee = state.ledger.getAccount(request.account());
         if (!payee.getCurrency().equals(request.currency())) {
@@ -128,7 +176,8 @@ final class SagaStarter {
     }
 
     /** Returns null if {@code participantId} may start another saga, and otherwise the result of a write that has no effect. */
-    private @Nullable ApplyResult checkAdmission(Principal principal, int participantId) {
+    @Nullable
+    ApplyResult checkAdmission(Principal principal, int participantId) {
         if (state.cancelNotices.isBacklogged(participantId)) {
             return new ApplyResult.Ready(CANCEL_BACKLOG);
         }
@@ -165,11 +214,15 @@ final class SagaStarter {
     private void setPaymentTerms(Saga saga, Account payer, long payee, long timeoutMillis) {
         saga.setPayer(payer.getId());
         saga.setPayerParticipantId(payer.getParticipantId());
+        setPaymentTerms(saga, payer.getCurrency(), payee, state.context.getTimeMillis() + timeoutMillis);
+    }
+
+    private void setPaymentTerms(Saga saga, String currency, long payee, long deadlineMillis) {
         saga.setPayee(payee);
         state.capacity.recordTransfer(saga.getPayerParticipantId(), saga.getDetailBytes());
-        saga.setDeadlineMillis(state.context.getTimeMillis() + timeoutMillis);
+        saga.setDeadlineMillis(deadlineMillis);
         if (saga.getDefinition().isMetered()) {
-            saga.setFeeSchedule(state.settings.getFeeSchedule(payer.getCurrency()));
+            saga.setFeeSchedule(state.settings.getFeeSchedule(currency));
             saga.setFee(Money.calculateFee(saga.getFeeSchedule(), saga.getAmount()));
         }
     }

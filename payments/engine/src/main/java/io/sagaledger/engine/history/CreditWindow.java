@@ -42,7 +42,7 @@ public final class CreditWindow {
     /** Reads the credit entries of transfers from {@code payerShard}. */
     public static CreditWindow readReceivedCredits(HistoryReader history, int payerShard, long startMillis) {
         var window = new CreditWindow(history, startMillis, ChannelReconciler.END_OF_TIME);
-        history.visitRecords(window.findOffsetBefore(startMillis), stored -> {
+        history.visitRecords(findOffsetBefore(history, startMillis), stored -> {
             EntryRecord record = EntryRecord.readUnlessSettle(stored);
             if (record == null) {
                 return true;
@@ -62,7 +62,7 @@ public final class CreditWindow {
     public static CreditWindow readSettledCredits(
             HistoryReader history, Sharding sharding, int shard, int payeeShard, long startMillis, long endMillis) {
         var window = new CreditWindow(history, startMillis, endMillis);
-        history.visitRecords(window.findOffsetBefore(startMillis - TIME_MARGIN_MILLIS), stored -> {
+        history.visitRecords(findOffsetBefore(history, startMillis - TIME_MARGIN_MILLIS), stored -> {
             if (TransferRecords.isTransfer(stored)) {
                 TransferRecord transfer = TransferRecords.readTransfer(shard, stored);
                 Stamp credit = transfer.findStep(Step.Name.CREDIT);
@@ -104,7 +104,7 @@ public final class CreditWindow {
     }
 
     /** Bisects the history, whose entries are ordered by time. */
-    private long findOffsetBefore(long timeMillis) {
+    static long findOffsetBefore(HistoryReader history, long timeMillis) {
         long low = 0;
         long high = history.getEndOffset();
         while (high - low > SEARCH_PRECISION_BYTES) {

@@ -66,6 +66,21 @@ public final class HistoryAppender {
         appendIndexedRecord(RefundTotalRecord.hashKey(context, total.key()));
     }
 
+    public void appendGroup(GroupRecord group) {
+        record.clear();
+        group.writeTo(record);
+        appendIndexedRecord(group.status().id().keyHash());
+    }
+
+    /** Like {@link #findRecentTransfer}. */
+    public @Nullable GroupRecord findRecentGroup(TransferId id) {
+        return history.findRecentRecords(id.keyHash()).stream()
+                .map(stored -> GroupRecord.readIfMatching(stored, id))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
     public void appendUpdateKey(long keyHash, UpdateKeyRecord update) {
         record.clear();
         update.writeTo(record);

@@ -21,7 +21,7 @@ public record SagaDetails(
         return key.text() == null && reference == null && refundOf == null && attributes.isEmpty();
     }
 
-    SagaDetails withAttributes(TransferAttributes newAttributes) {
+    public SagaDetails withAttributes(TransferAttributes newAttributes) {
         return new SagaDetails(key, reference, refundOf, newAttributes);
     }
 

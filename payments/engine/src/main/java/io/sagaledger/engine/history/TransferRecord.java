@@ -2,6 +2,7 @@ package io.sagaledger.engine.history;
 
 import io.sagaledger.engine.message.Stamp;
 import io.sagaledger.model.CurrencyCodes;
+import io.sagaledger.model.GroupMembership;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
@@ -240,8 +241,13 @@ public class TransferRecord {
 
     /** Returns whether this transfer was created with exactly {@code key} in the scope of {@code account}. */
     public final boolean hasKey(long account, PackedKey key) {
-        return account == (getPayer() == 0 ? getPayee() : getPayer())
-                && getDetails().key().equals(key);
+        if (account != (getPayer() == 0 ? getPayee() : getPayer())) {
+            return false;
+        }
+        SagaDetails decoded = getDetails();
+        // Every leg shows the key of its group, but only the first one is found by it.
+        GroupMembership group = decoded.attributes().group();
+        return decoded.key().equals(key) && (group == null || group.legIndex() == 0);
     }
 
     public final boolean isVisibleTo(Principal principal) {

@@ -14,6 +14,9 @@ public sealed interface Message extends MachineMessage {
         Row row();
     }
 
+    /** The messages of {@link GroupMessage}. */
+    non-sealed interface ForGroup extends Message {}
+
     /** Asks the payee's shard to execute again a {@code credit} that it has lost. */
     record RepeatCredit(Losses.Transfer credit) implements Message {}
 

@@ -47,6 +47,7 @@ public final class MessageCodec implements RecordFormat<Message> {
                 writer.writeByte(typeCode);
                 INSTANCE.getLayout(typeCode).writeRow(step.row(), writer);
             }
+            case Message.ForGroup group -> ((GroupMessage) group).writeTo(writer);
             case Message.SettingsChange(Request.SettingsWrite write) -> {
                 writer.writeByte(SETTINGS_CHANGE);
                 write.writeTo(writer);
@@ -156,7 +157,7 @@ public final class MessageCodec implements RecordFormat<Message> {
             case ALLOWANCE_RECALL -> new Message.AllowanceRecall(reader.readString());
             case ALLOWANCE_RETURN ->
                 new Message.AllowanceReturn(reader.readString(), reader.readVarLong(), reader.readVarLong());
-            default -> throw new MalformedDataException("unknown message tag=" + tag);
+            default -> GroupMessage.readBody(tag, reader);
         };
     }
 

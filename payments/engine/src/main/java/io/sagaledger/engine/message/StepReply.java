@@ -16,7 +16,7 @@ public record StepReply(Row row) implements Message.ForStep {
     static final RowLayout LAYOUT = new RowLayout();
     static final int DEFINITION = LAYOUT.addColumn();
     static final int STEP = LAYOUT.addColumn();
-    static final int LEG = LAYOUT.addColumn();
+    static final int GROUP_NUMBER = LAYOUT.addColumn();
     static final int SLOT = LAYOUT.addColumn();
     static final int SEQUENCE = LAYOUT.addColumn();
 
@@ -37,6 +37,10 @@ public record StepReply(Row row) implements Message.ForStep {
 
     public Step.Name getStep() {
         return Step.Name.CODES.get(row.getInt(STEP));
+    }
+
+    public boolean isForLeg() {
+        return row.get(GROUP_NUMBER) != 0;
     }
 
     public int getSlot() {

@@ -13,7 +13,10 @@ public record StepRequest(Row row) implements Message.ForStep {
     static final RowLayout LAYOUT = new RowLayout();
     static final int DEFINITION = LAYOUT.addColumn();
     static final int STEP = LAYOUT.addColumn();
-    static final int LEG = LAYOUT.addColumn();
+
+    /** The number of the group of which the saga is a leg, or 0. */
+    static final int GROUP_NUMBER = LAYOUT.addColumn();
+
     static final int SLOT = LAYOUT.addColumn();
     static final int SEQUENCE = LAYOUT.addColumn();
     static final int KEY_HASH = LAYOUT.addFixedWidthColumn();
@@ -22,7 +25,6 @@ public record StepRequest(Row row) implements Message.ForStep {
     static final int CURRENCY = LAYOUT.addColumn();
     static final int AMOUNT = LAYOUT.addColumn();
 
-    /** Creates the request for the only leg of a saga. */
     public static StepRequest create(int definitionCode, Step.Name step, int slot, TransferId id) {
         Row row = LAYOUT.createRow();
         row.set(DEFINITION, definitionCode);
@@ -39,6 +41,15 @@ public record StepRequest(Row row) implements Message.ForStep {
         row.set(CURRENCY, currencyNumber);
         row.set(AMOUNT, amount);
         return this;
+    }
+
+    public StepRequest setGroupNumber(long groupNumber) {
+        row.set(GROUP_NUMBER, groupNumber);
+        return this;
+    }
+
+    public long getGroupNumber() {
+        return row.get(GROUP_NUMBER);
     }
 
     public int getDefinitionCode() {
@@ -79,7 +90,7 @@ public record StepRequest(Row row) implements Message.ForStep {
         Row reply = StepReply.LAYOUT.createRow();
         reply.set(StepReply.DEFINITION, row.get(DEFINITION));
         reply.set(StepReply.STEP, row.get(STEP));
-        reply.set(StepReply.LEG, row.get(LEG));
+        reply.set(StepReply.GROUP_NUMBER, row.get(GROUP_NUMBER));
         reply.set(StepReply.SLOT, row.get(SLOT));
         reply.set(StepReply.SEQUENCE, row.get(SEQUENCE));
         reply.set(StepReply.REFUSAL, refusal == null ? 0 : refusal.getCode() + 1);

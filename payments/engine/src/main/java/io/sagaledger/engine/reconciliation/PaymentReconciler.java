@@ -4,6 +4,7 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.engine.context.LevelRules;
 import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.history.CreditWindow;
+import io.sagaledger.engine.history.GroupWindow;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.saga.SagaEngine;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -36,8 +38,11 @@ public final class PaymentReconciler implements ChannelReconciler {
     private final MachineContext context;
     private final SagaEngine engine;
     private final CreditRepeater creditRepeater;
+    private final GroupReconciler groups;
 
-    public PaymentReconciler(MachineState state, SagaEngine engine, CreditRepeater creditRepeater) {
+    public PaymentReconciler(
+            MachineState state, SagaEngine engine, CreditRepeater creditRepeater, GroupReconciler groups) {
+        this.groups = groups;
         this.creditRepeater = creditRepeater;
         this.state = state;
         this.engine = engine;
@@ -48,6 +53,7 @@ public final class PaymentReconciler implements ChannelReconciler {
     public long selectStartMillis(int peerShard, long divergenceMillis) {
         long oldestMillis = state.sagas.getStatistics().oldestActiveMillis();
         long startMillis = Math.min(divergenceMillis, oldestMillis == 0 ? END_OF_TIME : oldestMillis);
+        startMillis = Math.min(startMillis, groups.selectStartMillis());
         for (Loss loss : state.losses.listByPeer(peerShard, known -> known.state() == Loss.State.REPEAT_SENT)) {
             startMillis = Math.min(startMillis, loss.transfer().timeMillis());
         }
@@ -58,18 +64,23 @@ public final class PaymentReconciler implements ChannelReconciler {
     public Function<HistoryReader, Supplier<byte[]>> describeEffects(int peerShard, long startMillis) {
         if (involvesControlShard(peerShard)) {
             Settings settings = isControlShard(peerShard) ? state.settings.getSettings() : null;
-            return _ -> new PeerReport(startMillis, END_OF_TIME, List.of(), Map.of(), settings)::toBytes;
+            return _ ->
+                    new PeerReport(startMillis, END_OF_TIME, List.of(), Map.of(), settings, GroupCommits.NONE)::toBytes;
         }
+        Function<GroupWindow, GroupCommits> groupCommits = groups.describeCommits(peerShard);
         return history -> {
             CreditWindow window = CreditWindow.readReceivedCredits(history, peerShard, startMillis);
+            var groupWindow =
+                    new GroupWindow(history, context.getShard(), peerShard, startMillis, window.getEndMillis());
             return () -> new PeerReport(
                             startMillis,
-                            window.getEndMillis(),
+                            groupWindow.getEndMillis(),
                             window.getCredits().stream()
                                     .map(this::describeCredit)
                                     .toList(),
                             state.sentFees.copyTotals(peerShard),
-                            null)
+                            null,
+                            groupCommits.apply(groupWindow))
                     .toBytes();
         };
     }
@@ -95,6 +106,7 @@ public final class PaymentReconciler implements ChannelReconciler {
         if (involvesControlShard(peerShard)) {
             return _ -> new Comparison(description, END_OF_TIME);
         }
+        BiFunction<GroupCommits, HistoryReader, GroupCommits> groupFilter = groups.createFilter();
         return history -> {
             PeerReport report = PeerReport.readFrom(new ByteReader(description), LevelRules.LEVEL_3);
             CreditWindow settled = CreditWindow.readSettledCredits(
@@ -105,7 +117,8 @@ public final class PaymentReconciler implements ChannelReconciler {
                                     settled.getEndMillis(),
                                     CreditComparison.findUnmatchedCredits(report.credits(), settled, history),
                                     report.sentFees(),
-                                    null)
+                                    null,
+                                    groupFilter.apply(report.groupCommits(), history))
                             .toBytes(),
                     settled.getEndMillis());
         };
@@ -122,6 +135,7 @@ public final class PaymentReconciler implements ChannelReconciler {
         if (context.getRules().repairsLosses()) {
             recordVanishedCredits(peerShard, report);
             report.credits().forEach(this::recordFinding);
+            groups.applyFindings(report.groupCommits());
         } else {
             report.credits()
                     .forEach(loss -> state.losses.addLevel2Loss(
@@ -207,6 +221,7 @@ public final class PaymentReconciler implements ChannelReconciler {
             engine.repeatRequests(peerShard);
             if (context.getRules().repairsLosses()) {
                 repeatPayeeLookups(peerShard);
+                groups.applyChannelReset(peerShard);
             }
         }
     }

@@ -20,14 +20,16 @@ record PeerReport(
         long endMillis,
         List<Loss> credits,
         Map<String, Long> sentFees,
-        @Nullable Settings settings) {
+        @Nullable Settings settings,
+        GroupCommits groupCommits) {
     static PeerReport readFrom(ByteReader reader, LevelRules rules) {
         return new PeerReport(
                 rules.repairsLosses() ? reader.readVarLong() : 0,
                 reader.readVarLong(),
                 reader.readList(rules.repairsLosses() ? Loss::readFrom : Loss::readLevel2),
                 reader.readMap(ByteReader::readVarLong),
-                reader.readNullable(Settings::readFrom));
+                reader.readNullable(Settings::readFrom),
+                rules.hasTransferGroups() ? GroupCommits.readFrom(reader) : GroupCommits.NONE);
     }
 
     byte[] toBytes() {
@@ -37,6 +39,7 @@ record PeerReport(
         writer.writeList(credits, Loss::writeTo);
         writer.writeMap(sentFees, (total, target) -> target.writeVarLong(total));
         writer.writeNullable(settings, Settings::writeTo);
+        groupCommits.writeTo(writer);
         return writer.toByteArray();
     }
 }

@@ -18,6 +18,7 @@ public final class SagaDefinition implements Coded {
     private final boolean metered;
     private final StepDefinition[] steps;
     private final int pivotIndex;
+    private final boolean leg;
 
     /**
      * Creates a definition with a positive {@code code}.
@@ -30,6 +31,7 @@ public final class SagaDefinition implements Coded {
         this.metered = metered;
         this.steps = steps.clone();
         pivotIndex = getStepIndex(pivot);
+        leg = Arrays.stream(steps).anyMatch(step -> step.name() == Step.Name.COMMIT);
         if (steps[0].kind() != StepKind.LOCAL
                 || Arrays.stream(steps)
                         .skip(pivotIndex + 1L)
@@ -55,6 +57,11 @@ public final class SagaDefinition implements Coded {
 
     public boolean isMetered() {
         return metered;
+    }
+
+    /** Returns whether the saga is a leg of a transfer group. */
+    public boolean isLeg() {
+        return leg;
     }
 
     public int getStepCount() {

@@ -209,9 +209,11 @@ public final class SagaEngine {
         return saga.getPendingReplyCount() > 0 ? StepResult.Progress.WAITING : result;
     }
 
-    private static StepRequest createRequest(Saga saga) {
+    private StepRequest createRequest(Saga saga) {
         return StepRequest.create(
                         saga.getDefinition().getCode(), saga.getCurrentStep().name(), saga.slot, saga.getId())
+                .setGroupNumber(
+                        saga.getDefinition().isLeg() ? stepContext.legs().getGroupNumber(saga) : 0)
                 .setTerms(saga.getPayer(), saga.getPayee(), saga.getCurrencyNumber(), saga.getCapturedAmount());
     }
 
@@ -243,6 +245,9 @@ public final class SagaEngine {
         boolean wasInFlight = saga.slot != SlotTable.NO_SLOT;
         saga.setState(state);
         sagas.storeSaga(saga);
+        if (saga.getDefinition().isLeg()) {
+            stepContext.legs().recordState(saga);
+        }
         if (wasInFlight) {
             context.emitEffect(new Effect.NotifyWaiter(saga.getSequence(), saga::toResponse));
         }

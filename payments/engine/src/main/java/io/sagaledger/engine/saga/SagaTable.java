@@ -85,7 +85,11 @@ public final class SagaTable {
     }
 
     public TransferId allocateId(long account, PackedKey key) {
-        return new TransferId(context.getShard(), ++lastSequence, context.hashKey(account, key));
+        return allocateId(context.hashKey(account, key));
+    }
+
+    public TransferId allocateId(long keyHash) {
+        return new TransferId(context.getShard(), ++lastSequence, keyHash);
     }
 
     public void skipSequencesThrough(long sequence) {

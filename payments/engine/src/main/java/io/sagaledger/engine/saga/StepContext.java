@@ -1,6 +1,7 @@
 package io.sagaledger.engine.saga;
 
 import io.sagaledger.engine.context.MachineContext;
+import io.sagaledger.engine.group.LegTracker;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.message.Stamp;
 import io.sagaledger.engine.table.CancelNotices;
@@ -20,6 +21,7 @@ public record StepContext(
         ReplicatedSettings settings,
         CancelNotices cancelNotices,
         RefundCounters refunds,
+        LegTracker legs,
         LossTable losses,
         CollectedFees collectedFees,
         FeeFlows sentFees,

@@ -14,6 +14,9 @@ import io.sagaledger.engine.context.KeyHasher;
 import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.context.SagaConfig;
 import io.sagaledger.engine.context.SettingsChannel;
+import io.sagaledger.engine.group.GroupOutbox;
+import io.sagaledger.engine.group.GroupTable;
+import io.sagaledger.engine.group.LegTracker;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.issuance.IssuanceAllowance;
 import io.sagaledger.engine.issuance.IssuancePool;
@@ -65,6 +68,9 @@ public final class MachineState {
     public final FeeFlows sentFees = new FeeFlows();
     public final FeeFlows receivedFees = new FeeFlows();
     public final LossTable losses;
+    public final GroupTable groups;
+    public final GroupOutbox groupOutbox;
+    public final LegTracker legs;
     public final BookingReceipts bookingReceipts;
     public final PartialReplies partialReplies = new PartialReplies();
     public final Level1Keys level1Keys = new Level1Keys();
@@ -90,8 +96,11 @@ public final class MachineState {
         settings = new ReplicatedSettings(config.sharding().shardCount(), new SettingsChannel(context));
         cancelNotices = new CancelNotices(context);
         allowance = new IssuanceAllowance(context);
+        groups = new GroupTable(context);
+        groupOutbox = new GroupOutbox(context);
+        legs = new LegTracker(context, groups, groupOutbox);
         collectedFees = new CollectedFees(context);
-        capacity = new CapacityGuard(context, ledger, sagas, refunds, cancelNotices);
+        capacity = new CapacityGuard(context, ledger, sagas, groups, refunds, cancelNotices);
         quotaAllowances = new QuotaAllowances(context, settings, ledger, sagas);
         quotaPools = new QuotaPools(context, settings);
         losses = new LossTable(context, config.scratchSpace());
@@ -110,6 +119,7 @@ public final class MachineState {
                         settings,
                         cancelNotices,
                         refunds,
+                        legs,
                         losses,
                         collectedFees,
                         sentFees,
@@ -187,6 +197,7 @@ public final class MachineState {
                 sagas.takeSnapshot(),
                 refunds.takeSnapshot(),
                 losses.takeSnapshot(),
+                groups.takeSnapshot(),
                 bookingReceipts.takeSnapshot(),
                 cancelNotices.takeSnapshot());
         return chunkSink -> {
@@ -239,6 +250,7 @@ public final class MachineState {
         format.restoreSagas(chunks, sagas);
         refunds.restore(chunks);
         losses.restoreLosses(chunks);
+        groups.restore(chunks);
         bookingReceipts.restore(chunks);
         cancelNotices.restore(chunks);
     }

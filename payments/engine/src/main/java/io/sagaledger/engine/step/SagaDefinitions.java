@@ -52,11 +52,19 @@ public final class SagaDefinitions {
             CollectFeesStep.STEP,
             CreditFeesStep.STEP);
 
+    /** Its deadline applies while it waits for the commit, and is that of its group. */
+    public static final SagaDefinition FIRST_LEG = createLeg(10, Step.Name.CREDIT);
+
+    /** It has no deadline once it has voted, because its coordinator may have committed. */
+    public static final SagaDefinition LEG = createLeg(11, Step.Name.COMMIT);
+
     public static final List<SagaDefinition> ALL = List.of(
             TRANSFER,
             HOLD,
             REFUND,
             FEE_SWEEP,
+            FIRST_LEG,
+            LEG,
             Level1Definitions.HOLD,
             Level1Definitions.MIGRATED_HOLD,
             Level1Definitions.REFUND);
@@ -64,4 +72,19 @@ public final class SagaDefinitions {
     public static final CodeTable<SagaDefinition> CODES = new CodeTable<>("saga definition", ALL);
 
     private SagaDefinitions() {}
+
+    private static SagaDefinition createLeg(int code, Step.Name pivot) {
+        return new SagaDefinition(
+                code,
+                TransferKind.TRANSFER,
+                true,
+                pivot,
+                CheckPayerStep.STEP,
+                HoldFundsStep.STEP,
+                ApproveStep.STEP,
+                ResolvePayeeStep.STEP,
+                CommitStep.STEP,
+                CreditLegStep.STEP,
+                SettleStep.STEP);
+    }
 }

@@ -30,7 +30,9 @@ public record Loss(Losses.Transfer transfer, State state, long stateValue, int b
         /** The value is the account to which the operator is booking the loss. */
         BOOKING(6, true),
         /** The value is the account to which the operator has booked the loss. */
-        BOOKED(7, false);
+        BOOKED(7, false),
+        /** Another shard has paid this leg of a group that this shard has lost. The value is the hash of the group's legs. */
+        SURVIVING_LEG(8, false);
 
         private static final CodeTable<State> CODES = new CodeTable<>("loss state", List.of(values()));
 

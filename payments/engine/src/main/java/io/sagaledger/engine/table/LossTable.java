@@ -167,7 +167,9 @@ public final class LossTable {
         if (context.getTimeMillis() >= repairExpiryMillis) {
             repairExpiryMillis = Long.MAX_VALUE;
             losses.captureValues()
-                    .filter(loss -> loss.state() == Loss.State.REPEATED || loss.state() == Loss.State.RETRIED)
+                    .filter(loss -> loss.state() == Loss.State.REPEATED
+                            || loss.state() == Loss.State.RETRIED
+                            || loss.state() == Loss.State.SURVIVING_LEG)
                     .forEach(this::removeLoss);
         }
     }

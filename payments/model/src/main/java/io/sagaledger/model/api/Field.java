@@ -52,6 +52,7 @@ public enum Field {
     LOCAL_HISTORY_HOURS,
     HISTORY_DAYS,
     ROLE,
+    LEGS,
     ARCHIVE_URL;
 
     private static final Map<String, Field> BY_NAME =

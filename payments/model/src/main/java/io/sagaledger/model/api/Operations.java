@@ -20,6 +20,9 @@ import io.sagaledger.model.operation.cluster.GetStatus;
 import io.sagaledger.model.operation.cluster.SetCapacity;
 import io.sagaledger.model.operation.fee.GetAccruedFees;
 import io.sagaledger.model.operation.fee.SweepFees;
+import io.sagaledger.model.operation.group.AwaitGroupMovements;
+import io.sagaledger.model.operation.group.CreateTransferGroup;
+import io.sagaledger.model.operation.group.GetTransferGroup;
 import io.sagaledger.model.operation.loss.BeginLossBooking;
 import io.sagaledger.model.operation.loss.BookLoss;
 import io.sagaledger.model.operation.loss.EndLossBooking;
@@ -61,6 +64,9 @@ public final class Operations {
     public static final List<OperationSpec<?>> ALL = List.of(
             CreateTransfer.SPEC,
             CreateRefund.SPEC,
+            CreateTransferGroup.SPEC,
+            GetTransferGroup.SPEC,
+            AwaitGroupMovements.SPEC,
             Deposit.SPEC,
             Withdraw.SPEC,
             CreateAccount.SPEC,

@@ -3,6 +3,8 @@ package io.sagaledger.model.api;
 import io.sagaledger.model.Metadata;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.Response;
+import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The inputs of one call of a route. A getter validates its field, and throws an exception that refuses the call and names it. */
@@ -36,6 +38,9 @@ public interface RequestFields {
 
     /** Returns the optional {@code metadata}. */
     Metadata getMetadata();
+
+    /** Parses each element of a required array of objects, whose fields must be in {@code allowedMask}. */
+    <T> List<T> parseObjects(Field field, long allowedMask, Function<RequestFields, T> parser);
 
     /** Returns the required idempotency key in the syntax of the header. */
     String getKeySpelling();

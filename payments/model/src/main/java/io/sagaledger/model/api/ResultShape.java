@@ -12,6 +12,8 @@ public enum ResultShape {
     /** An account for each of the parameter {@code ids}, or without it a page of accounts. */
     ACCOUNT_LIST,
     HOLD_PAGE,
+    /** A transfer for each leg. */
+    TRANSFER_GROUP,
     AUDIT_LOG_PAGE,
     /** A summary of the cluster or of its settings. */
     REPORT

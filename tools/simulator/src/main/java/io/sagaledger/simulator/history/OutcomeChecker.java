@@ -45,7 +45,7 @@ final class OutcomeChecker {
         boolean valid = switch (step.name()) {
             case APPROVE, RESOLVE_PAYEE, PAYEE_APPROVE, ACCEPT -> !overdue;
             case RELEASE -> overdue || transfer.reason() != Reason.EXPIRED;
-            case HOLD, CHECK, COLLECT_FEES, CREDIT, SETTLE -> true;
+            case HOLD, CHECK, COLLECT_FEES, COMMIT, CREDIT, SETTLE -> true;
         };
         Invariant.P4_HOLD_DEADLINE.checkCondition(
                 valid, "%s is on the wrong side of the deadline of %s", step, transfer);

@@ -13,6 +13,7 @@ import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.account.Withdraw;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.fee.SweepFees;
+import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.loss.BeginLossBooking;
 import io.sagaledger.model.operation.loss.BookLoss;
 import io.sagaledger.model.operation.loss.EndLossBooking;
@@ -35,6 +36,7 @@ import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.model.operation.transfer.VoidHold;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Describes the operators' writes for the audit log. No description has a secret, a token's hash or an approval URL. */
@@ -69,6 +71,7 @@ public final class OperatorActions {
                 describeKeyed(write.hold() ? "create_hold" : "create_transfer", write)
                         .withNumber("payee", write.payee())
                         .withNumber("amount", write.amount());
+            case CreateTransferGroup write -> describeGroup(write);
             case CreateRefund write ->
                 describeKeyed("create_refund", write)
                         .withText("refund_of", write.original().toApiString())
@@ -112,6 +115,15 @@ public final class OperatorActions {
 
     private static OperatorAction describeKeyed(String name, Request.KeyedWrite write) {
         return describeAccount(name, write).withText("key", write.key());
+    }
+
+    private static OperatorAction describeGroup(CreateTransferGroup write) {
+        return describeKeyed("create_transfer_group", write)
+                .withText(
+                        "legs",
+                        write.legs().stream()
+                                .map(leg -> leg.payer() + ":" + leg.payee() + ":" + leg.amount())
+                                .collect(Collectors.joining(" ")));
     }
 
     private static OperatorAction describeTransfer(String name, Request.ForTransfer write) {

@@ -153,17 +153,12 @@ public record CreateTransfer(
 
     private static CreateTransfer parseFields(RequestFields fields, boolean hold) {
         long payer = fields.getPositiveInteger(Field.PAYER);
-        long payee = fields.getPositiveInteger(Field.PAYEE);
-        if (payer == payee) {
-            throw fields.createInvalidField(Field.PAYEE, "must differ from payer");
-        }
+        long payee = parsePayee(fields, payer);
         long amount = fields.getPositiveInteger(Field.AMOUNT);
-        long timeoutMillis = hold
-                ? fields.getInteger(Field.TIMEOUT_MS, 1, MAX_HOLD_TIMEOUT_MILLIS)
-                : fields.getIntegerOrDefault(Field.TIMEOUT_MS, 1, MAX_TIMEOUT_MILLIS, DEFAULT_TIMEOUT_MILLIS);
-        String reference =
-                fields.hasValue(Field.REFERENCE) ? fields.getText(Field.REFERENCE, 0, MAX_REFERENCE_LENGTH) : null;
-        boolean waitForOutcome = !fields.isAlternativeSelected(Field.WAIT, "terminal", "accepted");
+        long timeoutMillis =
+                hold ? fields.getInteger(Field.TIMEOUT_MS, 1, MAX_HOLD_TIMEOUT_MILLIS) : parseTimeoutMillis(fields);
+        String reference = parseReference(fields);
+        boolean waitForOutcome = parseWaitForOutcome(fields);
         return new CreateTransfer(
                 payer,
                 PackedKey.of(fields.getKeySpelling()),
@@ -177,9 +172,30 @@ public record CreateTransfer(
                 TransferAttributes.of(fields.getMetadata(), fields.getBooleanOrDefault(Field.VOIDABLE, false)));
     }
 
+    public static long parsePayee(RequestFields fields, long payer) {
+        long payee = fields.getPositiveInteger(Field.PAYEE);
+        if (payer == payee) {
+            throw fields.createInvalidField(Field.PAYEE, "must differ from payer");
+        }
+        return payee;
+    }
+
+    public static long parseTimeoutMillis(RequestFields fields) {
+        return fields.getIntegerOrDefault(Field.TIMEOUT_MS, 1, MAX_TIMEOUT_MILLIS, DEFAULT_TIMEOUT_MILLIS);
+    }
+
+    public static @Nullable String parseReference(RequestFields fields) {
+        return fields.hasValue(Field.REFERENCE) ? fields.getText(Field.REFERENCE, 0, MAX_REFERENCE_LENGTH) : null;
+    }
+
+    public static boolean parseWaitForOutcome(RequestFields fields) {
+        return !fields.isAlternativeSelected(Field.WAIT, "terminal", "accepted");
+    }
+
     @Override
     public boolean isRetryOf(Response.Transfer original) {
         return original.kind() == (hold ? TransferKind.HOLD : TransferKind.TRANSFER)
+                && original.attributes().group() == null
                 && payee == original.payee()
                 && amount == original.amount()
                 && timeoutMillis

@@ -1,0 +1,146 @@
+package io.sagaledger.engine.group;
+
+import io.sagaledger.codec.ChunkReader;
+import io.sagaledger.codec.SnapshotPart;
+import io.sagaledger.engine.context.MachineContext;
+import io.sagaledger.engine.table.UsageCounter;
+import io.sagaledger.model.TransferId;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** The open groups that one shard coordinates, and its branches of any shard's groups. */
+public final class GroupTable {
+    /** The heap of one leg in a group or in a branch, with its index entries. It is part of the feature level, because it decides refusals. */
+    public static final int LEG_BYTES = 512;
+
+    private final MachineContext context;
+    private final SortedMap<Long, OpenGroup> groupsBySequence = new TreeMap<>();
+    private final SortedMap<Long, Branch> branchesByNumber = new TreeMap<>();
+    private final Map<Long, Set<Long>> groupNumbersByAccount = new TreeMap<>();
+    private final UsageCounter usedBytes = new UsageCounter();
+
+    public GroupTable(MachineContext context) {
+        this.context = context;
+    }
+
+    /** Returns a positive number that identifies a group in the whole cluster. */
+    public long getGroupNumber(TransferId groupId) {
+        return groupId.sequence() * context.getSharding().shardCount() + groupId.shard();
+    }
+
+    public UsageCounter getUsedBytes() {
+        return usedBytes;
+    }
+
+    public @Nullable OpenGroup findGroup(TransferId id) {
+        OpenGroup group = groupsBySequence.get(id.sequence());
+        return group != null && group.id().equals(id) ? group : null;
+    }
+
+    /** Returns the open groups, oldest first. */
+    public List<OpenGroup> listGroups() {
+        return List.copyOf(groupsBySequence.values());
+    }
+
+    public void putGroup(OpenGroup group) {
+        if (groupsBySequence.put(group.id().sequence(), group) == null) {
+            usedBytes.add(group.participantId(), getBytes(group));
+        }
+    }
+
+    public void removeGroup(OpenGroup group) {
+        groupsBySequence.remove(group.id().sequence());
+        usedBytes.add(group.participantId(), -getBytes(group));
+    }
+
+    private static long getBytes(OpenGroup group) {
+        return (long) LEG_BYTES * group.legs().size() + group.details().length;
+    }
+
+    public @Nullable Branch findBranch(TransferId groupId) {
+        return findBranch(getGroupNumber(groupId));
+    }
+
+    @Nullable
+    Branch findBranch(long groupNumber) {
+        return branchesByNumber.get(groupNumber);
+    }
+
+    public List<Branch> listBranches() {
+        return List.copyOf(branchesByNumber.values());
+    }
+
+    /** Returns the branches in which one of this shard's {@code accounts} pays or is paid. */
+    public List<Branch> listBranchesOf(long... accounts) {
+        Set<Long> groupNumbers = new TreeSet<>();
+        for (long account : accounts) {
+            groupNumbers.addAll(groupNumbersByAccount.getOrDefault(account, Set.of()));
+        }
+        return groupNumbers.stream().map(branchesByNumber::get).toList();
+    }
+
+    public void putBranch(Branch branch) {
+        Long groupNumber = getGroupNumber(branch.getGroupId());
+        if (branchesByNumber.put(groupNumber, branch) == null) {
+            usedBytes.add(branch.participantId(), getBytes(branch));
+            streamOwnAccounts(branch)
+                    .forEach(account -> groupNumbersByAccount
+                            .computeIfAbsent(account, _ -> new TreeSet<>())
+                            .add(groupNumber));
+        }
+    }
+
+    public void removeBranch(Branch branch) {
+        long groupNumber = getGroupNumber(branch.getGroupId());
+        branchesByNumber.remove(groupNumber);
+        usedBytes.add(branch.participantId(), -getBytes(branch));
+        streamOwnAccounts(branch)
+                .forEach(account -> groupNumbersByAccount.computeIfPresent(account, (_, groupNumbers) -> {
+                    groupNumbers.remove(groupNumber);
+                    return groupNumbers.isEmpty() ? null : groupNumbers;
+                }));
+    }
+
+    private static long getBytes(Branch branch) {
+        return (long) LEG_BYTES * branch.sides().size();
+    }
+
+    private LongStream streamOwnAccounts(Branch branch) {
+        return branch.sides().values().stream()
+                .flatMapToLong(
+                        side -> LongStream.of(side.leg().payer(), side.leg().payee()))
+                .filter(account -> context.getSharding().getShard(account) == context.getShard());
+    }
+
+    public SnapshotPart takeSnapshot() {
+        List<OpenGroup> groups = listGroups();
+        List<Branch> branches = listBranches();
+        boolean stored = context.getRules().hasTransferGroups();
+        return chunks -> {
+            if (stored) {
+                chunks.beginItem().writeVarLong(groups.size());
+                groups.forEach(group -> group.writeTo(chunks.beginItem()));
+                chunks.beginItem().writeVarLong(branches.size());
+                branches.forEach(branch -> branch.writeTo(chunks.beginItem()));
+            }
+        };
+    }
+
+    public void restore(ChunkReader chunks) {
+        if (!context.getRules().hasTransferGroups()) {
+            return;
+        }
+        for (int remainingCount = chunks.beginItem().readVarInt(); remainingCount > 0; remainingCount--) {
+            putGroup(OpenGroup.readFrom(chunks.beginItem()));
+        }
+        for (int remainingCount = chunks.beginItem().readVarInt(); remainingCount > 0; remainingCount--) {
+            putBranch(Branch.readFrom(chunks.beginItem()));
+        }
+    }
+}

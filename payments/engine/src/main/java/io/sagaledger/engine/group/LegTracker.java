@@ -1,0 +1,78 @@
+package io.sagaledger.engine.group;
+
+import io.sagaledger.engine.context.MachineContext;
+import io.sagaledger.engine.history.TransferRecord;
+import io.sagaledger.engine.message.GroupMessage;
+import io.sagaledger.model.GroupMembership;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferState;
+import io.sagaledger.replica.machine.Effect;
+import java.util.List;
+import java.util.Objects;
+
+/** Records in the branches what the sagas of legs do, and reports it to their coordinators. */
+public record LegTracker(MachineContext context, GroupTable table, GroupOutbox outbox) {
+    /** The key on which reads wait for branches to apply their movements. Sagas and settings use keys far from it. */
+    public static final long MOVEMENTS_WAIT_KEY = Long.MAX_VALUE;
+
+    private static GroupMembership getMembership(TransferRecord leg) {
+        return Objects.requireNonNull(leg.getDetails().attributes().group());
+    }
+
+    public long getGroupNumber(TransferRecord leg) {
+        return table.getGroupNumber(getMembership(leg).groupId());
+    }
+
+    public boolean isCommitted(TransferRecord leg) {
+        Branch branch = table.findBranch(getMembership(leg).groupId());
+        return branch != null && branch.committed();
+    }
+
+    /** Does nothing in a leg's first commit, after which its branch is stored and reported whole. */
+    public void recordState(TransferRecord leg) {
+        GroupMembership group = getMembership(leg);
+        Branch branch = table.findBranch(group.groupId());
+        Branch.Side side = branch == null ? null : branch.sides().get(group.legIndex());
+        if (branch == null || side == null) {
+            return;
+        }
+        Branch.Side changed = Branch.Side.ofPayer(side.leg(), leg, side.creditPending());
+        storeBranch(branch.withSide(changed));
+        if (leg.getState() == TransferState.HELD || leg.getState().isTerminal()) {
+            outbox.sendToCoordinator(
+                    new GroupMessage.BranchReport(group.groupId(), List.of(Objects.requireNonNull(changed.status()))));
+        }
+    }
+
+    /** Runs on the payee's shard. Only a forced recovery can have removed the branch. */
+    public void recordCredit(long groupNumber, long legKeyHash) {
+        Branch branch = table.findBranch(groupNumber);
+        if (branch == null) {
+            return;
+        }
+        for (Branch.Side side : branch.sides().values()) {
+            if (branch.group().withLegIndex(side.leg().index()).getLegKeyHash() == legKeyHash) {
+                storeBranch(branch.withCommit().withSide(side.withCredit()));
+                return;
+            }
+        }
+    }
+
+    private void storeBranch(Branch branch) {
+        table.putBranch(branch);
+        if (branch.committed() && !branch.hasUnappliedMovements()) {
+            notifyMovementWaiters();
+        }
+    }
+
+    public void removeBranch(Branch branch) {
+        table.removeBranch(branch);
+        if (branch.hasUnappliedMovements()) {
+            notifyMovementWaiters();
+        }
+    }
+
+    private void notifyMovementWaiters() {
+        context.emitEffect(new Effect.NotifyWaiter(MOVEMENTS_WAIT_KEY, Response.MovementsApplied::new));
+    }
+}

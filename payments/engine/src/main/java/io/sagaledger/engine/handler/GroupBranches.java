@@ -1,0 +1,167 @@
+package io.sagaledger.engine.handler;
+
+import io.sagaledger.engine.group.Branch;
+import io.sagaledger.engine.history.SagaDetails;
+import io.sagaledger.engine.message.GroupMessage;
+import io.sagaledger.engine.message.GroupMessage.LegStatus;
+import io.sagaledger.engine.saga.Saga;
+import io.sagaledger.engine.saga.SagaEngine;
+import io.sagaledger.engine.saga.StepKind;
+import io.sagaledger.engine.saga.StepResult;
+import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.model.GroupLeg;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.Principal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Runs this shard's branches: starts a saga for each leg that it pays, and passes the coordinator's decision to those sagas. */
+final class GroupBranches {
+    private final MachineState state;
+    private final SagaEngine engine;
+    private final SagaStarter starter;
+
+    GroupBranches(MachineState state, SagaEngine engine, SagaStarter starter) {
+        this.state = state;
+        this.engine = engine;
+        this.starter = starter;
+    }
+
+    /** Returns the group's first leg after its first steps, or null if the branch does not start that. */
+    Response.@Nullable Transfer openBranch(GroupMessage.OpenBranch request) {
+        Branch existing = state.groups.findBranch(request.groupId());
+        if (existing != null) {
+            reportBranch(existing);
+            return null;
+        }
+        SagaDetails details = SagaDetails.decode(request.details());
+        Reason refusal = request.abortReason() != null ? request.abortReason() : checkCapacity(request);
+        List<Branch.Side> sides = new ArrayList<>();
+        Response.Transfer firstLeg = null;
+        for (GroupLeg leg : request.legs()) {
+            if (!isOwnAccount(leg.payer())) {
+                sides.add(Branch.Side.ofPayee(leg));
+                continue;
+            }
+            Saga saga = starter.startLeg(leg, details, request.deadlineMillis(), refusal);
+            sides.add(Branch.Side.ofPayer(leg, saga, isOwnAccount(leg.payee())));
+            firstLeg = leg.index() == 0 ? saga.toResponse() : firstLeg;
+            if (saga.getReason() != null) {
+                refusal = Reason.GROUP_FAILED;
+            }
+        }
+        Branch branch = Branch.create(
+                Objects.requireNonNull(details.attributes().group()), request.participantId(), false, sides);
+        // A branch that was refused as a whole takes no memory, because the refusal may be for lack of it.
+        if (refusal == null || sides.stream().anyMatch(Branch.Side::isDebitPending)) {
+            state.groups.putBranch(branch);
+        }
+        reportBranch(branch);
+        return firstLeg;
+    }
+
+    /** The coordinator has checked its own capacity before it accepted the request. */
+    private @Nullable Reason checkCapacity(GroupMessage.OpenBranch request) {
+        if (request.groupId().shard() == state.context.getShard()
+                || request.legs().isEmpty()) {
+            return null;
+        }
+        var principal = new Principal(request.participantId(), 0);
+        // The branch cannot wait for a grant of quota, so only a denial refuses it.
+        if (!(checkAdmission(principal, request.participantId(), request.legs()) instanceof ApplyResult.Ready)) {
+            return null;
+        }
+        state.groupOutbox.sendToCoordinator(new GroupMessage.AbortRequest(
+                request.groupId(), request.legs().getFirst().index(), Reason.CAPACITY_EXCEEDED));
+        return Reason.CAPACITY_EXCEEDED;
+    }
+
+    /** Returns null if this shard can store {@code legs} and start those that it pays, and otherwise the result of a write without effect. */
+    @Nullable
+    ApplyResult checkAdmission(Principal principal, int participantId, List<GroupLeg> legs) {
+        List<GroupLeg> paidLegs =
+                legs.stream().filter(leg -> isOwnAccount(leg.payer())).toList();
+        Response.Problem problem = state.capacity.checkGroup(principal, participantId, legs.size(), paidLegs.size());
+        if (problem != null) {
+            return new ApplyResult.Ready(problem);
+        }
+        return paidLegs.stream()
+                .map(GroupLeg::payerParticipantId)
+                .distinct()
+                .map(payerParticipantId -> starter.checkAdmission(principal, payerParticipantId))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(null);
+    }
+
+    private boolean isOwnAccount(long account) {
+        return state.context.getSharding().getShard(account) == state.context.getShard();
+    }
+
+    private void reportBranch(Branch branch) {
+        state.groupOutbox.sendToCoordinator(new GroupMessage.BranchReport(branch.getGroupId(), branch.listStatuses()));
+    }
+
+    void applyDecision(GroupMessage.Decision decision) {
+        Branch branch = state.groups.findBranch(decision.groupId());
+        if (branch == null) {
+            return;
+        }
+        // An abort can follow a commit only if the coordinator has lost that.
+        Reason abortReason = branch.committed() ? null : decision.abortReason();
+        if (abortReason == null) {
+            state.groups.putBranch(branch.withCommit());
+        }
+        for (LegStatus status : branch.listStatuses()) {
+            Saga saga = state.sagas.findById(status.id());
+            if (saga == null) {
+                continue;
+            }
+            boolean voted = saga.isWaitingFor(StepKind.AWAIT_DECISION);
+            if (abortReason != null && (voted || saga.isBeforePivot())) {
+                boolean overdue = state.context.getTimeMillis() >= saga.getDeadlineMillis();
+                engine.compensateSaga(
+                        saga, overdue && abortReason == Reason.GROUP_FAILED ? Reason.EXPIRED : abortReason);
+            } else if (voted) {
+                engine.continueSaga(saga, StepResult.Progress.DONE);
+            }
+        }
+    }
+
+    /** Presumes the abort of legs that are still open, whose coordinator has lost their group. */
+    void closeBranch(TransferId groupId) {
+        applyDecision(new GroupMessage.Decision(groupId, Reason.LOST_IN_RECOVERY));
+        Branch branch = state.groups.findBranch(groupId);
+        if (branch != null) {
+            state.legs.removeBranch(branch);
+        }
+    }
+
+    /** A leg that has voted cannot end by itself, so this asks its coordinator, which may have committed already. */
+    void abortVotedLegs(long payer, Reason reason) {
+        for (Branch branch : state.groups.listBranchesOf(payer)) {
+            branch.sides().values().stream()
+                    .filter(side -> side.leg().payer() == payer && side.isDebitPending() && !branch.committed())
+                    .limit(1)
+                    .forEach(side -> state.groupOutbox.sendToCoordinator(new GroupMessage.AbortRequest(
+                            branch.getGroupId(), side.leg().index(), reason)));
+        }
+    }
+
+    /** Continues and reports again the branches that {@code peerShard} coordinates, after its channels were reset. */
+    void resumeBranches(int peerShard) {
+        state.groups.listBranches().stream()
+                .filter(branch -> branch.getGroupId().shard() == peerShard)
+                .forEach(branch -> {
+                    reportBranch(branch);
+                    if (branch.committed()) {
+                        applyDecision(new GroupMessage.Decision(branch.getGroupId(), null));
+                    }
+                });
+    }
+}

@@ -1,0 +1,195 @@
+package io.sagaledger.engine.handler;
+
+import io.sagaledger.engine.context.MachineContext;
+import io.sagaledger.engine.group.OpenGroup;
+import io.sagaledger.engine.history.GroupRecord;
+import io.sagaledger.engine.history.HistoryAppender;
+import io.sagaledger.engine.history.SagaDetails;
+import io.sagaledger.engine.message.GroupMessage;
+import io.sagaledger.engine.message.GroupMessage.LegStatus;
+import io.sagaledger.engine.reconciliation.SurvivingLegs;
+import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.model.GroupLeg;
+import io.sagaledger.model.GroupMembership;
+import io.sagaledger.model.PackedKey;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferAttributes;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.group.CreateTransferGroup;
+import io.sagaledger.replica.machine.Effect;
+import io.sagaledger.replica.machine.Sharding;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
+
+/**
+ * Decides the groups whose first payer is on this shard. It commits a group once every branch is open and every leg has voted, and ends
+ * it once every leg has ended. The timer of the first leg is the group's.
+ */
+final class GroupCoordinator {
+    private static final int NO_LEG = Response.GroupStatus.NO_LEG;
+
+    private final MachineState state;
+    private final MachineContext context;
+    private final HistoryAppender history;
+
+    GroupCoordinator(MachineState state, HistoryAppender history) {
+        this.state = state;
+        this.context = state.context;
+        this.history = history;
+    }
+
+    OpenGroup createGroup(CreateTransferGroup request, PackedKey key, int participantId) {
+        TransferId id = state.sagas.allocateId(request.account(), key);
+        TransferAttributes attributes = TransferAttributes.of(request.metadata(), false)
+                .withGroup(new GroupMembership(id, 0, request.hashLegs()));
+        var group = new OpenGroup(
+                id,
+                participantId,
+                context.getTimeMillis(),
+                context.getTimeMillis() + request.timeoutMillis(),
+                new SagaDetails(key, request.reference(), null, attributes).encode(),
+                request.legs(),
+                TreePMap.empty(),
+                OpenGroup.listShards(request.legs(), context.getSharding()),
+                null);
+        group = SurvivingLegs.adoptLegs(group, state.losses);
+        state.groups.putGroup(group);
+        return group;
+    }
+
+    /** Follows the local branch, so that a group which has failed there holds nothing elsewhere. */
+    void openRemoteBranches(TransferId id) {
+        OpenGroup group = state.groups.findGroup(id);
+        if (group != null) {
+            group.unopenedShards().forEach(shard -> openBranch(group, shard));
+        }
+    }
+
+    private void openBranch(OpenGroup group, int shard) {
+        state.groupOutbox.sendMessage(shard, describeBranch(group, shard));
+    }
+
+    GroupMessage.OpenBranch describeBranch(OpenGroup group, int shard) {
+        Sharding sharding = context.getSharding();
+        List<GroupLeg> legs = group.legs().stream()
+                .filter(leg -> sharding.getShard(leg.payer()) == shard || sharding.getShard(leg.payee()) == shard)
+                .filter(leg -> !group.isLegTerminal(leg.index()))
+                .toList();
+        // The branch of a committed group is opened again only if it was lost, and its legs then need a new timeout.
+        long deadlineMillis =
+                group.deadlineMillis() + (group.isCommitted() ? context.getTimeMillis() - group.startMillis() : 0);
+        OpenGroup.Outcome outcome = group.outcome();
+        return new GroupMessage.OpenBranch(
+                group.id(),
+                group.participantId(),
+                deadlineMillis,
+                group.details(),
+                outcome == null ? null : outcome.getLegReason(),
+                legs);
+    }
+
+    void applyReport(int sourceShard, GroupMessage.BranchReport report) {
+        OpenGroup previous = state.groups.findGroup(report.groupId());
+        if (previous == null) {
+            state.groupOutbox.sendMessage(sourceShard, new GroupMessage.CloseBranch(report.groupId()));
+            return;
+        }
+        OpenGroup group = previous.withStatuses(report.legs()).withOpenedShard(sourceShard);
+        state.groups.putGroup(group);
+        OpenGroup.Outcome outcome = group.outcome() == null ? findOutcome(group, report.legs()) : null;
+        if (outcome != null) {
+            group = decideGroup(group, outcome);
+        }
+        if (group.outcome() != null && group.findLegIndex(legState -> !legState.isTerminal()) == NO_LEG) {
+            endGroup(group, group.outcome());
+        } else if (group.outcome() == null && group.hasAllLegIds() && !previous.hasAllLegIds()) {
+            notifyWaiters(getUndecidedStatus(group));
+        }
+    }
+
+    static Response.GroupStatus getUndecidedStatus(OpenGroup group) {
+        return group.toStatus(TransferState.APPROVING, OpenGroup.Outcome.COMMIT);
+    }
+
+    private OpenGroup.@Nullable Outcome findOutcome(OpenGroup group, List<LegStatus> reportedLegs) {
+        int approvingIndex = group.findLegIndex(legState -> legState == TransferState.APPROVING);
+        for (LegStatus leg : reportedLegs) {
+            if (leg.reason() != null) {
+                // The first leg also expires while it waits for a slower one.
+                boolean waited = leg.reason() == Reason.EXPIRED && leg.index() == 0 && approvingIndex != NO_LEG;
+                return new OpenGroup.Outcome(leg.reason(), waited ? approvingIndex : leg.index());
+            }
+        }
+        if (approvingIndex != NO_LEG || !group.unopenedShards().isEmpty()) {
+            return null;
+        }
+        return context.getTimeMillis() < group.deadlineMillis()
+                        || group.findLegIndex(legState -> legState != TransferState.HELD) != NO_LEG
+                ? OpenGroup.Outcome.COMMIT
+                : new OpenGroup.Outcome(
+                        Reason.EXPIRED,
+                        reportedLegs.isEmpty() ? 0 : reportedLegs.getFirst().index());
+    }
+
+    void applyAbortRequest(GroupMessage.AbortRequest request) {
+        OpenGroup group = state.groups.findGroup(request.groupId());
+        if (group != null && group.outcome() == null) {
+            decideGroup(group, new OpenGroup.Outcome(request.reason(), request.legIndex()));
+        }
+    }
+
+    private OpenGroup decideGroup(OpenGroup undecided, OpenGroup.Outcome outcome) {
+        OpenGroup group = undecided.withOutcome(outcome);
+        state.groups.putGroup(group);
+        var decision = new GroupMessage.Decision(group.id(), outcome.getLegReason());
+        group.legs().stream()
+                .filter(leg -> !group.isLegTerminal(leg.index()))
+                .mapToInt(leg -> context.getSharding().getShard(leg.payer()))
+                .distinct()
+                .forEach(shard -> state.groupOutbox.sendMessage(shard, decision));
+        return group;
+    }
+
+    private void endGroup(OpenGroup group, OpenGroup.Outcome outcome) {
+        int compensatedIndex = group.findLegIndex(legState -> legState == TransferState.COMPENSATED);
+        Response.GroupStatus status;
+        if (compensatedIndex == NO_LEG) {
+            status = group.toStatus(TransferState.COMPLETED, OpenGroup.Outcome.COMMIT);
+        } else if (group.isCommitted()
+                || group.findLegIndex(legState -> legState == TransferState.COMPLETED) != NO_LEG) {
+            status = group.toStatus(
+                    TransferState.COMPENSATED, new OpenGroup.Outcome(Reason.LOST_IN_RECOVERY, compensatedIndex));
+        } else {
+            status = group.toStatus(TransferState.COMPENSATED, outcome);
+        }
+        history.appendGroup(new GroupRecord(status, group.isCommitted(), context.getTimeMillis()));
+        state.groups.removeGroup(group);
+        OpenGroup.listShards(group.legs(), context.getSharding())
+                .forEach(shard -> state.groupOutbox.sendMessage(shard, new GroupMessage.CloseBranch(group.id())));
+        notifyWaiters(status);
+    }
+
+    private void notifyWaiters(Response.GroupStatus status) {
+        context.emitEffect(new Effect.NotifyWaiter(status.id().sequence(), () -> status));
+    }
+
+    /** Sends again what the open groups have sent to {@code peerShard}, after its channels were reset. */
+    void repeatMessages(int peerShard) {
+        for (OpenGroup stored : state.groups.listGroups()) {
+            if (OpenGroup.listShards(stored.legs(), context.getSharding()).contains(peerShard)) {
+                OpenGroup group = SurvivingLegs.adoptLegs(stored, state.losses);
+                state.groups.putGroup(group);
+                openBranch(group, peerShard);
+                if (group.outcome() != null) {
+                    state.groupOutbox.sendMessage(
+                            peerShard,
+                            new GroupMessage.Decision(
+                                    group.id(), group.outcome().getLegReason()));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package io.sagaledger.engine.handler;
+
+import io.sagaledger.engine.group.GroupOutbox;
+import io.sagaledger.engine.group.OpenGroup;
+import io.sagaledger.engine.message.GroupMessage;
+import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.GroupLeg;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.operation.group.CreateTransferGroup;
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.Principal;
+import java.util.Objects;
+
+/** Starts transfer groups, and passes their messages to this shard's coordinator or branches. */
+public final class TransferGroups {
+    private final MachineState state;
+    private final KeyLookup keys;
+    private final GroupOutbox outbox;
+    private final GroupCoordinator coordinator;
+    private final GroupBranches branches;
+
+    TransferGroups(MachineState state, KeyLookup keys, GroupCoordinator coordinator, GroupBranches branches) {
+        this.state = state;
+        this.keys = keys;
+        outbox = state.groupOutbox;
+        this.coordinator = coordinator;
+        this.branches = branches;
+    }
+
+    ApplyResult startGroup(Caller caller, CreateTransferGroup request) {
+        int participantId = request.legs().getFirst().payerParticipantId();
+        for (GroupLeg leg : request.legs()) {
+            if (!caller.principal().canAccess(leg.payerParticipantId())) {
+                return new ApplyResult.Ready(new Response.Problem(
+                        ErrorCode.FORBIDDEN, "account payer=" + leg.payer() + " belongs to another participant"));
+            }
+            if (leg.payerParticipantId() != participantId) {
+                // No participant may read a group that has the payers of several.
+                participantId = Principal.OPERATOR.participantId();
+            }
+        }
+        ApplyResult refusal = branches.checkAdmission(caller.principal(), participantId, request.legs());
+        if (refusal != null) {
+            return refusal;
+        }
+        OpenGroup group = coordinator.createGroup(request, keys.getStoredKey(request), participantId);
+        Response.Transfer firstLeg = branches.openBranch(coordinator.describeBranch(group, state.context.getShard()));
+
+        applyLocalMessages();
+        coordinator.openRemoteBranches(group.id());
+        return new ApplyResult.Ready(Objects.requireNonNull(firstLeg));
+    }
+
+    void abortVotedLegs(long payer, Reason reason) {
+        branches.abortVotedLegs(payer, reason);
+    }
+
+    public void applyMessage(int sourceShard, GroupMessage message) {
+        switch (message) {
+            case GroupMessage.OpenBranch request -> branches.openBranch(request);
+            case GroupMessage.BranchReport report -> coordinator.applyReport(sourceShard, report);
+            case GroupMessage.AbortRequest request -> coordinator.applyAbortRequest(request);
+            case GroupMessage.Decision decision -> branches.applyDecision(decision);
+            case GroupMessage.CloseBranch(TransferId groupId) -> branches.closeBranch(groupId);
+        }
+    }
+
+    /** Applies the messages that this shard has sent to itself. Every command that can change a leg ends with it. */
+    public void applyLocalMessages() {
+        for (GroupMessage message = outbox.pollLocalMessage(); message != null; message = outbox.pollLocalMessage()) {
+            applyMessage(state.context.getShard(), message);
+        }
+    }
+
+    /** Sends again what {@code peerShard} needs, after its channels were reset. */
+    public void repeatMessages(int peerShard) {
+        coordinator.repeatMessages(peerShard);
+        branches.resumeBranches(peerShard);
+        applyLocalMessages();
+    }
+}

@@ -1,0 +1,41 @@
+package io.sagaledger.engine.history;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.replica.machine.HistoryReader;
+import io.sagaledger.replica.machine.HistoryRecord;
+import org.jspecify.annotations.Nullable;
+
+/** The outcome of a transfer group, as a history record under the hash of its key. */
+public record GroupRecord(Response.GroupStatus status, boolean committed, long timeMillis) {
+    private static final int TYPE_CODE = 0x48;
+
+    /** Returns null if {@code record} is of another type. Does not advance its content. */
+    static @Nullable GroupRecord readIfGroup(HistoryRecord record) {
+        if (record.hasRow() || !record.indexed()) {
+            return null;
+        }
+        ByteReader reader = record.content().duplicate();
+        return reader.readByte() == TYPE_CODE
+                ? new GroupRecord(Response.GroupStatus.readFields(reader), reader.readBoolean(), reader.readVarLong())
+                : null;
+    }
+
+    static @Nullable GroupRecord readIfMatching(HistoryRecord record, TransferId id) {
+        GroupRecord group = readIfGroup(record);
+        return group != null && group.status.id().equals(id) ? group : null;
+    }
+
+    public static @Nullable GroupRecord findById(HistoryReader history, TransferId id) {
+        return history.findNewest(id.keyHash(), record -> readIfMatching(record, id));
+    }
+
+    void writeTo(ByteWriter writer) {
+        writer.writeByte(TYPE_CODE);
+        status.writeFields(writer);
+        writer.writeBoolean(committed);
+        writer.writeVarLong(timeMillis);
+    }
+}

@@ -1,0 +1,156 @@
+package io.sagaledger.engine;
+
+import static io.sagaledger.engine.GroupFixture.PAYEES;
+import static io.sagaledger.engine.GroupFixture.PAYERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.cluster.GetAudit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rolls back shard 0, which coordinates, or shard 1, at each point of a group's life. */
+class GroupRecoveryTest {
+    private static final long[] CROSSING_LEGS = {PAYERS[0], PAYEES[1], 10, PAYERS[1], PAYEES[0], 20};
+    private static final long[] LOCAL_LEGS = {PAYERS[0], PAYEES[0], 20, PAYERS[1], PAYEES[1], 10};
+
+    private final GroupFixture fixture = new GroupFixture();
+    private final TestCluster cluster = fixture.cluster;
+
+    @AfterEach
+    void checkEverythingEnded() {
+        fixture.assertNothingOpen();
+    }
+
+    @Test
+    void completesALegWhoseShardLostTheCommit() {
+        TransferId id = fixture.startGroup("key", LOCAL_LEGS);
+        cluster.deliverMessage(0);
+        Runnable rollback = cluster.prepareRollback(1);
+        Response.GroupStatus group = fixture.awaitOutcome(id);
+        recoverCluster(rollback);
+
+        assertThat(fixture.listLegs(group)).extracting(Response.Transfer::state).containsOnly(TransferState.COMPLETED);
+        assertPaidOnce();
+    }
+
+    @Test
+    void startsAgainTheLostLegOfAGroupThatIsCommittedAndOpen() {
+        Runnable rollback = cluster.prepareRollback(1);
+        TransferId id = fixture.startGroup("key", LOCAL_LEGS);
+        fixture.deliverUntil(() -> cluster.getAccount(PAYEES[0]).balance() > 0);
+        recoverCluster(rollback);
+
+        assertThat(fixture.awaitOutcome(id).state()).isEqualTo(TransferState.COMPLETED);
+        assertPaidOnce();
+    }
+
+    @Test
+    void releasesALegWhoseCoordinatorLostTheUndecidedGroup() {
+        Runnable rollback = cluster.prepareRollback(0);
+        fixture.startGroup("key", LOCAL_LEGS);
+        cluster.deliverMessage(0);
+        cluster.assertBalances(PAYERS[1], 990, 10);
+        recoverCluster(rollback);
+
+        cluster.assertBalances(PAYERS[1], 1_000, 0);
+        assertThat(cluster.getOwner(1).changes.getLast().reason()).isEqualTo(Reason.LOST_IN_RECOVERY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void paysOnlyTheLostLegsWhenALostGroupIsRetried(boolean crossing) {
+        long[] terms = crossing ? CROSSING_LEGS : LOCAL_LEGS;
+        Runnable rollback = cluster.prepareRollback(0);
+        Response.GroupStatus original = fixture.runGroup("key", terms);
+        recoverCluster(rollback);
+        Response.GroupStatus retry = fixture.runGroup("key", terms);
+
+        assertThat(retry.state()).isEqualTo(TransferState.COMPLETED);
+        assertThat(retry.legIds().get(1)).isEqualTo(original.legIds().get(1));
+        assertPaidOnce();
+    }
+
+    @Test
+    void paysOnlyTheLostLegsWhenTheRetryPrecedesTheReconciliation() {
+        Runnable rollback = cluster.prepareRollback(0);
+        fixture.runGroup("key", CROSSING_LEGS);
+        rollback.run();
+        TransferId id = fixture.startGroup("key", CROSSING_LEGS);
+        cluster.reconcileShards();
+
+        assertThat(fixture.awaitOutcome(id).state()).isEqualTo(TransferState.COMPLETED);
+        assertPaidOnce();
+    }
+
+    @Test
+    void reportsAGroupWhoseFirstLegExpiredAfterItsCommitWasLost() {
+        TransferId id = fixture.startGroup("key", LOCAL_LEGS);
+        Runnable rollback = cluster.prepareRollback(0);
+        fixture.awaitOutcome(id);
+        recoverCluster(rollback);
+        Response.GroupStatus group = fixture.awaitOutcome(id);
+
+        assertThat(group.reason()).isEqualTo(Reason.LOST_IN_RECOVERY);
+        assertThat(fixture.listLegs(group))
+                .extracting(Response.Transfer::state)
+                .containsExactly(TransferState.COMPENSATED, TransferState.COMPLETED);
+    }
+
+    static Stream<Arguments> listRollbacks() {
+        return IntStream.range(0, 2 * 8 * 4)
+                .mapToObj(index -> Arguments.of(index % 2, index / 2 % 8, 1 << (index / 16)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listRollbacks")
+    void endsEveryGroupAndListsEveryOneSidedLeg(int shard, int keptRoundCount, int lostRoundCount) {
+        TransferId id = fixture.startGroup("key", CROSSING_LEGS);
+        deliverRounds(keptRoundCount);
+        Runnable rollback = cluster.prepareRollback(shard);
+        deliverRounds(lostRoundCount);
+        recoverCluster(rollback);
+        Response.GroupStatus group = fixture.awaitOutcome(id);
+
+        var audit = (Response.Audit) cluster.queryCut(new GetAudit(true));
+        Response.Audit.Totals totals = audit.currencies().get("EUR");
+        assertThat(totals.issued() - totals.balances())
+                .isEqualTo(audit.losses().missingAmounts().getOrDefault("EUR", 0L));
+        assertThat(cluster.getAccount(PAYEES[0]).balance()).isIn(0L, 20L);
+        assertThat(cluster.getAccount(PAYEES[1]).balance()).isIn(0L, 10L);
+        if (group.state() == TransferState.COMPLETED) {
+            assertThat(fixture.listBalances(PAYEES)).containsExactly(20L, 10L, 0L);
+        } else if (group.reason() != Reason.LOST_IN_RECOVERY) {
+            assertThat(fixture.listBalances(PAYERS)).containsOnly(GroupFixture.OPENING_BALANCE);
+        }
+    }
+
+    private void deliverRounds(int roundCount) {
+        for (int round = 0; round < roundCount; round++) {
+            cluster.deliverMessage(0);
+            cluster.deliverMessage(1);
+        }
+    }
+
+    private void recoverCluster(Runnable rollback) {
+        rollback.run();
+        cluster.expireSagas();
+        cluster.reconcileShards();
+        cluster.deliverAllMessages();
+    }
+
+    private void assertPaidOnce() {
+        assertThat(fixture.listBalances(PAYEES)).containsExactly(20L, 10L, 0L);
+        assertThat(fixture.listBalances(PAYERS)).containsExactlyInAnyOrder(980L, 990L, 1_000L);
+        cluster.auditTotals();
+    }
+}

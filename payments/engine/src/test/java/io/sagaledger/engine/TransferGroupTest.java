@@ -1,0 +1,291 @@
+package io.sagaledger.engine;
+
+import static io.sagaledger.engine.GroupFixture.PAYEES;
+import static io.sagaledger.engine.GroupFixture.PAYERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.model.AccountEntry;
+import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Limits;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.Step;
+import io.sagaledger.model.TransferAttributes;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.account.UpdateAccount;
+import io.sagaledger.model.operation.cluster.SetCapacity;
+import io.sagaledger.model.operation.group.CreateTransferGroup;
+import io.sagaledger.model.operation.group.GetTransferGroup;
+import io.sagaledger.model.operation.settings.PutFee;
+import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.GetTransfer;
+import io.sagaledger.model.operation.transfer.ListEvents;
+import io.sagaledger.model.operation.transfer.RejectHold;
+import io.sagaledger.model.operation.transfer.SubmitVerdict;
+import io.sagaledger.model.operation.transfer.VoidHold;
+import io.sagaledger.replica.machine.Principal;
+import io.sagaledger.replica.machine.ShardCapacity;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TransferGroupTest {
+    private static final long[] THREE_SHARDS = {
+        PAYERS[0], PAYEES[1], 10, PAYERS[1], PAYEES[2], 20, PAYERS[2], PAYEES[0], 30
+    };
+
+    private GroupFixture fixture = new GroupFixture();
+    private TestCluster cluster = fixture.cluster;
+
+    @AfterEach
+    void checkLedger() {
+        fixture.assertNothingOpen();
+        cluster.auditTotals();
+    }
+
+    @Test
+    void completesASplitWithAFeeAndEntriesForEachLeg() {
+        cluster.changeSettings(new PutFee("EUR", new Settings.FeeSchedule(2, 0)));
+        Response.GroupStatus group =
+                fixture.runGroup("key", PAYERS[0], PAYEES[0], 10, PAYERS[0], PAYEES[1], 20, PAYERS[0], PAYEES[1], 20);
+
+        assertOutcome(group, null, Response.GroupStatus.NO_LEG);
+        cluster.assertBalances(PAYERS[0], 944, 0);
+        assertThat(fixture.listBalances(PAYEES)).containsExactly(10L, 40L, 0L);
+        assertThat(cluster.listEntries(PAYEES[1]))
+                .extracting(AccountEntry::transferId)
+                .isEqualTo(group.legIds().subList(1, 3));
+        assertThat(fixture.listLegs(group)).allSatisfy(leg -> {
+            assertThat(leg.fee()).isEqualTo(2);
+            assertThat(leg.reference()).isEqualTo("order 7");
+            assertThat(leg.metadata().toMap()).containsEntry("cart", "42");
+            assertThat(leg.steps())
+                    .extracting(Step::name)
+                    .endsWith(Step.Name.COMMIT, Step.Name.CREDIT, Step.Name.SETTLE);
+        });
+        assertThat(((Response.EventPage) cluster.submitRequest(new ListEvents(0, 0, 10, true))).transfers())
+                .isEqualTo(fixture.listLegs(group));
+    }
+
+    @Test
+    void completesAGroupOnOneShardInOneCommit() {
+        TransferId id = fixture.startGroup("key", PAYERS[0], PAYEES[0], 10, PAYERS[0], PAYEES[0], 20);
+
+        assertThat(cluster.getOwner(0).outbox).isEmpty();
+        assertOutcome(fixture.awaitOutcome(id), null, Response.GroupStatus.NO_LEG);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void compensatesEveryLegIfAnyPayerLacksFunds(int failingIndex) {
+        long[] terms = THREE_SHARDS.clone();
+        terms[3 * failingIndex + 2] = 1_001;
+        assertCompensated(fixture.runGroup("key", terms), Reason.INSUFFICIENT_FUNDS, failingIndex);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void compensatesEveryLegIfAnyPayeeIsMissing(int failingIndex) {
+        long[] terms = THREE_SHARDS.clone();
+        terms[3 * failingIndex + 1] = 999;
+        assertCompensated(fixture.runGroup("key", terms), Reason.PAYEE_NOT_FOUND, failingIndex);
+    }
+
+    @Test
+    void countsAllLegsAgainstTheDailyLimitAndReturnsThemOnFailure() {
+        cluster.submitRequest(new UpdateAccount(PAYERS[0], null, new Limits(Limits.UNLIMITED, 100)));
+
+        assertCompensated(
+                fixture.runGroup("first", PAYERS[0], PAYEES[1], 60, PAYERS[0], PAYEES[2], 41),
+                Reason.LIMIT_EXCEEDED,
+                1);
+        assertOutcome(
+                fixture.runGroup("second", PAYERS[0], PAYEES[1], 60, PAYERS[0], PAYEES[2], 40),
+                null,
+                Response.GroupStatus.NO_LEG);
+    }
+
+    @Test
+    void creditsAPayeeThatWasClosedAfterItWasResolved() {
+        TransferId id = fixture.startGroup("key", THREE_SHARDS);
+        fixture.deliverUntil(() -> cluster.getOwner(1).machine.getStatistics().held() == 1);
+        cluster.submitRequest(new UpdateAccount(PAYEES[2], AccountStatus.CLOSED, null));
+
+        assertOutcome(fixture.awaitOutcome(id), null, Response.GroupStatus.NO_LEG);
+        cluster.assertBalances(PAYEES[2], 20, 0);
+    }
+
+    @Test
+    void answersARetryWithTheSameGroupAndRefusesAnotherUseOfItsKey() {
+        TransferId id = fixture.startGroup("key", THREE_SHARDS);
+        assertThat(fixture.startGroup("key", THREE_SHARDS)).isEqualTo(id);
+        Response.GroupStatus group = fixture.awaitOutcome(id);
+        long[] otherTerms = THREE_SHARDS.clone();
+        otherTerms[8]++;
+
+        assertThat(fixture.runGroup("key", THREE_SHARDS)).isEqualTo(group);
+        TestCluster.assertProblem(
+                cluster.submitRequest(fixture.createRequest("key", otherTerms)), ErrorCode.IDEMPOTENCY_KEY_REUSED);
+        TestCluster.assertProblem(
+                cluster.submitRequest(createTransferLike(fixture.listLegs(group).getFirst())),
+                ErrorCode.IDEMPOTENCY_KEY_REUSED);
+        assertThat(fixture.listBalances(PAYEES)).containsExactly(30L, 10L, 20L);
+        assertThat(cluster.runSaga(createTransferLike(fixture.listLegs(group).get(1)))
+                        .id())
+                .isNotIn(group.legIds());
+    }
+
+    private static CreateTransfer createTransferLike(Response.Transfer leg) {
+        return new CreateTransfer(
+                        leg.payer(),
+                        leg.key(),
+                        leg.payee(),
+                        leg.amount(),
+                        TestCluster.TIMEOUT_MILLIS,
+                        leg.reference(),
+                        false,
+                        true)
+                .withOptions(null, TransferAttributes.of(leg.metadata(), false));
+    }
+
+    @Test
+    void showsAPayeesParticipantItsLegButNotTheGroupAndLetsItRefund() {
+        Response.GroupStatus group = fixture.runGroup("key", THREE_SHARDS);
+        var leg = (Response.Transfer) cluster.submitRequest(
+                fixture.shop, new GetTransfer(group.legIds().get(1), true));
+
+        TestCluster.assertProblem(
+                cluster.submitRequest(fixture.shop, new GetTransferGroup(group.id(), false, true)),
+                ErrorCode.TRANSFER_NOT_FOUND);
+        assertThat(cluster.runSaga(cluster.createRefund("first", leg, 20)).reason())
+                .isNull();
+        assertThat(cluster.runSaga(cluster.createRefund("second", leg, 1)).reason())
+                .isEqualTo(Reason.REFUND_EXCEEDS_CAPTURED);
+    }
+
+    @Test
+    void refusesAPayerOfAnotherParticipantUnlessTheOperatorSendsIt() {
+        CreateTransferGroup request = fixture.createRequest("key", PAYERS[0], PAYEES[1], 10, PAYEES[1], PAYERS[0], 10);
+
+        TestCluster.assertProblem(cluster.submitRequest(fixture.bank, request), ErrorCode.FORBIDDEN);
+        TransferId id = cluster.runSaga(request).attributes().group().groupId();
+        TestCluster.assertProblem(
+                cluster.submitRequest(fixture.bank, new GetTransferGroup(id, false, true)),
+                ErrorCode.TRANSFER_NOT_FOUND);
+    }
+
+    @Test
+    void cancelsTheApprovedLegsIfTheBankDeclinesOne() {
+        Response.GroupStatus open = startGroupWithUnapprovedLeg(2);
+        cluster.submitRequest(new SubmitVerdict(open.legIds().get(2), false, cluster.getEpoch()));
+
+        assertCompensated(fixture.awaitOutcome(open.id()), Reason.DECLINED, 2);
+        assertThat(cluster.getOwner(1).machine.listEndpointCalls()).hasSize(1);
+    }
+
+    @Test
+    void expiresALegThatHasVotedOnlyThroughItsCoordinator() {
+        Response.GroupStatus open = startGroupWithUnapprovedLeg(2);
+        cluster.advanceTime(TestCluster.TIMEOUT_MILLIS);
+        cluster.expireSagas();
+
+        assertThat(fixture.listLegs(open).get(1).state()).isEqualTo(TransferState.HELD);
+        assertOutcome(fixture.awaitOutcome(open.id()), Reason.EXPIRED, 2);
+        assertThat(fixture.listLegs(open)).extracting(Response.Transfer::reason).containsOnly(Reason.EXPIRED);
+    }
+
+    @Test
+    void expiresAGroupWhoseLastVoteArrivesAtItsDeadline() {
+        Response.GroupStatus open = startGroupWithUnapprovedLeg(2);
+        cluster.submitRequest(new SubmitVerdict(open.legIds().get(2), true, cluster.getEpoch()));
+        fixture.deliverUntil(() -> fixture.listLegs(open).get(2).state() == TransferState.HELD);
+        cluster.advanceTime(TestCluster.TIMEOUT_MILLIS);
+
+        assertOutcome(fixture.awaitOutcome(open.id()), Reason.EXPIRED, 2);
+    }
+
+    @Test
+    void abortsAnUndecidedGroupWhenTheOperatorFreezesAPayerThatHasVoted() {
+        Response.GroupStatus open = startGroupWithUnapprovedLeg(2);
+        cluster.submitRequest(new UpdateAccount(PAYERS[1], AccountStatus.FROZEN, null));
+
+        assertOutcome(fixture.awaitOutcome(open.id()), Reason.PAYER_FROZEN, 1);
+        assertThat(fixture.listBalances(PAYERS)).containsOnly(GroupFixture.OPENING_BALANCE);
+    }
+
+    @Test
+    void letsNoDecisionOnAHoldEndALegThatHasVoted() {
+        Response.GroupStatus open = startGroupWithUnapprovedLeg(2);
+        TransferId voted = open.legIds().get(1);
+
+        for (Request decision : List.of(new AcceptHold(voted, 0), new RejectHold(voted), new VoidHold(voted))) {
+            TestCluster.assertProblem(cluster.submitRequest(decision), ErrorCode.INVALID_STATE);
+        }
+        cluster.submitRequest(new SubmitVerdict(voted, false, cluster.getEpoch()));
+        cluster.submitRequest(new SubmitVerdict(open.legIds().get(2), true, cluster.getEpoch()));
+        assertOutcome(fixture.awaitOutcome(open.id()), null, Response.GroupStatus.NO_LEG);
+    }
+
+    @Test
+    void refusesAGroupForWhichAnyShardLacksCapacity() {
+        cluster.startRequest(
+                        Principal.OPERATOR,
+                        new SetCapacity(
+                                1,
+                                new ShardCapacity(ShardCapacity.UNLIMITED_BYTES, 0, ShardCapacity.UNLIMITED_BYTES, 1)))
+                .join();
+
+        TestCluster.assertProblem(
+                cluster.submitRequest(
+                        fixture.bank, fixture.createRequest("first", PAYERS[1], PAYEES[0], 1, PAYERS[1], PAYEES[0], 1)),
+                ErrorCode.CAPACITY_EXCEEDED);
+        assertOutcome(
+                fixture.runGroup("second", PAYERS[0], PAYEES[0], 1, PAYERS[1], PAYEES[0], 1, PAYERS[1], PAYEES[0], 1),
+                Reason.CAPACITY_EXCEEDED,
+                1);
+        assertThat(fixture.listBalances(PAYERS)).containsOnly(GroupFixture.OPENING_BALANCE);
+    }
+
+    private Response.GroupStatus startGroupWithUnapprovedLeg(int legIndex) {
+        fixture = new GroupFixture("http://bank.example/approve");
+        cluster = fixture.cluster;
+        var open = (Response.GroupStatus) cluster.awaitResponse(
+                fixture.bank, new GetTransferGroup(fixture.startGroup("key", THREE_SHARDS), false, true));
+        assertThat(open.state()).isEqualTo(TransferState.APPROVING);
+        for (TransferId leg : open.legIds()) {
+            if (!leg.equals(open.legIds().get(legIndex))) {
+                cluster.awaitResponse(fixture.bank, new SubmitVerdict(leg, true, cluster.getEpoch()));
+            }
+        }
+        return open;
+    }
+
+    private static void assertOutcome(Response.GroupStatus group, Reason expectedReason, int expectedLegIndex) {
+        assertThat(group)
+                .extracting(
+                        Response.GroupStatus::state, Response.GroupStatus::reason, Response.GroupStatus::failedLegIndex)
+                .containsExactly(
+                        expectedReason == null ? TransferState.COMPLETED : TransferState.COMPENSATED,
+                        expectedReason,
+                        expectedLegIndex);
+    }
+
+    private void assertCompensated(Response.GroupStatus group, Reason expectedReason, int expectedLegIndex) {
+        assertOutcome(group, expectedReason, expectedLegIndex);
+        assertThat(fixture.listLegs(group))
+                .allSatisfy(leg -> assertThat(leg.reason())
+                        .isEqualTo(
+                                leg.attributes().group().legIndex() == expectedLegIndex
+                                        ? expectedReason
+                                        : Reason.GROUP_FAILED));
+        assertThat(fixture.listBalances(PAYERS)).containsOnly(GroupFixture.OPENING_BALANCE);
+        assertThat(fixture.listBalances(PAYEES)).containsOnly(0L);
+    }
+}

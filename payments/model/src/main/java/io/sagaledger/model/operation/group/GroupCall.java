@@ -1,0 +1,169 @@
+package io.sagaledger.model.operation.group;
+
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.GroupLeg;
+import io.sagaledger.model.Problems;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferState;
+import io.sagaledger.model.View;
+import io.sagaledger.model.api.RouteCall;
+import io.sagaledger.model.operation.account.GetAccount;
+import io.sagaledger.model.operation.transfer.GetTransfer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes one request for a transfer group. Its payers and legs are on any shards, so it reads the payers before it starts a group, and
+ * builds the answer from the group's status and a read of each leg.
+ */
+public final class GroupCall {
+    private final RouteCall call;
+
+    /** Whether the group is known to exist, after which no error may say that the request had no effect. */
+    private boolean started;
+
+    /** {@code currency} is what the sender states to be the currency of {@code payer}. */
+    public record RequestedLeg(
+            long payer, long payee, long amount, @Nullable String currency) {}
+
+    public GroupCall(RouteCall call) {
+        this.call = call;
+    }
+
+    public void createGroup(
+            List<RequestedLeg> legs,
+            Function<List<GroupLeg>, CreateTransferGroup> requestFactory,
+            boolean waitForOutcome) {
+        List<Long> payers = legs.stream().map(RequestedLeg::payer).distinct().toList();
+        readInParallel(payers, GetAccount::new, Response.Account.class::isInstance, responsesByPayer -> {
+            List<GroupLeg> resolvedLegs = new ArrayList<>();
+            for (RequestedLeg leg : legs) {
+                Response response = Objects.requireNonNull(responsesByPayer.get(leg.payer()));
+                if (!(response instanceof Response.Account payer)) {
+                    call.sendView(response);
+                    return;
+                }
+                if (leg.currency() != null && !leg.currency().equals(payer.currency())) {
+                    call.sendView(createCurrencyProblem(resolvedLegs.size(), leg, payer));
+                    return;
+                }
+                resolvedLegs.add(new GroupLeg(
+                        resolvedLegs.size(),
+                        leg.payer(),
+                        leg.payee(),
+                        leg.amount(),
+                        payer.currency(),
+                        payer.participantId()));
+            }
+            startGroup(requestFactory.apply(resolvedLegs), waitForOutcome);
+        });
+    }
+
+    private static Response createCurrencyProblem(int legIndex, RequestedLeg leg, Response.Account payer) {
+        String field = "legs[%d].currency".formatted(legIndex);
+        return Response.Problem.ofInvalidField(
+                field,
+                "%s=%s differs from the currency %s of payer=%d"
+                        .formatted(field, leg.currency(), payer.currency(), payer.id()));
+    }
+
+    private void startGroup(CreateTransferGroup request, boolean waitForOutcome) {
+        call.submitRequest(call.getPrincipal(), request, response -> {
+            if (response instanceof Response.Transfer firstLeg) {
+                started = true;
+                readGroup(new GetTransferGroup(
+                        Objects.requireNonNull(firstLeg.attributes().group()).groupId(),
+                        waitForOutcome,
+                        !waitForOutcome));
+            } else {
+                call.sendView(response);
+            }
+        });
+    }
+
+    public void readGroup(GetTransferGroup request) {
+        call.submitRequest(call.getPrincipal(), request, response -> {
+            if (response instanceof Response.GroupStatus status) {
+                readLegs(status, request.confirmed());
+            } else if (started && !request.confirmed() && Problems.isTransferNotFound(response)) {
+                readGroup(new GetTransferGroup(request.id(), request.waitForOutcome(), true));
+            } else {
+                sendProblem((Response.Problem) response);
+            }
+        });
+    }
+
+    private void readLegs(Response.GroupStatus status, boolean confirmed) {
+        Predicate<Response> isTerminal = response ->
+                response instanceof Response.Transfer leg && leg.state().isTerminal();
+        readInParallel(status.legIds(), GetTransfer::new, isTerminal, responsesById -> {
+            List<Response.Transfer> legs = new ArrayList<>();
+            List<Integer> missingLegIndexes = new ArrayList<>();
+            for (TransferId id : status.legIds()) {
+                Response response = Objects.requireNonNull(responsesById.get(id));
+                if (response instanceof Response.Transfer leg) {
+                    legs.add(leg);
+                } else if (Problems.isTransferNotFound(response)) {
+                    missingLegIndexes.add(legs.size() + missingLegIndexes.size());
+                } else {
+                    sendProblem((Response.Problem) response);
+                    return;
+                }
+            }
+            if (status.state().isTerminal() || legs.stream().allMatch(GroupCall::isUndecided)) {
+                call.sendView(new View.TransferGroup(status, legs, missingLegIndexes));
+            } else {
+                // The group was decided between the reads, so only some legs show the outcome.
+                readGroup(new GetTransferGroup(status.id(), true, confirmed));
+            }
+        });
+    }
+
+    private static boolean isUndecided(Response.Transfer leg) {
+        return leg.state() == TransferState.APPROVING || leg.state() == TransferState.HELD;
+    }
+
+    /** Reads each of the distinct {@code ids} locally, and again as a confirmed read unless the response {@code isFinal}. */
+    private <I> void readInParallel(
+            List<I> ids,
+            BiFunction<I, Boolean, Request> readFactory,
+            Predicate<Response> isFinal,
+            Consumer<Map<I, Response>> callback) {
+        Map<I, Response> responses = new HashMap<>();
+        for (I id : ids) {
+            Consumer<Response> collector = response -> {
+                responses.put(id, response);
+                if (responses.size() == ids.size()) {
+                    callback.accept(responses);
+                }
+            };
+            call.submitRequest(call.getPrincipal(), readFactory.apply(id, false), response -> {
+                if (isFinal.test(response)) {
+                    collector.accept(response);
+                } else {
+                    call.submitRequest(call.getPrincipal(), readFactory.apply(id, true), collector);
+                }
+            });
+        }
+    }
+
+    private void sendProblem(Response.Problem problem) {
+        call.sendView(
+                started
+                        ? new Response.Problem(
+                                ErrorCode.OUTCOME_UNKNOWN,
+                                "The group has started, but reading it failed with code=%s. Repeat the request to get its outcome."
+                                        .formatted(problem.code().getApiName()))
+                        : problem);
+    }
+}
