@@ -26,6 +26,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "No background audit has finished in 10 minutes"
+      - alert: SagaledgerBackupOld
+        expr: max(sagaledger_backup_age_seconds) > 60
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A restore from the archive would lose the last {{ $value | humanizeDuration }} of writes"
       - alert: SagaledgerSagaStuck
         # A replica that is behind counts only while no replica of its shard serves.
         expr: >

@@ -335,6 +335,16 @@ tests:
         eval_time: 10m20s
         exp_samples: []
       - {expr: *NodeRestarting, eval_time: 10m30s, exp_samples: [{labels: '{instance="a"}', value: 1}]}
+  - name: the uploads of one node stop
+    interval: 10s
+    input_series:
+      - {series: 'sagaledger_backup_age_seconds{instance="a"}', values: 15x30 25+10x30}
+      - {series: 'sagaledger_backup_age_seconds{instance="b"}', values: 15x61}
+    promql_expr_test:
+      - expr: &BackupOld count without (alertname, alertstate, severity, job) (ALERTS{alertname="SagaledgerBackupOld", alertstate="firing"})
+        eval_time: 6m30s
+        exp_samples: []
+      - {expr: *BackupOld, eval_time: 7m, exp_samples: [{labels: '{}', value: 1}]}
   - name: all posts to a participant with 0.1% of the traffic fail, after half did
     interval: 10s
     input_series:

@@ -1,5 +1,6 @@
 package io.sagaledger.cli;
 
+import io.sagaledger.cli.backup.RestoreSource;
 import io.sagaledger.devcluster.ClusterFile;
 import io.sagaledger.devcluster.ClusterOptions;
 import io.sagaledger.devcluster.LinkCondition;
@@ -7,7 +8,6 @@ import io.sagaledger.devcluster.LocalCluster;
 import io.sagaledger.devcluster.LocalMembership;
 import io.sagaledger.devcluster.NetworkProfile;
 import io.sagaledger.devcluster.NodeCache;
-import io.sagaledger.server.backup.BackupManifest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -72,19 +72,19 @@ final class DevCommand {
         startAndReport(cluster);
     }
 
-    @Command(name = "restore", description = "Create a cluster from a backup, and return when it serves.")
+    @Command(name = "restore", description = "Create a cluster from a backup or an archive, and return when it serves.")
     void restoreCluster(
             @Option(names = "--directory", paramLabel = "DIRECTORY", required = true) Path directory,
-            @Option(names = "--backup", paramLabel = "DIRECTORY", required = true) Path backupDirectory,
+            @Mixin RestoreSource source,
             @Mixin ShapeOptions shape)
             throws IOException, InterruptedException {
-        int shardCount = BackupManifest.readFrom(backupDirectory).shardCount();
+        int shardCount = source.readShardCount();
         ClusterOptions options = shape.applyTo(createDefaultOptions(shardCount));
         if (options.shardCount() != shardCount) {
             throw new IllegalArgumentException(
                     "--shards=%d differs from the backup's %d".formatted(options.shardCount(), shardCount));
         }
-        startAndReport(LocalCluster.createFromBackup(directory, options, backupDirectory));
+        startAndReport(LocalCluster.createFromBackup(directory, options, source.formatArguments()));
     }
 
     private static ClusterOptions createDefaultOptions(int shardCount) {

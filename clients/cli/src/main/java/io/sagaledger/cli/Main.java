@@ -15,6 +15,7 @@ import io.sagaledger.cli.api.RetentionCommand;
 import io.sagaledger.cli.api.StatusCommand;
 import io.sagaledger.cli.api.TransferCommand;
 import io.sagaledger.cli.api.TransferGroupCommand;
+import io.sagaledger.cli.backup.ArchiveCommand;
 import io.sagaledger.cli.backup.BackupCommand;
 import io.sagaledger.cli.backup.RestoreCommand;
 import io.sagaledger.cli.cluster.ClusterCommand;
@@ -38,6 +39,7 @@ public final class Main {
             ClusterCommand.class,
             BackupCommand.class,
             RestoreCommand.class,
+            ArchiveCommand.class,
             StatusCommand.class,
             AuditCommand.class,
             AccountCommand.class,

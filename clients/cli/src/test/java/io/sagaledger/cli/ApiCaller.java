@@ -31,6 +31,10 @@ public record ApiCaller(List<URI> urls, String token) {
         return getResult("GET " + path, null, "");
     }
 
+    String readText(String path) throws Exception {
+        return sendRequest("GET " + path, null, "").body();
+    }
+
     List<JsonNode> readEvents(String cursor) throws Exception {
         return getLines("GET /v1/events?follow=false&cursor=" + cursor, null, "");
     }

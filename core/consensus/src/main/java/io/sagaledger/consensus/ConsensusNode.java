@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All Raft replicas of one node. Single-threaded and deterministic.
@@ -330,6 +331,30 @@ public final class ConsensusNode implements ConsensusCommands {
                         replica -> replica.getState().generations.getLineage().getGeneration())
                 .max()
                 .orElse(0);
+    }
+
+    /**
+     * Returns the committed entries of {@code group} after {@code afterIndex} within {@code maxBytes}, but at least one if any exists. Returns null
+     * if the first of them is no longer in memory.
+     */
+    public @Nullable List<LogEntry> findCommittedEntries(int group, long afterIndex, long maxBytes) {
+        RaftReplica replica = replicas.get(group);
+        if (replica == null || afterIndex < replica.getState().log.getBaseIndex()) {
+            return null;
+        }
+        RaftState state = replica.getState();
+        List<LogEntry> entries = state.log.getSlice(afterIndex, maxBytes).entries();
+        return entries.subList(0, Math.clamp(state.getCommitIndex() - afterIndex, 0, entries.size()));
+    }
+
+    /** Returns the size of the committed entries of {@code group} after {@code afterIndex} that are in memory. */
+    public long countCommittedBytes(int group, long afterIndex) {
+        RaftReplica replica = replicas.get(group);
+        return replica == null || afterIndex >= replica.getState().getCommitIndex()
+                ? 0
+                : replica.getState()
+                        .log
+                        .countBytes(afterIndex, replica.getState().getCommitIndex());
     }
 
     public ClockStatus getClockStatus() {

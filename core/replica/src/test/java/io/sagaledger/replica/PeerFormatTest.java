@@ -64,6 +64,7 @@ class PeerFormatTest {
         assertCall(new Call.CaptureCut(1, 2), "02" + "0100000000000000" + "02");
         assertCall(new Call.AwaitMessages(new long[] {5, 6}), "03" + "020506");
         assertCall(new Call.GetStatus(), "04");
+        assertCall(new Call.AdvanceCut(5), "0b05");
     }
 
     @Test

@@ -38,6 +38,7 @@ import io.sagaledger.server.admission.LoadReporter;
 import io.sagaledger.server.admission.WorkerLoad;
 import io.sagaledger.server.approval.ApprovalPoster;
 import io.sagaledger.server.backup.BackupRoutes;
+import io.sagaledger.server.backup.continuous.ContinuousBackup;
 import io.sagaledger.server.config.FixedSettingsFile;
 import io.sagaledger.server.config.NodeAddress;
 import io.sagaledger.server.config.NodeConfig;
@@ -129,6 +130,7 @@ public final class Node implements AutoCloseable {
     private final IncidentTimeline incidents;
     private final LogClock logClock = new LogClock();
     private final NodeBackend backend;
+    private final ContinuousBackup backup;
     private @Nullable NodeStorage openedStorage;
 
     private Node(NodeConfig config, Release release, Watchdog watchdog, Consumer<Throwable> fatalErrorHandler)
@@ -164,6 +166,7 @@ public final class Node implements AutoCloseable {
         apiLoops = EventLoops.createGroup("api", config.tuning().apiThreadCount(), requests::getApiPollIntervalNanos);
         health = new HealthMonitor(config, threads, descriptions, requests, membership, watchdog);
         incidents = new IncidentTimeline(node);
+        backup = new ContinuousBackup(config, threads, logClock::getTimeMillis);
         latencies = new LatencyCollector(node, createSender(Lane.CONSOLE), health::getClusterView);
         UpgradeFinalizer finalizer = new UpgradeFinalizer(
                 descriptions,
@@ -202,6 +205,7 @@ public final class Node implements AutoCloseable {
             node.startReplicas(storage);
             node.startMonitoring(storage);
             node.startRetentionAdoption();
+            node.startBackup();
             node.startGateway();
             return node;
         } catch (IOException exception) {
@@ -232,6 +236,7 @@ public final class Node implements AutoCloseable {
         try {
             threads.stopThreads();
             EventLoops.shutDownGroup(apiLoops);
+            backup.close();
             approvals.close();
             transport.close();
             if (openedStorage != null) {
@@ -454,6 +459,13 @@ public final class Node implements AutoCloseable {
         if (level > featureLevel.getLevel()) {
             threads.storageWrites.execute(() -> featureLevel.raiseLevel(level));
         }
+    }
+
+    private void startBackup() {
+        threads.scheduleTask(
+                ContinuousBackup.POLL_INTERVAL,
+                () -> backup.pollShards(requests.getSettings(), health.getReplicaStatuses()));
+        metrics.registerBackup(backup);
     }
 
     private void startRetentionAdoption() {

@@ -51,6 +51,11 @@ public record Retention(
                 : new Retention(retentionHours, retentionHours, retentionHours, 0, 0, false);
     }
 
+    public Retention withArchiveUrl(@Nullable String url) {
+        return new Retention(
+                keyHours, localHistoryHours, historyHours, restoreMillis, backupMillis, setByOperator, url);
+    }
+
     /** Returns this retention with every period at least {@code minHours}. */
     public Retention extendPeriods(int minHours) {
         return new Retention(

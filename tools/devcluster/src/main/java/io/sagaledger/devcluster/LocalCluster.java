@@ -40,18 +40,22 @@ public final class LocalCluster implements AutoCloseable {
     /** Initializes a cluster in {@code directory} without starting it. */
     public static LocalCluster create(Path directory, ClusterOptions options) throws IOException, InterruptedException {
         LocalCluster cluster = new LocalCluster(Files.createDirectories(directory), options.assignPorts());
-        cluster.initializeNodes("init", "--shards=" + options.shardCount());
+        cluster.initializeNodes(List.of("init", "--shards=" + options.shardCount()));
         return cluster;
     }
 
     /** Restores a backup with {@code options.shardCount()} shards into {@code directory}, without starting the cluster. */
     public static LocalCluster createFromBackup(Path directory, ClusterOptions options, Path backupDirectory)
             throws IOException, InterruptedException {
+        return createFromBackup(directory, options, List.of("--backup=" + backupDirectory.toAbsolutePath()));
+    }
+
+    /** Restores the backup that {@code sourceOptions} of the {@code restore} command select. */
+    public static LocalCluster createFromBackup(Path directory, ClusterOptions options, List<String> sourceOptions)
+            throws IOException, InterruptedException {
         LocalCluster cluster = new LocalCluster(Files.createDirectories(directory), options.assignPorts());
-        cluster.initializeNodes("restore", "--backup=" + backupDirectory.toAbsolutePath());
-        // The backup's participants have the approval URLs and signing secrets of a cluster that may still run.
-        String config = Files.readString(cluster.getConfigFile()).replaceAll("(?m)^approval_hosts:.*\n", "");
-        Files.writeString(cluster.getConfigFile(), config + "approval_hosts: loopback\n");
+        cluster.initializeNodes(Stream.concat(Stream.of("restore", "--rehearsal"), sourceOptions.stream())
+                .toList());
         return cluster;
     }
 
@@ -124,10 +128,9 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    private void initializeNodes(String command, String contentOption) throws IOException, InterruptedException {
-        List<String> arguments = new ArrayList<>(List.of(
-                command,
-                contentOption,
+    private void initializeNodes(List<String> command) throws IOException, InterruptedException {
+        List<String> arguments = new ArrayList<>(command);
+        arguments.addAll(List.of(
                 "--directory=" + directory,
                 "--nodes-per-site=" + options.nodesPerSite(),
                 "--base-port=" + options.basePort(),
@@ -142,8 +145,10 @@ public final class LocalCluster implements AutoCloseable {
     /** Runs a {@code sagaledger} command to its end, and throws its output if it fails. */
     public void runCommand(List<String> arguments) throws IOException, InterruptedException {
         String name = arguments.getFirst();
+        // A restore can replay logs, which needs the optimizing compiler.
+        List<String> javaOptions = name.equals("restore") ? List.of() : List.of("-XX:TieredStopAtLevel=1");
         if (processes
-                        .startProcess(name, List.of("-XX:TieredStopAtLevel=1"), JavaProcesses.CLI_MAIN_CLASS, arguments)
+                        .startProcess(name, javaOptions, JavaProcesses.CLI_MAIN_CLASS, arguments)
                         .waitFor()
                 != 0) {
             throw new IOException("%s failed: %s"

@@ -46,12 +46,7 @@ public final class BackupCommand implements Callable<Integer> {
         manifest.writeTo(outputDirectory);
         System.out.printf(
                 "Wrote %d shards, %d bytes, to %s. The backup has every write acknowledged before %s.%n",
-                manifest.shardCount(),
-                manifest.files().values().stream()
-                        .mapToLong(BackupManifest.FileSummary::bytes)
-                        .sum(),
-                outputDirectory,
-                manifest.startedAt());
+                manifest.shardCount(), manifest.countFileBytes(), outputDirectory, manifest.startedAt());
         return 0;
     }
 

@@ -1,10 +1,15 @@
 package io.sagaledger.cli.backup;
 
+import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.cli.node.NewClusterOptions;
+import io.sagaledger.devcluster.FileTrees;
 import io.sagaledger.model.Retention;
 import io.sagaledger.server.backup.BackupManifest;
 import io.sagaledger.server.backup.ClusterRestorer;
+import io.sagaledger.server.backup.RestoreOptions;
+import io.sagaledger.server.backup.continuous.ArchivedCut;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Instant;
@@ -16,12 +21,20 @@ import picocli.CommandLine.Option;
 /** The {@code restore} command. */
 @Command(
         name = "restore",
-        description = "Create a new cluster from a backup.",
+        description = "Create a new cluster from a backup, or from an archive at a point in time.",
         showDefaultValues = true,
         sortOptions = false)
 public final class RestoreCommand implements Callable<Integer> {
-    @Option(names = "--backup", required = true, paramLabel = "DIRECTORY", description = "The output of 'backup'.")
-    private Path backupDirectory;
+    private static final int PROGRESS_LINE_COUNT = 5;
+
+    @Mixin
+    private RestoreSource source = new RestoreSource();
+
+    @Option(
+            names = "--rehearsal",
+            description =
+                    "The new cluster calls only approval endpoints on loopback hosts, and does not write to the old archive.")
+    private boolean rehearsal;
 
     @Option(names = "--trust-clock", description = "Accept a backup whose time is ahead of this host's clock.")
     private boolean trustsClock;
@@ -31,8 +44,39 @@ public final class RestoreCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, GeneralSecurityException {
-        ClusterRestorer restorer =
-                new ClusterRestorer(backupDirectory, Instant.ofEpochMilli(System.currentTimeMillis()), trustsClock);
+        Path backupDirectory = source.findBackupDirectory();
+        if (backupDirectory != null) {
+            restoreBackup(backupDirectory);
+        } else {
+            restoreArchive();
+        }
+        return 0;
+    }
+
+    private void restoreArchive() throws IOException, GeneralSecurityException {
+        try (ObjectStore archive = source.openArchive()) {
+            ArchivedCut cut = source.findCut(archive);
+            // The target's volume has room for five copies, which that of the system's temporary files may lack.
+            Path backupDirectory = Files.createTempDirectory(cluster.prepareDirectory(cut.getShardCount()), "replay-");
+            try {
+                int groupCount = cut.getShardCount() + 1;
+                cut.writeBackup(backupDirectory, count -> {
+                    if (count % Math.ceilDiv(groupCount, PROGRESS_LINE_COUNT) == 0 || count == groupCount) {
+                        System.out.printf("Replayed %d of %d logs.%n", count, groupCount);
+                    }
+                });
+                restoreBackup(backupDirectory);
+            } finally {
+                FileTrees.deleteTree(backupDirectory);
+            }
+        }
+    }
+
+    private void restoreBackup(Path backupDirectory) throws IOException, GeneralSecurityException {
+        ClusterRestorer restorer = new ClusterRestorer(
+                backupDirectory,
+                Instant.ofEpochMilli(System.currentTimeMillis()),
+                new RestoreOptions(trustsClock, rehearsal, source.getArchiveUrl(), source.getKeyFile()));
         BackupManifest manifest = restorer.getManifest();
         System.out.printf(
                 "Verified the backup of cluster %s from %s. Epochs continue above %d.%n",
@@ -51,6 +95,5 @@ public final class RestoreCommand implements Callable<Integer> {
                 .formatHostSettings()
                 .forEach(line -> System.out.println("Not applied, because it describes the source's hosts: " + line));
         cluster.createCluster(manifest.shardCount(), restorer);
-        return 0;
     }
 }

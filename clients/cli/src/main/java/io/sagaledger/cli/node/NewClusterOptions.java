@@ -5,6 +5,7 @@ import io.sagaledger.server.config.CarriedSettings;
 import io.sagaledger.server.config.ClusterIdentity;
 import io.sagaledger.server.config.ClusterInitializer;
 import io.sagaledger.server.config.InitOptions;
+import io.sagaledger.storage.file.LocalFileSystem;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -56,12 +57,15 @@ public final class NewClusterOptions {
             description = "Tunnel peer connections through the HTTP proxy on 127.0.0.1:Q.")
     private @Nullable Integer proxyPort;
 
-    /** Creates the cluster and prints how to start it. */
-    public void createCluster(int shardCount, ClusterInitializer.@Nullable InitialData initialData)
-            throws IOException, GeneralSecurityException {
-        CarriedSettings carried =
-                initialData == null ? CarriedSettings.createEmpty() : initialData.getCarriedSettings();
-        InitOptions options = new InitOptions(
+    /** Checks the options before long work, and creates and returns the output directory. */
+    public Path prepareDirectory(int shardCount) throws IOException {
+        ClusterInitializer.checkUnused(directory, createOptions(shardCount, CarriedSettings.createEmpty()));
+        LocalFileSystem.createDirectoriesDurably(directory.toAbsolutePath());
+        return directory;
+    }
+
+    private InitOptions createOptions(int shardCount, CarriedSettings carried) {
+        return new InitOptions(
                 nodesPerSite,
                 shardCount,
                 Objects.requireNonNullElse(workerCount, carried.getWorkerCount()),
@@ -69,6 +73,14 @@ public final class NewClusterOptions {
                 hosts,
                 tls,
                 proxyPort);
+    }
+
+    /** Creates the cluster and prints how to start it. */
+    public void createCluster(int shardCount, ClusterInitializer.@Nullable InitialData initialData)
+            throws IOException, GeneralSecurityException {
+        CarriedSettings carried =
+                initialData == null ? CarriedSettings.createEmpty() : initialData.getCarriedSettings();
+        InitOptions options = createOptions(shardCount, carried);
         ClusterInitializer.initializeCluster(directory, options, initialData);
         System.out.printf(
                 "Created %d nodes with %d shards, TLS %s.%n",

@@ -2,6 +2,7 @@ package io.sagaledger.replica.cut;
 
 import io.sagaledger.replica.ShardExport;
 import io.sagaledger.replica.ShardStore;
+import io.sagaledger.replica.channel.ChannelSuspensions;
 import io.sagaledger.replica.log.ShardState;
 import io.sagaledger.replica.machine.Refusal;
 import io.sagaledger.replica.result.ReadBarrierQueue;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +45,7 @@ public final class BackupSource {
     private final ReadBarrierQueue reads;
     private final CutParticipant cuts;
     private @Nullable Registration registration;
+    private long cutTimeMillis;
 
     public BackupSource(
             HostContext context,
@@ -67,6 +70,23 @@ public final class BackupSource {
         return state.get().getChannels().getCutNumber();
     }
 
+    /** Returns null unless this replica owns the shard and is reconciled with all other shards. */
+    public @Nullable BackupPosition findOwnerPosition() {
+        ChannelSuspensions suspensions = state.get().getChannels().getSuspensions();
+        if (!replica.isOwner() || suspensions.findSuspendedPeer(0) >= 0) {
+            return null;
+        }
+        long timeline = IntStream.range(0, context.getTopology().sharding().getGroupCount())
+                .mapToLong(suspensions.captureGenerations(replica.getShard())::getGeneration)
+                .sum();
+        return new BackupPosition(timeline, state.get().getPosition(), getCutNumber(), cutTimeMillis);
+    }
+
+    /** Exports the present state. The caller closes the export. */
+    public void exportState(Consumer<ShardExport> onCreated, Runnable onFailure) {
+        store.createExport(state.get().getPosition(), state.get().takeSnapshot(), onCreated, onFailure);
+    }
+
     /** Returns the approximate heap size of the replica's tables, which is the most that a snapshot can copy. */
     public long estimateTableBytes() {
         return state.get().getMachine().estimateTableBytes();
@@ -83,7 +103,8 @@ public final class BackupSource {
         }
     }
 
-    private void addRegistration(long cutNumber, Runnable onRegistered, Consumer<Refusal> onRefused) {
+    /** Like {@link #registerBackup}, without the read barrier. */
+    public void addRegistration(long cutNumber, Runnable onRegistered, Consumer<Refusal> onRefused) {
         if (registration != null) {
             onRefused.accept(new Refusal(
                     Refusal.Kind.CONFLICT,
@@ -126,17 +147,14 @@ public final class BackupSource {
     }
 
     public void onCut(long cutNumber) {
+        cutTimeMillis = state.get().getPosition().timeMillis();
         expireRegistration();
         Registration current = registration;
         if (current == null || current.captured || cutNumber < current.cutNumber) {
             return;
         }
         current.captured = true;
-        store.createExport(
-                current.state.getPosition(),
-                current.state.takeSnapshot(),
-                export -> onExportCreated(current, export),
-                () -> onExportFailed(current));
+        exportState(export -> onExportCreated(current, export), () -> onExportFailed(current));
     }
 
     private void onExportCreated(Registration requester, ShardExport export) {

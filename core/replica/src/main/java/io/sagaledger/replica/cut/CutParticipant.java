@@ -103,6 +103,12 @@ public final class CutParticipant {
         requireCut(call.cutNumber());
     }
 
+    public Reply advanceCut(long cutNumber) {
+        requireCut(cutNumber);
+        return new Reply.CutOpened(
+                context.getConfig().node(), 0, state.get().getChannels().getCutNumber());
+    }
+
     /** Proposes {@code cutNumber} until the shard has reached it. */
     void requireCut(long cutNumber) {
         if (cutNumber > requiredCutNumber) {

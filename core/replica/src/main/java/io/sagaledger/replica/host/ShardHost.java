@@ -14,6 +14,7 @@ import io.sagaledger.replica.WriteLoad;
 import io.sagaledger.replica.checkpoint.Checkpointer;
 import io.sagaledger.replica.checkpoint.InstallationPacer;
 import io.sagaledger.replica.cut.BackupSource;
+import io.sagaledger.replica.cut.CutAdvancer;
 import io.sagaledger.replica.cut.CutCoordinator;
 import io.sagaledger.replica.cut.SnapshotQueryQueue;
 import io.sagaledger.replica.endpoint.EndpointScheduler;
@@ -238,6 +239,11 @@ public final class ShardHost implements ConsensusListener {
     public List<ShardStatus> getReplicaStatuses() {
         context.readClock();
         return replicas.getAll().stream().map(ShardReplica::getStatus).toList();
+    }
+
+    /** See {@link CutAdvancer}. */
+    public void advanceCut(Consumer<Boolean> callback) {
+        new CutAdvancer(router, context.getTopology().sharding()).advanceCut(callback);
     }
 
     public @Nullable BackupSource findBackupSource(int shard) {

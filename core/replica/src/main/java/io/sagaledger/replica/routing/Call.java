@@ -31,6 +31,9 @@ public sealed interface Call {
 
     record GetStatus() implements Call {}
 
+    /** Makes the shard reach {@code cutNumber} soon, and asks for its present cut number. */
+    record AdvanceCut(long cutNumber) implements Call {}
+
     default boolean isWrite() {
         return this instanceof Execute execute
                 && execute.request().getWorkClass().isWrite();
@@ -75,6 +78,10 @@ public sealed interface Call {
                 writer.writeVarLongs(sequences);
             }
             case GetStatus _ -> writer.writeByte(4);
+            case AdvanceCut(long cutNumber) -> {
+                writer.writeByte(11);
+                writer.writeVarLong(cutNumber);
+            }
             case InspectChannel(int callerShard, ChannelPosition position, long startMillis) -> {
                 writer.writeByte(10);
                 writer.writeVarLong(callerShard);
@@ -93,6 +100,7 @@ public sealed interface Call {
             case 3 -> new AwaitMessages(reader.readVarLongs());
             case 4 -> new GetStatus();
             case 10 -> new InspectChannel(reader.readVarInt(), ChannelPosition.readFrom(reader), reader.readLong());
+            case 11 -> new AdvanceCut(reader.readVarLong());
             default -> throw new MalformedDataException("unknown call tag=" + tag);
         };
     }

@@ -14,6 +14,7 @@ import io.sagaledger.server.config.CarriedSettings;
 import io.sagaledger.storage.backup.ShardArchive;
 import io.sagaledger.storage.file.LocalFileSystem;
 import io.sagaledger.storage.file.OwnerOnly;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -24,6 +25,7 @@ import java.nio.file.StandardOpenOption;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -54,11 +56,18 @@ public record BackupManifest(
 
     public record FileSummary(long bytes, String sha256) {
         public static FileSummary computeFor(Path file) throws IOException {
-            MessageDigest digest = createDigest();
-            try (InputStream input = new DigestInputStream(Files.newInputStream(file), digest)) {
-                long byteCount = input.transferTo(OutputStream.nullOutputStream());
-                return new FileSummary(byteCount, HexFormat.of().formatHex(digest.digest()));
+            try (InputStream input = Files.newInputStream(file)) {
+                return copyAndSummarize(input, OutputStream.nullOutputStream());
             }
+        }
+
+        public static FileSummary copyAndSummarize(InputStream input, OutputStream output) throws IOException {
+            MessageDigest digest = createDigest();
+            return createFrom(new DigestInputStream(input, digest).transferTo(output), digest);
+        }
+
+        public static FileSummary createFrom(long byteCount, MessageDigest digest) {
+            return new FileSummary(byteCount, HexFormat.of().formatHex(digest.digest()));
         }
     }
 
@@ -68,21 +77,28 @@ public record BackupManifest(
             throw new IOException(
                     "directory=%s is not a complete backup: it has no %s".formatted(directory, FILE_NAME));
         }
+        return parseContent(Files.readAllBytes(file), "backup file=" + file);
+    }
+
+    /** Verifies and parses the result of {@link #formatContent}. Errors start with {@code source}. */
+    public static BackupManifest parseContent(byte[] content, String source) throws IOException {
         try {
             // The checksum matters most for keyHashSeed: with a wrong one, retries would silently execute again.
-            if (!(MAPPER.readTree(file.toFile()) instanceof ObjectNode root)
+            if (!(MAPPER.readTree(content) instanceof ObjectNode root)
                     || !root.has(CHECKSUM_FIELD)
                     || !root.remove(CHECKSUM_FIELD).asText().equals(computeChecksum(root))) {
-                throw new IOException("backup file=%s is damaged: %s does not match".formatted(file, CHECKSUM_FIELD));
+                throw new IOException("%s is damaged: %s does not match".formatted(source, CHECKSUM_FIELD));
             }
             int version = root.path("format_version").asInt();
             if (version < OLDEST_FORMAT_VERSION || version > FORMAT_VERSION) {
-                throw new IOException("backup file=%s has format_version=%s, but this release supports %d to %d"
-                        .formatted(file, root.path("format_version"), OLDEST_FORMAT_VERSION, FORMAT_VERSION));
+                throw new IOException("%s has format_version=%s, but this release supports %d to %d"
+                        .formatted(source, root.path("format_version"), OLDEST_FORMAT_VERSION, FORMAT_VERSION));
             }
             return MAPPER.treeToValue(root, BackupManifest.class);
         } catch (JacksonException error) {
-            throw new IOException("backup file=%s is damaged: %s".formatted(file, error.getOriginalMessage()), error);
+            throw new IOException("%s is damaged: %s".formatted(source, error.getOriginalMessage()), error);
+        } catch (CharConversionException error) {
+            throw new IOException("%s is damaged: %s".formatted(source, error.getMessage()), error);
         }
     }
 
@@ -91,13 +107,26 @@ public record BackupManifest(
         return configuration == null ? CarriedSettings.createEmpty() : new CarriedSettings(configuration);
     }
 
-    public void writeTo(Path directory) throws IOException {
+    public BackupManifest withContent(Instant newStartedAt, Map<String, FileSummary> newFiles) {
+        return new BackupManifest(
+                formatVersion, clusterId, keyHashSeed, shardCount, newStartedAt.toString(), configuration, newFiles);
+    }
+
+    public long countFileBytes() {
+        return files.values().stream().mapToLong(FileSummary::bytes).sum();
+    }
+
+    public byte[] formatContent() {
         ObjectNode root = MAPPER.valueToTree(this);
         root.put(CHECKSUM_FIELD, computeChecksum(root));
+        return (root.toPrettyString() + "\n").getBytes(StandardCharsets.UTF_8);
+    }
+
+    public void writeTo(Path directory) throws IOException {
         String temporaryName = FILE_NAME + ".tmp";
-        Files.writeString(
+        Files.write(
                 Files.createFile(directory.resolve(temporaryName), OwnerOnly.FILE),
-                root.toPrettyString() + "\n",
+                formatContent(),
                 StandardOpenOption.SYNC);
         LocalFileSystem fileSystem = new LocalFileSystem(directory);
         // The entries of the other files must be durable before that of the manifest.
@@ -128,7 +157,7 @@ public record BackupManifest(
         return HexFormat.of().formatHex(createDigest().digest(content.toString().getBytes(StandardCharsets.UTF_8)));
     }
 
-    private static MessageDigest createDigest() {
+    public static MessageDigest createDigest() {
         try {
             return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException exception) {

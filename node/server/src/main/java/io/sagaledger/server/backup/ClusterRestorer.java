@@ -1,5 +1,7 @@
 package io.sagaledger.server.backup;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sagaledger.archive.KeyRing;
 import io.sagaledger.consensus.Generations;
 import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.consensus.NodeIds;
@@ -10,24 +12,29 @@ import io.sagaledger.model.Retention;
 import io.sagaledger.model.Settings;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.replica.machine.Sharding;
+import io.sagaledger.server.config.ArchiveConfig;
 import io.sagaledger.server.config.CarriedSettings;
 import io.sagaledger.server.config.ClusterIdentity;
 import io.sagaledger.server.config.ClusterInitializer;
 import io.sagaledger.storage.backup.ShardArchive;
 import io.sagaledger.storage.file.StorageFileSystem;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 
 /** Creates a cluster with a new identity whose replicas all start from a backup. */
 public final class ClusterRestorer implements ClusterInitializer.InitialData {
     private static final Duration MAX_CLOCK_ERROR = Duration.ofMinutes(1);
+    private static final String KEY_FILE_NAME = "archive.key";
 
     private final Path backupDirectory;
+    private final RestoreOptions options;
     private final BackupManifest manifest;
     private final Sharding sharding;
     private final long epoch;
@@ -37,13 +44,19 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
 
     /** Verifies the whole backup, and that {@code now} is not before it. */
     public ClusterRestorer(Path backupDirectory, Instant now) throws IOException {
-        this(backupDirectory, now, false);
+        this(backupDirectory, now, RestoreOptions.DEFAULT);
     }
 
-    /** With {@code trustsClock}, also accepts a backup that was taken while all clocks were ahead of {@code now}. */
-    public ClusterRestorer(Path backupDirectory, Instant now, boolean trustsClock) throws IOException {
+    public ClusterRestorer(Path backupDirectory, Instant now, RestoreOptions options) throws IOException {
+        this.options = options;
         this.backupDirectory = backupDirectory;
         manifest = BackupManifest.readFrom(backupDirectory);
+        if (options.keyFile() != null) {
+            KeyRing.readFrom(options.keyFile());
+        } else if (manifest.getCarriedSettings().values().has(ArchiveConfig.KEY_FILE)) {
+            throw new IOException("the source cluster has an %s; name a copy of it with --key-file"
+                    .formatted(ArchiveConfig.KEY_FILE));
+        }
         manifest.verifyFiles(backupDirectory);
         sharding = new Sharding(manifest.shardCount());
         // Approval endpoints ignore low epochs, and the backup cannot tell which were used after it, by its own cluster
@@ -56,7 +69,7 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
         long earliestCutMillis = Long.MAX_VALUE;
         for (int shard = 0; shard < sharding.getGroupCount(); shard++) {
             try (ShardArchive archive = openArchive(shard)) {
-                if (!trustsClock) {
+                if (!options.trustsClock()) {
                     checkClock(now, archive.getPosition());
                 }
                 restoreMillis = Math.max(restoreMillis, archive.getPosition().timeMillis());
@@ -74,9 +87,10 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
                     .getMachine()
                     .getSettings();
             settingsVersion = settings.version();
-            retention = RestoredRetention.findSourceRetention(
+            Retention continued = RestoredRetention.findSourceRetention(
                             manifest, settings.retention(), Duration.ofMillis(oldestFileAgeMillis))
                     .continueAfterRestore(earliestCutMillis, restoreMillis);
+            retention = options.archiveUrl() == null ? continued : continued.withArchiveUrl(options.archiveUrl());
         }
     }
 
@@ -105,7 +119,23 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
 
     @Override
     public CarriedSettings getCarriedSettings() {
-        return manifest.getCarriedSettings();
+        ObjectNode values = manifest.getCarriedSettings().values().deepCopy();
+        values.remove(ArchiveConfig.READ_ONLY_URL);
+        if (options.keyFile() != null) {
+            values.put(ArchiveConfig.KEY_FILE, KEY_FILE_NAME);
+        }
+        if (options.rehearsal()) {
+            values.put("approval_hosts", "loopback");
+            if (retention.archiveUrl() != null) {
+                values.put(ArchiveConfig.READ_ONLY_URL, retention.archiveUrl());
+            }
+        }
+        return new CarriedSettings(values);
+    }
+
+    @Override
+    public Map<String, String> readNodeFiles() throws IOException {
+        return options.keyFile() == null ? Map.of() : Map.of(KEY_FILE_NAME, Files.readString(options.keyFile()));
     }
 
     @Override

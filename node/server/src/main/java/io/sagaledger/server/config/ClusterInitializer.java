@@ -26,6 +26,7 @@ import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,9 @@ public final class ClusterInitializer {
         RestorePoint getRestorePoint();
 
         CarriedSettings getCarriedSettings();
+
+        /** Returns, by name, the content of the private files that every node directory gets. */
+        Map<String, String> readNodeFiles() throws IOException;
 
         /** Adds the replicas of {@code node} to its formatted data directory. */
         void writeReplicas(ClusterIdentity cluster, int node, StorageFileSystem fileSystem) throws IOException;
@@ -84,6 +88,11 @@ public final class ClusterInitializer {
         initializer.writeFiles();
     }
 
+    /** Throws if {@code directory} already holds a cluster. */
+    public static void checkUnused(Path directory, InitOptions options) {
+        new ClusterInitializer(directory, options, null).checkUnused();
+    }
+
     private void checkUnused() {
         Stream<Path> files = Stream.of(CONFIG_FILE, CLUSTER_FILE, CA_KEY_FILE, TlsFiles.CA_CERTIFICATE_FILE)
                 .map(directory::resolve);
@@ -103,6 +112,10 @@ public final class ClusterInitializer {
             formatDataDirectory(node);
             if (initialData != null) {
                 initialData.writeReplicas(cluster, node.node(), new LocalFileSystem(getDataDirectory(node)));
+                for (Map.Entry<String, String> file :
+                        initialData.readNodeFiles().entrySet()) {
+                    writePrivateFile(nodeDirectory.resolve(file.getKey()), file.getValue());
+                }
             }
             if (!options.isLocal()) {
                 writePrivateFile(nodeDirectory.resolve(CONFIG_FILE), config + "node_directory: .\n");

@@ -124,6 +124,7 @@ public final class ConfigLoader {
                 usesTls ? root.getSection("tls", tls -> parseTls(tls, nodeDirectory)) : null,
                 root.getSection("limits", ConfigLoader::parseLimits),
                 root.getSection("tuning", ConfigLoader::parseTuning),
+                ArchiveConfig.parseSection(root, nodeDirectory),
                 CarriedSettings.selectFrom(root.getMapping()));
     }
 

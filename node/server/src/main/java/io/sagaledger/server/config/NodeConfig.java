@@ -32,6 +32,7 @@ public record NodeConfig(
         @Nullable TlsFiles tls,
         GatewayLimits limits,
         Tuning tuning,
+        ArchiveConfig archive,
         CarriedSettings carriedSettings) {
     public NodeConfig {
         if (witnessDirectory.normalize().startsWith(dataDirectory.normalize())) {

@@ -16,6 +16,7 @@ import io.sagaledger.replica.NodeCapacity;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.server.adapter.FrameDispatcher;
 import io.sagaledger.server.approval.ApprovalPoster;
+import io.sagaledger.server.backup.continuous.ContinuousBackup;
 import io.sagaledger.server.health.BackgroundAudit;
 import io.sagaledger.server.health.HealthMonitor;
 import io.sagaledger.server.health.RecoveryMonitor;
@@ -266,6 +267,16 @@ public final class NodeMetrics {
                 "audit_mismatches",
                 "Audited totals where balances plus holds differ from issued",
                 audit::getMismatchCount);
+    }
+
+    public void registerBackup(ContinuousBackup backup) {
+        addGauge(
+                "backup_age_seconds",
+                "Age of the newest restorable cut of the owned shard that is furthest behind",
+                backup::getAgeSeconds);
+        addCounter(
+                "backup_uploaded_bytes", "Bytes of logs and bases that this node uploaded", backup::getUploadedBytes);
+        addCounter("backup_failures", "Failed attempts to upload or prune a backup", backup::getFailureCount);
     }
 
     public MetricSnapshots collectMetrics() {

@@ -1,5 +1,6 @@
 package io.sagaledger.storage.backup;
 
+import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.codec.Snapshot;
@@ -12,6 +13,7 @@ import io.sagaledger.storage.checkpoint.Checkpoint;
 import io.sagaledger.storage.checkpoint.CheckpointFiles;
 import io.sagaledger.storage.checkpoint.CheckpointMetadata;
 import io.sagaledger.storage.file.Checksums;
+import io.sagaledger.storage.file.ChunkReader;
 import io.sagaledger.storage.file.ChunkWriter;
 import io.sagaledger.storage.file.DescriptorCache;
 import io.sagaledger.storage.file.Directory;
@@ -82,6 +84,18 @@ public final class ShardArchive implements Closeable {
 
     public <T> T restoreState(ShardStore.Restorer<T> restorer) {
         return checkpoint.restoreState(restorer);
+    }
+
+    /** Returns the stored state without decoding it. */
+    public Snapshot getSnapshot() {
+        return chunkSink -> {
+            ByteWriter copy = new ByteWriter();
+            for (ChunkReader chunks = checkpoint.openChunks(); chunks.hasChunk(); copy.clear()) {
+                ByteReader chunk = chunks.readChunk();
+                copy.writeRaw(chunk.getArray(), chunk.getPosition(), chunk.getRemaining());
+                chunkSink.accept(copy);
+            }
+        };
     }
 
     public void verifyHistory() throws IOException {

@@ -1,0 +1,305 @@
+package io.sagaledger.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sagaledger.archive.ObjectStore;
+import io.sagaledger.cli.backup.RestoreCommand;
+import io.sagaledger.client.NewAccount;
+import io.sagaledger.client.NewTransfer;
+import io.sagaledger.client.SagaledgerClient;
+import io.sagaledger.client.Transfer;
+import io.sagaledger.devcluster.ClusterOptions;
+import io.sagaledger.devcluster.FileTrees;
+import io.sagaledger.devcluster.LocalCluster;
+import io.sagaledger.devcluster.NetworkProfile;
+import io.sagaledger.server.backup.continuous.ArchivedCut;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.DoubleStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+
+/** Loses a site and then the archive for a while, both under load, loses the whole cluster, and restores from the archive alone. */
+@Timeout(180)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class ContinuousBackupTest {
+    private static final int SHARD_COUNT = 5;
+    private static final int ACCOUNT_COUNT = 20;
+    private static final int SENDER_COUNT = 160;
+    private static final long OPENING_BALANCE = 1_000_000;
+    private static final long AMOUNT = 10;
+
+    /** Fills a history block in every shard, so that the bases have history. */
+    private static final int TRANSFERS_BEFORE_ARCHIVING = 1_500;
+
+    private static final ClusterOptions RESTORED_OPTIONS = new ClusterOptions(1, SHARD_COUNT, NetworkProfile.NONE);
+    private static final List<String> SURVIVING_SITES = List.of("s2", "s3", "s4", "s5");
+
+    private record Acknowledgement(NewTransfer request, Instant submitTime, Transfer result, Instant resultTime) {}
+
+    private final Queue<Acknowledgement> acknowledgements = new ConcurrentLinkedQueue<>();
+    private volatile boolean loadStopped;
+    private TestArchive archive;
+    private LocalCluster restored;
+    private SagaledgerClient client;
+    private Instant timeInOutage;
+    private List<Path> objectsOfSource;
+    private String signingSecret;
+
+    @BeforeAll
+    @Timeout(400)
+    void runFaultsAndRestoreCluster(@TempDir Path directory) throws Exception {
+        // WAN delays keep messages in the channels at each cut.
+        try (LocalCluster source = LocalCluster.create(
+                directory.resolve("source"), new ClusterOptions(1, SHARD_COUNT, NetworkProfile.WAN))) {
+            archive = new TestArchive(directory, source);
+            source.startNodes();
+            runUnderLoad(source);
+            source.getFaults().killNodes(SURVIVING_SITES);
+        }
+        archive.setAvailable(true);
+        objectsOfSource = FileTrees.listTree(archive.getObjectDirectory());
+        restored = LocalCluster.createFromBackup(
+                directory.resolve("restored"), RESTORED_OPTIONS, archive.getRestoreOptions());
+        client = startCluster(restored);
+    }
+
+    @AfterAll
+    void stopCluster() {
+        client.close();
+        restored.close();
+    }
+
+    private void runUnderLoad(LocalCluster source) throws Exception {
+        try (var sourceClient = new SagaledgerClient(source.readClusterFile().createClientConfig());
+                ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            awaitAll(LongStream.rangeClosed(1, ACCOUNT_COUNT)
+                    .mapToObj(id -> sourceClient.createAccount(new NewAccount(id, "EUR", OPENING_BALANCE))));
+            var senders = LongStream.range(0, SENDER_COUNT)
+                    .mapToObj(sender -> CompletableFuture.runAsync(() -> sendTransfers(sourceClient, sender), executor))
+                    .toList();
+            try {
+                waitUntil(() -> acknowledgements.size() >= TRANSFERS_BEFORE_ARCHIVING);
+                runFaults(source);
+                // The newest cut must be one under load.
+                archive.setAvailable(false);
+            } finally {
+                loadStopped = true;
+            }
+            senders.forEach(CompletableFuture::join);
+        }
+    }
+
+    private void runFaults(LocalCluster source) throws Exception {
+        List<ApiCaller> survivors = new ArrayList<>();
+        for (var node : source.resolveTargets(SURVIVING_SITES)) {
+            survivors.add(
+                    new ApiCaller(List.of(node.url()), source.readClusterFile().getOperatorToken()));
+        }
+        archive.enableArchiving(survivors.getFirst());
+        archive.waitForCut();
+        signingSecret = survivors
+                .getFirst()
+                .getResult("PUT /v1/participants/bank", null, "{}")
+                .get("signing_secret")
+                .asText();
+
+        // This site owns the control shard, which requests the cuts.
+        source.getFaults().killNodes(List.of("s1"));
+        archive.waitForCut();
+
+        archive.setAvailable(false);
+        int countBeforeOutage = acknowledgements.size();
+        waitUntil(() -> readMetric(survivors, "backup_age_seconds").anyMatch(age -> age > 4));
+        timeInOutage = Instant.now();
+        waitUntil(() -> readMetric(survivors, "backup_failures_total").sum() > 0);
+        waitUntil(() -> acknowledgements.size() > countBeforeOutage + 2 * SENDER_COUNT);
+        archive.setAvailable(true);
+        archive.waitForCut();
+        waitUntil(() -> readMetric(survivors, "backup_age_seconds").allMatch(age -> age < 3));
+    }
+
+    private void sendTransfers(SagaledgerClient sourceClient, long sender) {
+        long payer = 1 + sender % ACCOUNT_COUNT;
+        for (int index = 0; !loadStopped; index++) {
+            var request = new NewTransfer(
+                            sender + "-" + index,
+                            payer,
+                            1 + (payer + index % (ACCOUNT_COUNT - 1)) % ACCOUNT_COUNT,
+                            AMOUNT)
+                    .withTimeout(Duration.ofSeconds(25));
+            Instant submitTime = Instant.now();
+            acknowledgements.add(new Acknowledgement(
+                    request, submitTime, sourceClient.createTransfer(request).join(), Instant.now()));
+        }
+    }
+
+    @Test
+    void restoresEveryTransferAcknowledgedBeforeTheNewestCut() throws Exception {
+        Instant cutTime = archive.readCutTime(null);
+        assertThat(cutTime).isAfter(timeInOutage);
+        assertStateAtCut(client, cutTime);
+    }
+
+    @Test
+    void restoresToTimeWithinTheOutage(@TempDir Path directory) throws Exception {
+        try (LocalCluster earlier = LocalCluster.createFromBackup(
+                        directory.resolve("earlier"),
+                        RESTORED_OPTIONS,
+                        archive.getRestoreOptions("--time=" + timeInOutage));
+                SagaledgerClient earlierClient = startCluster(earlier)) {
+            assertStateAtCut(earlierClient, archive.readCutTime(timeInOutage));
+            // Log time is the sites' clocks as they were one network delay ago.
+            Instant maxSubmitTime = timeInOutage.plusMillis(500);
+            assertThat(findTransfers(
+                            earlierClient,
+                            acknowledgements.stream()
+                                    .filter(each -> each.submitTime().isAfter(maxSubmitTime))))
+                    .isNotEmpty()
+                    .allMatch(Optional::isEmpty);
+        }
+    }
+
+    @Test
+    void rehearsalLeavesTheArchiveUnchanged() throws Exception {
+        client.getAudit(true).get();
+        assertThat(FileTrees.listTree(archive.getObjectDirectory()))
+                .containsExactlyInAnyOrderElementsOf(objectsOfSource);
+        var operator = new ApiCaller(
+                List.of(restored.getNodes().getFirst().url()),
+                restored.readClusterFile().getOperatorToken());
+        assertThat(readMetric(List.of(operator), "backup_age_seconds")).containsExactly(0.0);
+    }
+
+    @Test
+    void storesNoReadableSecret() throws Exception {
+        assertThat(objectsOfSource)
+                .filteredOn(Files::isRegularFile)
+                .isNotEmpty()
+                .allSatisfy(file -> {
+                    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+                            .isEqualTo("rw-------");
+                    assertThat(Files.readString(file, StandardCharsets.ISO_8859_1))
+                            .doesNotContain(signingSecret, "key_hash_seed");
+                });
+        assertThatThrownBy(() -> ArchivedCut.findCut(ObjectStore.open(archive.getUrl()), null, null))
+                .hasMessageContaining("--key-file");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"backup/bases,''", "backup/parts,checkpoint-0", "backup/parts,history-0", "backup/logs,''"})
+    void namesDamagedOrMissingObject(String kind, String suffix, @TempDir Path directory) throws Exception {
+        Path copy = directory.resolve("copy");
+        FileTrees.copyTree(archive.getObjectDirectory(), copy);
+        // Without encryption, only the objects' own checksums find the damage.
+        Path keyFile = Files.writeString(directory.resolve("keys"), "none\n" + TestArchive.KEY);
+        assertThat(Main.executeCommand("archive", "reencrypt", "--archive=file://" + copy, "--key-file=" + keyFile))
+                .isZero();
+        List<Path> objects = FileTrees.listTree(copy.resolve(kind)).stream()
+                .filter(path -> path.toString().matches(".*/shard-2/(.*/)?[0-9]{13}-.*" + suffix))
+                .sorted()
+                .toList();
+        // The first log object can precede the base, and nothing refers to the last one.
+        Path object = objects.get(objects.size() / 2);
+        Path target = directory.resolve("target");
+        RestoreCommand restore =
+                CommandLine.populateCommand(new RestoreCommand(), "--archive=file://" + copy, "--directory=" + target);
+
+        byte[] content = Files.readAllBytes(object);
+        content[content.length / 2] ^= 1;
+        Files.write(object, content);
+        assertThatThrownBy(restore::call).hasMessageContaining(object + " is damaged");
+
+        Files.delete(object);
+        assertThatThrownBy(restore::call).hasMessageContaining(object + " is missing");
+        assertThat(FileTrees.listTree(target)).isSubsetOf(List.of(target));
+    }
+
+    private void assertStateAtCut(SagaledgerClient restoredClient, Instant cutTime) throws Exception {
+        waitUntil(() -> restoredClient.getAudit(false).get().inFlight() == 0);
+        List<Acknowledgement> beforeCut = acknowledgements.stream()
+                .filter(each -> each.resultTime().isBefore(cutTime))
+                .toList();
+        assertThat(beforeCut).hasSizeGreaterThan(TRANSFERS_BEFORE_ARCHIVING);
+        assertThat(awaitAll(beforeCut.stream().map(each -> restoredClient.createTransfer(each.request()))))
+                .isEqualTo(beforeCut.stream().map(Acknowledgement::result).toList());
+
+        Map<Long, Long> changes = new TreeMap<>();
+        findTransfers(restoredClient, acknowledgements.stream()).stream()
+                .flatMap(Optional::stream)
+                .filter(transfer -> transfer.state() == Transfer.State.COMPLETED)
+                .forEach(transfer -> {
+                    changes.merge(transfer.payer(), -AMOUNT, Long::sum);
+                    changes.merge(transfer.payee(), AMOUNT, Long::sum);
+                });
+        assertThat(changes)
+                .hasSize(ACCOUNT_COUNT)
+                .allSatisfy((id, change) -> assertThat(
+                                restoredClient.getAccount(id).join().balance())
+                        .isEqualTo(OPENING_BALANCE + change));
+        assertThat(restoredClient.getAudit(true).get().conservesMoney()).isTrue();
+    }
+
+    private static List<Optional<Transfer>> findTransfers(
+            SagaledgerClient restoredClient, Stream<Acknowledgement> originals) {
+        return awaitAll(originals
+                .map(Acknowledgement::request)
+                .map(request -> restoredClient
+                        .getTransferByKey(request.payer(), request.key())
+                        .thenApply(Optional::of)
+                        .exceptionally(error -> {
+                            assertThat(error).hasMessageContaining("transfer_not_found");
+                            return Optional.empty();
+                        })));
+    }
+
+    private static SagaledgerClient startCluster(LocalCluster cluster) throws Exception {
+        cluster.startNodes();
+        return new SagaledgerClient(cluster.readClusterFile().createClientConfig());
+    }
+
+    private static DoubleStream readMetric(List<ApiCaller> nodes, String name) throws Exception {
+        List<String> lines = new ArrayList<>();
+        for (ApiCaller node : nodes) {
+            node.readText("/metrics").lines().forEach(lines::add);
+        }
+        return lines.stream()
+                .filter(line -> line.startsWith("sagaledger_" + name))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))));
+    }
+
+    private static <T> List<T> awaitAll(Stream<CompletableFuture<T>> futures) {
+        return futures.toList().stream().map(CompletableFuture::join).toList();
+    }
+
+    private static void waitUntil(Callable<Boolean> condition) throws Exception {
+        while (!condition.call()) {
+            Thread.sleep(100);
+        }
+    }
+}

@@ -1,0 +1,20 @@
+package io.sagaledger.server.backup;
+
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a restored cluster differs from its backup.
+ *
+ * @param trustsClock also accepts a backup that was taken while all clocks were ahead of this host's
+ * @param rehearsal keeps the cluster from calling the banks and from writing to the archive, because the source may still run
+ * @param archiveUrl the present location of the archive, or null for the one in the backup
+ * @param keyFile the archive's keys, which each node gets, or null
+ */
+public record RestoreOptions(
+        boolean trustsClock,
+        boolean rehearsal,
+        @Nullable String archiveUrl,
+        @Nullable Path keyFile) {
+    public static final RestoreOptions DEFAULT = new RestoreOptions(false, false, null, null);
+}

@@ -1,0 +1,215 @@
+package io.sagaledger.server.backup.continuous;
+
+import io.sagaledger.archive.ObjectStore;
+import io.sagaledger.replica.ShardExport;
+import io.sagaledger.replica.machine.Sharding;
+import io.sagaledger.server.backup.BackupManifest;
+import io.sagaledger.storage.backup.ShardArchive;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The last consistent cut of a cluster, up to a given time, for which an archive has every shard's base and log. */
+public final class ArchivedCut {
+    private static final int LISTING_THREAD_COUNT = 16;
+
+    /** A replay holds a shard's tables, which take a multiple of its checkpoint, and its recent keys. */
+    private static final long HEAP_BYTES_PER_CHECKPOINT_BYTE = 12;
+
+    private static final long MIN_HEAP_BYTES_PER_REPLAY = 192L << 20;
+
+    private final List<ShardCatalog> catalogs;
+    private final List<LogChain> chains;
+    private final long cutNumber;
+
+    private ArchivedCut(List<ShardCatalog> catalogs, List<LogChain> chains, long cutNumber) {
+        this.catalogs = catalogs;
+        this.chains = chains;
+        this.cutNumber = cutNumber;
+    }
+
+    /**
+     * Finds the cut, or throws an error that says why there is none.
+     *
+     * @param clusterId may be null if only one cluster has a backup that starts before {@code time}
+     * @param time null for the newest cut
+     */
+    public static ArchivedCut findCut(ObjectStore store, @Nullable String clusterId, @Nullable Instant time)
+            throws IOException {
+        long endMillis = time == null ? Long.MAX_VALUE : time.toEpochMilli();
+        Map<String, String> baseKeys = ShardObjects.findBaseKeysByCluster(store);
+        if (baseKeys.isEmpty() || (clusterId != null && !baseKeys.containsKey(clusterId))) {
+            throw new IOException("%s has no backup%s"
+                    .formatted(
+                            store.formatUrl("backup"),
+                            baseKeys.isEmpty()
+                                    ? ""
+                                    : " of cluster %s, only of %s".formatted(clusterId, baseKeys.keySet())));
+        }
+        List<List<ShardCatalog>> clusters = new ArrayList<>();
+        for (Map.Entry<String, String> entry : baseKeys.entrySet()) {
+            if (clusterId == null || clusterId.equals(entry.getKey())) {
+                int groupCount = new Sharding(ShardObjects.readManifest(store, entry.getValue())
+                                .shardCount())
+                        .getGroupCount();
+                clusters.add(BlockingTasks.runInParallel(
+                        groupCount,
+                        LISTING_THREAD_COUNT,
+                        shard -> new ShardCatalog(new ShardObjects(store, entry.getKey(), shard), endMillis)));
+            }
+        }
+        return findClusterCut(selectCluster(clusters, endMillis), endMillis);
+    }
+
+    /** Never guesses between two clusters, because the newer one may be a rehearsal. */
+    private static List<ShardCatalog> selectCluster(List<List<ShardCatalog>> clusters, long endMillis)
+            throws IOException {
+        List<List<ShardCatalog>> candidates = clusters.stream()
+                .filter(catalogs -> summarizeBaseTimes(catalogs).getMin() <= endMillis)
+                .toList();
+        if (candidates.size() == 1) {
+            return candidates.getFirst();
+        }
+        String descriptions =
+                clusters.stream().map(ArchivedCut::describeCluster).collect(Collectors.joining("; "));
+        throw new IOException(
+                candidates.isEmpty()
+                        ? "the archive has no backup before %s: %s"
+                                .formatted(Instant.ofEpochMilli(endMillis), descriptions)
+                        : "the archive has backups of several clusters, so select one with --source-cluster: "
+                                + descriptions);
+    }
+
+    private static LongSummaryStatistics summarizeBaseTimes(List<ShardCatalog> catalogs) {
+        return catalogs.stream()
+                .flatMap(catalog -> catalog.getBases().stream())
+                .mapToLong(BaseName::timeMillis)
+                .summaryStatistics();
+    }
+
+    private static String describeCluster(List<ShardCatalog> catalogs) {
+        return "that of cluster %s starts at %s"
+                .formatted(
+                        catalogs.getFirst().getObjects().clusterId(),
+                        Instant.ofEpochMilli(summarizeBaseTimes(catalogs).getMin()));
+    }
+
+    private static ArchivedCut findClusterCut(List<ShardCatalog> catalogs, long endMillis) throws IOException {
+        List<Long> timelines = catalogs.stream()
+                .flatMap(catalog -> catalog.getBases().stream())
+                .filter(base -> base.timeMillis() <= endMillis)
+                .map(BaseName::timeline)
+                .distinct()
+                .sorted(Comparator.reverseOrder())
+                .toList();
+        for (long timeline : timelines) {
+            ArchivedCut cut = findTimelineCut(catalogs, timeline);
+            if (cut != null) {
+                return cut;
+            }
+        }
+        throw new IOException(
+                "the archive has no cut that is complete for all shards%s; the first follows the bases of all shards, and %s"
+                        .formatted(
+                                endMillis == Long.MAX_VALUE ? " yet" : " before " + Instant.ofEpochMilli(endMillis),
+                                describeCluster(catalogs)));
+    }
+
+    /** Lowers the cut number until every shard can restore it. */
+    private static @Nullable ArchivedCut findTimelineCut(List<ShardCatalog> catalogs, long timeline)
+            throws IOException {
+        long cutNumber = Long.MAX_VALUE;
+        while (true) {
+            long maxCutNumber = cutNumber;
+            List<ShardCatalog.Coverage> coverages = BlockingTasks.runInParallel(
+                            catalogs.size(),
+                            LISTING_THREAD_COUNT,
+                            shard -> Optional.ofNullable(catalogs.get(shard).findCoverage(timeline, maxCutNumber)))
+                    .stream()
+                    .flatMap(Optional::stream)
+                    .toList();
+            if (coverages.size() < catalogs.size()) {
+                return null;
+            }
+            cutNumber = coverages.stream()
+                    .mapToLong(ShardCatalog.Coverage::maxCutNumber)
+                    .min()
+                    .orElseThrow();
+            if (cutNumber == maxCutNumber) {
+                return new ArchivedCut(
+                        catalogs,
+                        coverages.stream().map(ShardCatalog.Coverage::chain).toList(),
+                        cutNumber);
+            }
+        }
+    }
+
+    long getCutNumber() {
+        return cutNumber;
+    }
+
+    public String getClusterId() {
+        return catalogs.getFirst().getObjects().clusterId();
+    }
+
+    /** Returns the time at which the first shard reached the cut, which has every write acknowledged before then. */
+    public Instant readTime() throws IOException {
+        return Instant.ofEpochMilli(Collections.min(BlockingTasks.runInParallel(
+                catalogs.size(),
+                LISTING_THREAD_COUNT,
+                shard -> catalogs.get(shard).findCutTimeMillis(chains.get(shard), cutNumber))));
+    }
+
+    public int getShardCount() {
+        return catalogs.size() - 1;
+    }
+
+    /**
+     * Replays the logs up to the cut, and fills the empty {@code directory} with what the {@code backup} command would have written there.
+     *
+     * @param onProgress receives the number of finished shards, on any thread
+     */
+    public void writeBackup(Path directory, IntConsumer onProgress) throws IOException {
+        List<BackupManifest> manifests = BlockingTasks.runInParallel(catalogs.size(), LISTING_THREAD_COUNT, shard -> {
+            ShardObjects objects = catalogs.get(shard).getObjects();
+            return ShardObjects.readManifest(
+                    objects.store(), objects.getBaseKey(chains.get(shard).base()));
+        });
+        Map<String, BackupManifest.FileSummary> files = new ConcurrentSkipListMap<>();
+        AtomicInteger finishedCount = new AtomicInteger();
+        BlockingTasks.runInParallel(catalogs.size(), computeThreadCount(manifests), shard -> {
+            new LogReplayer(catalogs.get(shard).getObjects(), chains.get(shard), directory).replayToCut(cutNumber);
+            for (ShardExport.Part part : ShardExport.Part.values()) {
+                String name = ShardArchive.getFileName(shard, part);
+                files.put(name, BackupManifest.FileSummary.computeFor(directory.resolve(name)));
+            }
+            onProgress.accept(finishedCount.incrementAndGet());
+            return shard;
+        });
+        manifests.getLast().withContent(readTime(), files).writeTo(directory);
+    }
+
+    private static int computeThreadCount(List<BackupManifest> manifests) {
+        long checkpointBytes = manifests.stream()
+                .mapToLong(BaseObjects::countCheckpointBytes)
+                .max()
+                .orElseThrow();
+        Runtime runtime = Runtime.getRuntime();
+        return Math.clamp(
+                runtime.maxMemory() / (MIN_HEAP_BYTES_PER_REPLAY + HEAP_BYTES_PER_CHECKPOINT_BYTE * checkpointBytes),
+                1,
+                runtime.availableProcessors());
+    }
+}

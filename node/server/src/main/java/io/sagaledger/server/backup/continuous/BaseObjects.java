@@ -1,0 +1,95 @@
+package io.sagaledger.server.backup.continuous;
+
+import io.sagaledger.archive.ObjectStore;
+import io.sagaledger.replica.ShardExport;
+import io.sagaledger.server.backup.BackupManifest;
+import io.sagaledger.storage.backup.ShardArchive;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Stores a base as parts and a manifest, which is written last, and copies it back into the files of a backup directory. */
+final class BaseObjects {
+    /** Bounds what a failed request repeats. */
+    private static final long PART_BYTES = 64L << 20;
+
+    private BaseObjects() {}
+
+    /**
+     * Uploads {@code export} and returns its manifest.
+     *
+     * @param description the manifest without its time and files
+     */
+    static BackupManifest uploadBase(ShardObjects objects, ReplicaAccess.Export export, BackupManifest description)
+            throws IOException {
+        BaseName base = BaseName.createAt(export.getPosition());
+        Map<String, BackupManifest.FileSummary> summaries = new TreeMap<>();
+        for (ShardExport.Part part : ShardExport.Part.values()) {
+            long sizeBytes = export.getSizeBytes(part);
+            for (int index = 0; index * PART_BYTES < sizeBytes; index++) {
+                long startOffset = index * PART_BYTES;
+                long length = Math.min(PART_BYTES, sizeBytes - startOffset);
+                String name = getPartName(part, index);
+                MessageDigest digest = BackupManifest.createDigest();
+                objects.store().putObject(objects.getPartKey(base, name), length, () -> {
+                    digest.reset();
+                    return new DigestInputStream(export.openRange(part, startOffset, startOffset + length), digest);
+                });
+                summaries.put(name, BackupManifest.FileSummary.createFrom(length, digest));
+            }
+        }
+        BackupManifest manifest = description.withContent(Instant.ofEpochMilli(base.timeMillis()), summaries);
+        objects.store().putObject(objects.getBaseKey(base), manifest.formatContent());
+        return manifest;
+    }
+
+    /** Writes the verified files of {@code base} to {@code directory}, and returns its manifest. */
+    static BackupManifest downloadBase(ShardObjects objects, BaseName base, Path directory) throws IOException {
+        BackupManifest manifest = ShardObjects.readManifest(objects.store(), objects.getBaseKey(base));
+        for (ShardExport.Part part : ShardExport.Part.values()) {
+            try (OutputStream output =
+                    Files.newOutputStream(directory.resolve(ShardArchive.getFileName(objects.shard(), part)))) {
+                for (int index = 0; manifest.files().containsKey(getPartName(part, index)); index++) {
+                    String name = getPartName(part, index);
+                    downloadPart(
+                            objects.store(),
+                            objects.getPartKey(base, name),
+                            Objects.requireNonNull(manifest.files().get(name)),
+                            output);
+                }
+            }
+        }
+        return manifest;
+    }
+
+    private static void downloadPart(
+            ObjectStore store, String key, BackupManifest.FileSummary expected, OutputStream output)
+            throws IOException {
+        try (InputStream input = store.openObject(key)) {
+            BackupManifest.FileSummary actual = BackupManifest.FileSummary.copyAndSummarize(input, output);
+            if (!actual.equals(expected)) {
+                throw new IOException("archive object %s is damaged: found %s, expected %s"
+                        .formatted(store.formatUrl(key), actual, expected));
+            }
+        }
+    }
+
+    static long countCheckpointBytes(BackupManifest manifest) {
+        return manifest.files().entrySet().stream()
+                .filter(file -> file.getKey().startsWith(ShardExport.Part.CHECKPOINT.getFileName()))
+                .mapToLong(file -> file.getValue().bytes())
+                .sum();
+    }
+
+    private static String getPartName(ShardExport.Part part, int index) {
+        return part.getFileName() + "-" + index;
+    }
+}

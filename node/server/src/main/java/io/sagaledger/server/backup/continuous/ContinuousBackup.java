@@ -1,0 +1,219 @@
+package io.sagaledger.server.backup.continuous;
+
+import io.sagaledger.archive.ObjectStore;
+import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.model.Retention;
+import io.sagaledger.model.Settings;
+import io.sagaledger.replica.ShardStatus;
+import io.sagaledger.replica.Topology;
+import io.sagaledger.server.backup.BackupManifest;
+import io.sagaledger.server.config.ClusterIdentity;
+import io.sagaledger.server.config.NodeConfig;
+import io.sagaledger.server.thread.NodeThreads;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's part in the continuous backup. It uploads the shards that the node owns, on its own threads. The owner of the control shard
+ * also makes all shards log a cut at each interval.
+ */
+public final class ContinuousBackup implements AutoCloseable {
+    public static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+    private static final Logger LOG = LoggerFactory.getLogger(ContinuousBackup.class);
+    private static final int LOG_THREAD_COUNT = 4;
+    private static final Duration MAX_LOG_RETRY_DELAY = Duration.ofSeconds(2);
+
+    /** Each attempt takes a snapshot. */
+    private static final Duration MAX_BASE_RETRY_DELAY = Duration.ofSeconds(20);
+
+    private static final int MAX_UPLOADED_CUTS_PER_INTERVAL = 3;
+
+    private record OwnedShard(ShardUploader uploader, BackgroundJob logJob, BackgroundJob baseJob, long startMillis) {
+        /** Counts from the start of the ownership until this node has uploaded a cut. */
+        long getRecoveryPointMillis() {
+            return uploader.getRecoveryPointMillis() > 0 ? uploader.getRecoveryPointMillis() : startMillis;
+        }
+
+        boolean isIdle() {
+            return logJob.isIdle() && baseJob.isIdle();
+        }
+    }
+
+    private final NodeConfig config;
+    private final NodeThreads threads;
+    private final LongSupplier logClock;
+    private final Topology topology;
+    private final BackupManifest description;
+    private final ExecutorService logThreads = createPool("backup-log-", LOG_THREAD_COUNT);
+
+    /** One thread, so that a node has at most one additional snapshot. */
+    private final ExecutorService baseThread = createPool("backup-base-", 1);
+
+    private final Map<Integer, OwnedShard> ownedShards = new ConcurrentHashMap<>();
+    private final LongAdder uploadedBytes = new LongAdder();
+    private final LongAdder failureCount = new LongAdder();
+    private @Nullable String url;
+    private @Nullable ObjectStore store;
+    private volatile Set<Integer> currentShards = Set.of();
+    private volatile long nextCutNanos = System.nanoTime();
+
+    public ContinuousBackup(NodeConfig config, NodeThreads threads, LongSupplier logClock) {
+        this.config = config;
+        this.threads = threads;
+        this.logClock = logClock;
+        ClusterIdentity cluster = config.cluster();
+        topology = cluster.createInitialTopology();
+        description = new BackupManifest(
+                BackupManifest.FORMAT_VERSION,
+                cluster.id(),
+                HexFormat.of().toHexDigits(cluster.keyHashSeed()),
+                cluster.shardCount(),
+                "",
+                config.carriedSettings().values(),
+                Map.of());
+    }
+
+    private static ExecutorService createPool(String name, int threadCount) {
+        return Executors.newFixedThreadPool(
+                threadCount, Thread.ofPlatform().name(name, 1).daemon().factory());
+    }
+
+    /** Starts the work that is due, without blocking. One thread calls it every {@link #POLL_INTERVAL}. */
+    public void pollShards(Settings settings, List<ShardStatus> replicas) {
+        Retention retention = settings.retention();
+        selectArchive(retention == null ? null : retention.archiveUrl());
+        ObjectStore currentStore = store;
+        if (currentStore == null) {
+            return;
+        }
+        Set<Integer> shards = replicas.stream()
+                .filter(status -> status.ownerSite() == NodeIds.getSite(status.node()))
+                .map(ShardStatus::shard)
+                .collect(Collectors.toSet());
+        currentShards = shards;
+        // A job that waits for a hung archive stays, so that changes of ownership cannot queue more than two jobs per
+        // shard.
+        ownedShards
+                .entrySet()
+                .removeIf(entry ->
+                        !shards.contains(entry.getKey()) && entry.getValue().isIdle());
+        for (int shard : shards) {
+            OwnedShard owned = ownedShards.computeIfAbsent(shard, _ -> createOwnedShard(currentStore, shard));
+            owned.logJob().startIfIdle();
+            if (owned.uploader().isBaseDue() && !owned.logJob().isFailing()) {
+                owned.baseJob().startIfIdle();
+            }
+        }
+        if (shards.contains(topology.sharding().getControlShard())) {
+            advanceCutIfDue();
+        }
+    }
+
+    private void selectArchive(@Nullable String newUrl) {
+        if (Objects.equals(url, newUrl)) {
+            return;
+        }
+        url = newUrl;
+        closeStore();
+        ownedShards.clear();
+        if (newUrl != null && config.archive().isWritable(newUrl)) {
+            try {
+                store = config.archive().openStore(newUrl);
+            } catch (IOException error) {
+                failureCount.increment();
+                LOG.error("There is no continuous backup: {}", error.getMessage());
+            }
+        }
+    }
+
+    private OwnedShard createOwnedShard(ObjectStore currentStore, int shard) {
+        var uploader = new ShardUploader(
+                new ShardObjects(currentStore, config.cluster().id(), shard),
+                new QueuedReplicaAccess(shard, threads.workers.get(topology.getWorker(shard)), threads.consensus),
+                description,
+                config.archive().backupInterval().dividedBy(MAX_UPLOADED_CUTS_PER_INTERVAL),
+                uploadedBytes::add);
+        return new OwnedShard(
+                uploader,
+                new BackgroundJob(
+                        "log backup of shard=" + shard,
+                        logThreads,
+                        MAX_LOG_RETRY_DELAY,
+                        failureCount,
+                        uploader::uploadLog),
+                new BackgroundJob(
+                        "base backup of shard=" + shard,
+                        baseThread,
+                        MAX_BASE_RETRY_DELAY,
+                        failureCount,
+                        () -> uploader.uploadBase(config.archive().backupRetention())),
+                logClock.getAsLong());
+    }
+
+    private void advanceCutIfDue() {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - nextCutNanos >= 0) {
+            nextCutNanos = nowNanos + config.archive().backupInterval().toNanos();
+            threads.workers
+                    .getFirst()
+                    .postTask(host -> host.advanceCut(accepted -> {
+                        if (!accepted) {
+                            nextCutNanos = nowNanos;
+                        }
+                    }));
+        }
+    }
+
+    /** Returns the highest age of an owned shard's newest restorable cut, or 0 without an archive. */
+    public double getAgeSeconds() {
+        long nowMillis = logClock.getAsLong();
+        return currentShards.stream()
+                        .flatMap(shard -> Stream.ofNullable(ownedShards.get(shard)))
+                        .mapToLong(owned -> nowMillis - owned.getRecoveryPointMillis())
+                        .reduce(0, Math::max)
+                / 1000.0;
+    }
+
+    public long getUploadedBytes() {
+        return uploadedBytes.sum();
+    }
+
+    public long getFailureCount() {
+        return failureCount.sum();
+    }
+
+    private void closeStore() {
+        try {
+            if (store != null) {
+                store.close();
+            }
+        } catch (IOException error) {
+            LOG.warn("Cannot close the archive: {}", error.toString());
+        }
+        store = null;
+    }
+
+    /** Call it after the last {@link #pollShards}. */
+    @Override
+    public void close() {
+        logThreads.shutdownNow();
+        baseThread.shutdownNow();
+        closeStore();
+    }
+}

@@ -1,0 +1,29 @@
+package io.sagaledger.server.backup.continuous;
+
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** The last part of a key: numbers that are joined by hyphens. Names sort by time and then by log index. */
+final class ObjectNames {
+    private static final Pattern NAME = Pattern.compile("[0-9]{1,18}(-[0-9]{1,18})*");
+
+    private ObjectNames() {}
+
+    static String formatNumbers(long timeMillis, long index, long... others) {
+        return String.format(Locale.ROOT, "%013d-%013d", timeMillis, index)
+                + LongStream.of(others).mapToObj(number -> "-" + number).collect(Collectors.joining());
+    }
+
+    /** Returns nothing for a foreign object. */
+    static Optional<long[]> parseNumbers(String key, int expectedCount) {
+        return Optional.of(key.substring(key.lastIndexOf('/') + 1))
+                .filter(NAME.asMatchPredicate())
+                .map(name ->
+                        Stream.of(name.split("-")).mapToLong(Long::parseLong).toArray())
+                .filter(numbers -> numbers.length == expectedCount);
+    }
+}

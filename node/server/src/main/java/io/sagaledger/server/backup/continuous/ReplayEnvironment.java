@@ -1,0 +1,62 @@
+package io.sagaledger.server.backup.continuous;
+
+import io.sagaledger.consensus.ConsensusCommands;
+import io.sagaledger.memory.MemoryPlan;
+import io.sagaledger.replica.EndpointBatch;
+import io.sagaledger.replica.HostEnvironment;
+import io.sagaledger.replica.NodeCapacity;
+import io.sagaledger.replica.machine.MachineSettings;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The environment of a replica that only applies an archived log. Its clock stands still, and it discards every output. */
+final class ReplayEnvironment implements HostEnvironment, ConsensusCommands {
+    private final NodeCapacity capacity = new NodeCapacity(MemoryPlan.createFromJvmLimits(1), () -> 0);
+
+    @Override
+    public long getNanoTime() {
+        return 0;
+    }
+
+    @Override
+    public ConsensusCommands getConsensus() {
+        return this;
+    }
+
+    @Override
+    public NodeCapacity getCapacity() {
+        return capacity;
+    }
+
+    @Override
+    public void sendFrame(int node, int worker, byte[] frame) {}
+
+    @Override
+    public void postCalls(
+            EndpointBatch batch,
+            Consumer<Function<EndpointBatch.Line, EndpointBatch.Outcome>> onResponse,
+            Runnable onFailure) {
+        throw new IllegalStateException("only an owner calls endpoints, and a replay has none");
+    }
+
+    @Override
+    public void onSettings(MachineSettings settings) {}
+
+    @Override
+    public void proposeEntry(int group, long term, byte[] payload) {}
+
+    @Override
+    public void requestReadBarrier(int group, long token) {}
+
+    @Override
+    public void compactLog(int group, long index) {}
+
+    @Override
+    public void onSnapshotInstalled(int group, long index, long term, long timeMillis) {}
+
+    @Override
+    public void onSnapshotFailed(int group) {}
+
+    @Override
+    public void onApplied(int group, long index) {}
+}

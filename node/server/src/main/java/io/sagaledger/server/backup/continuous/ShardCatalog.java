@@ -1,0 +1,148 @@
+package io.sagaledger.server.backup.continuous;
+
+import io.sagaledger.archive.ObjectNotFoundException;
+import io.sagaledger.consensus.LogEntry;
+import io.sagaledger.engine.runtime.PaymentProtocol;
+import io.sagaledger.replica.log.CutScanner;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the cuts of one shard that the archive can restore and that the shard reached by a given time. Not thread-safe. */
+final class ShardCatalog {
+    /** A chain, which restores the cuts above that of its base up to {@code maxCutNumber}. */
+    record Coverage(LogChain chain, long maxCutNumber) {}
+
+    private final ShardObjects objects;
+    private final long endMillis;
+    private final List<BaseName> bases;
+    private final Map<BaseName, Coverage> coverageByBase = new HashMap<>();
+
+    ShardCatalog(ShardObjects objects, long endMillis) throws IOException {
+        this.objects = objects;
+        this.endMillis = endMillis;
+        bases = objects.listBases();
+    }
+
+    ShardObjects getObjects() {
+        return objects;
+    }
+
+    /** Returns all bases, also those after the given time, the oldest first. */
+    List<BaseName> getBases() {
+        return bases;
+    }
+
+    /** Returns the chain for the highest restorable cut of {@code timeline} that does not exceed {@code maxCutNumber}, or null. */
+    @Nullable
+    Coverage findCoverage(long timeline, long maxCutNumber) throws IOException {
+        for (BaseName base : bases.reversed()) {
+            if (base.timeline() == timeline && base.timeMillis() <= endMillis && base.cutNumber() < maxCutNumber) {
+                Coverage coverage = coverageByBase.get(base);
+                if (coverage == null) {
+                    coverage = computeCoverage(base);
+                    coverageByBase.put(base, coverage);
+                }
+                if (coverage.maxCutNumber() > base.cutNumber()) {
+                    return new Coverage(coverage.chain(), Math.min(maxCutNumber, coverage.maxCutNumber()));
+                }
+            }
+        }
+        if (bases.stream().noneMatch(base -> base.timeline() == timeline && base.timeMillis() <= endMillis)) {
+            checkBaseExists();
+        }
+        return null;
+    }
+
+    private Coverage computeCoverage(BaseName base) throws IOException {
+        LogChain chain = LogChain.listChain(objects, base, endMillis);
+        long cutNumber = chain.getCutNumber(endMillis);
+        for (LogName log : chain.logs()) {
+            if (log.timeMillis() > endMillis) {
+                return new Coverage(chain, Math.max(cutNumber, scanCutNumber(base, log)));
+            }
+        }
+        checkGap(chain);
+        return new Coverage(chain, cutNumber);
+    }
+
+    private long scanCutNumber(BaseName base, LogName log) throws IOException {
+        CutScanner scanner = new CutScanner(PaymentProtocol.INSTANCE);
+        return objects.readLog(log).entries().stream()
+                .filter(entry -> entry.index() > base.index() && entry.timeMillis() <= endMillis)
+                .mapToLong(scanner::findCutNumber)
+                .max()
+                .orElse(0);
+    }
+
+    /** Returns the log time at which the shard reached {@code cutNumber}, which {@code chain} covers. */
+    long findCutTimeMillis(LogChain chain, long cutNumber) throws IOException {
+        // A name that raises the cut number states it exactly. Other names may repeat an outdated one.
+        int startIndex = 0;
+        long knownCutNumber = chain.base().cutNumber();
+        for (int index = 0; index < chain.logs().size(); index++) {
+            long namedCutNumber = chain.logs().get(index).cutNumber();
+            if (namedCutNumber > knownCutNumber && namedCutNumber < cutNumber) {
+                knownCutNumber = namedCutNumber;
+                startIndex = index + 1;
+            }
+        }
+        CutScanner scanner = new CutScanner(PaymentProtocol.INSTANCE);
+        for (LogName log : chain.logs().subList(startIndex, chain.logs().size())) {
+            for (LogEntry entry : objects.readLog(log).entries()) {
+                if (entry.index() > chain.base().index() && scanner.findCutNumber(entry) >= cutNumber) {
+                    return entry.timeMillis();
+                }
+            }
+        }
+        throw new IOException("the archived log of shard=%d lacks cut=%d, which its names claim"
+                .formatted(objects.shard(), cutNumber));
+    }
+
+    /** Throws if the chain ends because an object is missing. After an outage it ends too, but then nothing refers to the gap. */
+    private void checkGap(LogChain chain) throws IOException {
+        if (chain.detachedLogs().isEmpty()) {
+            return;
+        }
+        try {
+            checkExists(objects.readLog(chain.detachedLogs().getFirst()).previousKey());
+            List<LogName> requested = chain.detachedLogs().stream()
+                    .filter(log -> log.timeMillis() <= endMillis)
+                    .toList();
+            if (!requested.isEmpty()) {
+                checkExists(objects.readLog(requested.getLast()).baseKey());
+            }
+        } catch (ObjectNotFoundException error) {
+            long lastMillis = chain.logs().isEmpty()
+                    ? chain.base().timeMillis()
+                    : chain.logs().getLast().timeMillis();
+            throw new IOException(
+                    "%s; a restore with --time before %s does not need it"
+                            .formatted(error.getMessage(), Instant.ofEpochMilli(lastMillis)),
+                    error);
+        }
+    }
+
+    /** Throws if the shard's last log object up to the given time refers to a base that is missing, and not expired. */
+    private void checkBaseExists() throws IOException {
+        List<LogName> logs = objects.listLogs(0, 0, endMillis).stream()
+                .filter(log -> log.timeMillis() <= endMillis)
+                .toList();
+        String baseKey = logs.isEmpty() ? null : objects.readLog(logs.getLast()).baseKey();
+        if (baseKey != null
+                && bases.stream()
+                        .noneMatch(base -> base.timeMillis() <= endMillis
+                                && objects.getBaseKey(base).compareTo(baseKey) > 0)) {
+            checkExists(baseKey);
+        }
+    }
+
+    private void checkExists(@Nullable String key) throws IOException {
+        if (key != null) {
+            objects.store().readRange(key, 0, 1);
+        }
+    }
+}

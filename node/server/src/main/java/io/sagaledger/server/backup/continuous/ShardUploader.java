@@ -1,0 +1,223 @@
+package io.sagaledger.server.backup.continuous;
+
+import io.sagaledger.consensus.LogEntry;
+import io.sagaledger.replica.cut.BackupPosition;
+import io.sagaledger.server.backup.BackupManifest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Uploads the log and the bases of one shard while the local replica owns it. It buffers nothing: entries come from the log that consensus
+ * keeps in memory anyway, and if those that the archive lacks are gone, a new base replaces them. All uploaded entries are committed, so
+ * a former owner that still uploads causes only duplicates.
+ *
+ * <p>One thread at a time calls {@link #uploadLog}, and another one {@link #uploadBase}, so that a large base does not delay the log.
+ */
+final class ShardUploader {
+    /** Well below the log that consensus retains after a checkpoint. */
+    static final long LOG_OBJECT_BYTES = 1 << 20;
+
+    /** Bounds the replay of a restore to about a minute per shard. */
+    static final long MAX_LOG_BYTES_PER_BASE = 512L << 20;
+
+    static final Duration MAX_BASE_AGE = Duration.ofHours(24);
+
+    /** How soon objects that vanish from the archive, as on a volume that was not mounted, are replaced. */
+    static final Duration LISTING_INTERVAL = Duration.ofMinutes(10);
+
+    private static final Logger LOG = LoggerFactory.getLogger(ShardUploader.class);
+
+    /** The end of the gap-free log in the archive. Only {@code base} and {@code logBytes} change on the thread of the bases. */
+    private static final class ChainEnd {
+        final long timeline;
+        final AtomicLong logBytes = new AtomicLong();
+        volatile @Nullable BaseName base;
+        volatile long timeMillis;
+
+        @Nullable
+        String lastKey;
+
+        long listingMillis;
+        long lastIndex;
+        long cutNumber;
+        long cutTimeMillis;
+
+        /** Whether a cut has followed a base of this chain. */
+        boolean restorable;
+
+        ChainEnd(BackupPosition position, long lastIndex, long cutNumber) {
+            timeline = position.timeline();
+            listingMillis = position.applied().timeMillis();
+            this.lastIndex = lastIndex;
+            this.cutNumber = cutNumber;
+        }
+    }
+
+    private final ShardObjects objects;
+    private final ReplicaAccess replica;
+    private final BackupManifest description;
+    private final long minCutIntervalMillis;
+    private final LongConsumer onBytesUploaded;
+    private volatile @Nullable ChainEnd chainEnd;
+    private volatile long recoveryPointMillis;
+
+    /** A cut that follows an uploaded one within {@code minCutInterval} causes no upload, because reads can take many cuts per second. */
+    ShardUploader(
+            ShardObjects objects,
+            ReplicaAccess replica,
+            BackupManifest description,
+            Duration minCutInterval,
+            LongConsumer onBytesUploaded) {
+        this.objects = objects;
+        this.replica = replica;
+        this.description = description;
+        this.minCutIntervalMillis = minCutInterval.toMillis();
+        this.onBytesUploaded = onBytesUploaded;
+    }
+
+    /** Returns the log time of the newest cut that this uploader has made restorable, or 0. */
+    long getRecoveryPointMillis() {
+        return recoveryPointMillis;
+    }
+
+    /** Uploads the applied entries if they reach a new cut or fill an object. */
+    void uploadLog() throws IOException {
+        BackupPosition position = replica.findOwnerPosition();
+        if (position == null) {
+            return;
+        }
+        ChainEnd end = chainEnd;
+        if (end == null || end.timeline != position.timeline()) {
+            end = findChainEnd(position);
+        } else if (end.base != null
+                && position.applied().timeMillis() - end.listingMillis >= LISTING_INTERVAL.toMillis()) {
+            end = verifyChain(end, position);
+        }
+        chainEnd = end;
+        boolean cutDue = position.cutNumber() > end.cutNumber
+                && position.applied().timeMillis() - end.cutTimeMillis >= minCutIntervalMillis;
+        while (end.lastIndex < position.applied().index()
+                && (cutDue || replica.countCommittedBytes(end.lastIndex) >= LOG_OBJECT_BYTES)) {
+            List<LogEntry> committed = replica.findCommittedEntries(end.lastIndex, LOG_OBJECT_BYTES);
+            if (committed == null) {
+                LOG.warn(
+                        "The backup of shard={} continues with a new base, because its log after index={} is no longer in memory",
+                        objects.shard(),
+                        end.lastIndex);
+                chainEnd = startChain(position);
+                return;
+            }
+            // A higher term can belong to a replica of a new generation that has replaced the one at `position`.
+            List<LogEntry> entries = committed.stream()
+                    .takeWhile(entry -> entry.index() <= position.applied().index()
+                            && entry.term() <= position.applied().term())
+                    .toList();
+            if (entries.isEmpty()) {
+                return;
+            }
+            uploadEntries(end, entries, position);
+        }
+        BaseName base = end.base;
+        if (base != null && (end.restorable || base.cutNumber() < end.cutNumber)) {
+            end.restorable = true;
+            recoveryPointMillis = Math.max(recoveryPointMillis, end.cutTimeMillis);
+        }
+    }
+
+    private static ChainEnd startChain(BackupPosition position) {
+        return new ChainEnd(position, position.applied().index(), position.cutNumber());
+    }
+
+    private ChainEnd verifyChain(ChainEnd expected, BackupPosition position) throws IOException {
+        ChainEnd listed = findChainEnd(position);
+        if (listed.base != null && listed.lastIndex >= expected.lastIndex) {
+            expected.listingMillis = listed.listingMillis;
+            return expected;
+        }
+        LOG.warn("The archive has lost backup objects of shard={}, which are replaced", objects.shard());
+        return listed;
+    }
+
+    /** Continues where the previous owner stopped. */
+    private ChainEnd findChainEnd(BackupPosition position) throws IOException {
+        List<BaseName> bases = objects.listBases().stream()
+                .filter(base -> base.timeline() == position.timeline())
+                .toList();
+        if (bases.isEmpty()) {
+            return startChain(position);
+        }
+        LogChain chain = LogChain.listChain(objects, bases.getLast(), Long.MAX_VALUE);
+        var end = new ChainEnd(position, chain.getLastIndex(), chain.getCutNumber(Long.MAX_VALUE));
+        end.base = chain.base();
+        end.lastKey =
+                chain.logs().isEmpty() ? null : objects.getLogKey(chain.logs().getLast());
+        end.logBytes.set(chain.logs().stream().mapToLong(LogName::sizeBytes).sum());
+        return end;
+    }
+
+    private void uploadEntries(ChainEnd end, List<LogEntry> entries, BackupPosition position) throws IOException {
+        LogEntry last = entries.getLast();
+        boolean reachesPosition = last.index() == position.applied().index();
+        var name = new LogName(
+                last.timeMillis(),
+                last.index(),
+                end.timeline,
+                reachesPosition ? position.cutNumber() : end.cutNumber,
+                end.lastIndex + 1,
+                0);
+        String key = objects.getLogKey(name);
+        BaseName base = end.base;
+        byte[] content =
+                new LogObject(end.lastKey, base == null ? null : objects.getBaseKey(base), entries).encodeContent(key);
+        objects.store().putObject(key, content);
+
+        onBytesUploaded.accept(content.length);
+        end.logBytes.addAndGet(content.length);
+        end.timeMillis = last.timeMillis();
+        end.lastKey = key;
+        end.lastIndex = last.index();
+        end.cutNumber = name.cutNumber();
+        if (reachesPosition) {
+            end.cutTimeMillis = position.cutTimeMillis();
+        }
+    }
+
+    boolean isBaseDue() {
+        ChainEnd end = chainEnd;
+        if (end == null) {
+            return false;
+        }
+        BaseName base = end.base;
+        return base == null
+                || end.logBytes.get() >= MAX_LOG_BYTES_PER_BASE
+                || end.timeMillis - base.timeMillis() >= MAX_BASE_AGE.toMillis();
+    }
+
+    /** Uploads a base if one is due, and then deletes what only cuts older than {@code retention} need. */
+    void uploadBase(Duration retention) throws IOException {
+        // The export follows this read, so the chain starts at or before it.
+        ChainEnd end = chainEnd;
+        if (end == null || !isBaseDue()) {
+            return;
+        }
+        BaseName base;
+        try (ReplicaAccess.Export export = replica.createExport()) {
+            if (export == null || export.getPosition().timeline() != end.timeline) {
+                return;
+            }
+            long replacedLogBytes = end.logBytes.get();
+            onBytesUploaded.accept(
+                    BaseObjects.uploadBase(objects, export, description).countFileBytes());
+            base = BaseName.createAt(export.getPosition());
+            end.logBytes.addAndGet(-replacedLogBytes);
+            end.base = base;
+        }
+        objects.deleteExpiredObjects(base.timeMillis() - retention.toMillis());
+    }
+}

@@ -1,0 +1,54 @@
+package io.sagaledger.server.config;
+
+import io.sagaledger.archive.EncryptedObjectStore;
+import io.sagaledger.archive.KeyRing;
+import io.sagaledger.archive.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How a node uses the archive at the replicated {@code archive_url}.
+ *
+ * @param keyFile the keys that encrypt the objects, or null
+ * @param readOnlyUrl an archive to which the node never writes, or null
+ * @param backupInterval the time between two cuts of the continuous backup
+ * @param backupRetention how long a cut stays restorable
+ */
+public record ArchiveConfig(
+        @Nullable Path keyFile, @Nullable String readOnlyUrl, Duration backupInterval, Duration backupRetention) {
+    public static final String KEY_FILE = "archive_key_file";
+    public static final String READ_ONLY_URL = "read_only_archive_url";
+
+    private static final int DEFAULT_BACKUP_INTERVAL_SECONDS = 15;
+    private static final int MAX_BACKUP_INTERVAL_SECONDS = 3600;
+    private static final int DEFAULT_BACKUP_DAYS = 7;
+    private static final int MAX_BACKUP_DAYS = 36_500;
+
+    static ArchiveConfig parseSection(ConfigSection root, Path nodeDirectory) {
+        return new ArchiveConfig(
+                root.hasKey(KEY_FILE) ? checkKeyFile(nodeDirectory.resolve(root.getString(KEY_FILE))) : null,
+                root.hasKey(READ_ONLY_URL) ? root.getString(READ_ONLY_URL) : null,
+                Duration.ofSeconds(root.getInt(
+                        "backup_interval_s", 1, MAX_BACKUP_INTERVAL_SECONDS, DEFAULT_BACKUP_INTERVAL_SECONDS)),
+                Duration.ofDays(root.getInt("backup_days", 1, MAX_BACKUP_DAYS, DEFAULT_BACKUP_DAYS)));
+    }
+
+    private static Path checkKeyFile(Path file) {
+        try {
+            KeyRing.readFrom(file);
+            return file;
+        } catch (IOException error) {
+            throw new ConfigException("%s: %s".formatted(KEY_FILE, error.getMessage()), error);
+        }
+    }
+
+    public ObjectStore openStore(String url) throws IOException {
+        return EncryptedObjectStore.open(url, keyFile);
+    }
+
+    public boolean isWritable(String url) {
+        return !url.equals(readOnlyUrl);
+    }
+}

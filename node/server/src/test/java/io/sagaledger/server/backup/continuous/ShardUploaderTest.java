@@ -1,0 +1,278 @@
+package io.sagaledger.server.backup.continuous;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sagaledger.archive.ObjectStore;
+import io.sagaledger.consensus.LogEntry;
+import io.sagaledger.server.backup.BackupManifest;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Uploads the scripted logs of two shards, and checks which cut a restore selects. */
+class ShardUploaderTest {
+    private static final Duration RETENTION = Duration.ofDays(2);
+
+    @TempDir
+    private Path directory;
+
+    private final List<FakeReplica> replicas = List.of(new FakeReplica(), new FakeReplica());
+    private final FakeReplica first = replicas.getFirst();
+    private final List<ShardUploader> uploaders = new ArrayList<>();
+    private ObjectStore store;
+
+    @BeforeEach
+    void uploadFirstBases() throws IOException {
+        store = ObjectStore.open(directory.resolve("archive").toUri().toString());
+        replaceUploaders("source");
+        uploadShards();
+    }
+
+    @Test
+    void hasNoRecoveryPointBeforeTheFirstCut() {
+        assertThat(uploaders.getFirst().getRecoveryPointMillis()).isZero();
+        assertThatThrownBy(() -> findCutNumber(null)).hasMessageContaining("no cut that is complete");
+    }
+
+    @Test
+    void selectsTheLastCutThatAllShardsUploaded() throws IOException {
+        Instant time = uploadCut(1);
+        first.appendCut(2);
+        uploadShards();
+
+        assertThat(findCutNumber(null)).isEqualTo(1);
+        assertThat(uploaders.getLast().getRecoveryPointMillis()).isEqualTo(time.toEpochMilli());
+    }
+
+    @Test
+    void selectsCutInsideAnObjectByTime() throws IOException {
+        appendCut(1);
+        Instant time = appendCut(2);
+        uploadCut(3);
+
+        assertThat(findCutNumber(time.minusMillis(1))).isEqualTo(1);
+        assertThat(findCutNumber(time.plusMillis(999))).isEqualTo(2);
+        assertThatThrownBy(() -> findCutNumber(time.minusSeconds(60)))
+                .hasMessageContainingAll("no backup before", "starts at 2027-01-08T23:59:56Z");
+    }
+
+    @Test
+    void continuesAfterTakeoverWithoutNewBase() throws IOException {
+        for (int cutNumber = 1; cutNumber <= 8; cutNumber++) {
+            replaceUploaders("source");
+            Instant time = uploadCut(cutNumber);
+            assertThat(uploaders.getFirst().getRecoveryPointMillis()).isEqualTo(time.toEpochMilli());
+        }
+
+        assertThat(findCutNumber(null)).isEqualTo(8);
+        assertThat(first.exportCount).isOne();
+    }
+
+    @Test
+    void toleratesFormerOwnerThatStillUploads() throws IOException {
+        ShardUploader formerOwner = uploaders.getFirst();
+        replaceUploaders("source");
+        uploadCut(1);
+        appendCut(2);
+        formerOwner.uploadLog();
+        uploadCut(3);
+
+        assertThat(findCutNumber(null)).isEqualTo(3);
+    }
+
+    @Test
+    void splitsLongLogAndStoresEveryEntry() throws IOException {
+        for (int index = 0; index < 10; index++) {
+            first.appendEntry(new byte[300_000 + index]);
+        }
+        uploadShards();
+        assertThat(listKeys("logs")).hasSize(3);
+        uploadCut(1);
+
+        List<LogEntry> stored = new ArrayList<>();
+        for (String key : listKeys("logs")) {
+            stored.addAll(LogObject.decodeContent(key, store.readObject(key)).entries());
+        }
+        assertThat(stored)
+                .map(ShardUploaderTest::describeEntry)
+                .isEqualTo(first.getEntries().stream()
+                        .skip(1)
+                        .map(ShardUploaderTest::describeEntry)
+                        .toList());
+    }
+
+    @Test
+    void resumesAfterOutageFromTheLogInMemory() throws IOException {
+        Instant time = uploadCut(1);
+        runOutage(2);
+        assertThat(uploaders.getFirst().getRecoveryPointMillis()).isEqualTo(time.toEpochMilli());
+        uploadShards();
+
+        assertThat(findCutNumber(null)).isEqualTo(2);
+        assertThat(first.exportCount).isOne();
+    }
+
+    @Test
+    void startsNewBaseAfterOutageThatOutlastsTheLog() throws IOException {
+        Instant beforeOutage = uploadCut(1);
+        runOutage(2);
+        first.evictLog();
+        Instant beforeBase = uploadCut(3);
+        uploadShards();
+        assertThat(findCutNumber(null)).isEqualTo(1);
+        assertThat(uploaders.getFirst().getRecoveryPointMillis()).isEqualTo(beforeOutage.toEpochMilli());
+        uploadCut(4);
+
+        assertThat(findCutNumber(null)).isEqualTo(4);
+        assertThat(findCutNumber(beforeBase)).isEqualTo(1);
+        assertThat(first.openExportCount).isZero();
+    }
+
+    @Test
+    void neverCombinesShardsOfDifferentTimelines() throws IOException {
+        uploadCut(1);
+        first.timeline = 20_000;
+        uploadCut(2);
+        uploadCut(3);
+        assertThat(findCutNumber(null)).isEqualTo(1);
+
+        replicas.getLast().timeline = 20_000;
+        uploadCut(4);
+        uploadCut(5);
+        assertThat(findCutNumber(null)).isEqualTo(5);
+    }
+
+    @Test
+    void deletesOnlyWhatNoRetainedCutNeeds() throws IOException {
+        List<Instant> times = new ArrayList<>();
+        for (int cutNumber = 1; cutNumber <= 24; cutNumber++) {
+            replicas.forEach(replica -> replica.advanceTime(Duration.ofHours(6)));
+            times.add(uploadCut(cutNumber));
+        }
+
+        assertThat(first.exportCount).isEqualTo(7);
+        assertThat(listKeys("bases")).hasSize(3);
+        assertThat(listKeys("parts")).hasSize(6);
+        assertThat(listKeys("logs")).hasSize(9);
+        for (int cutNumber = 17; cutNumber <= 24; cutNumber++) {
+            assertThat(findCutNumber(times.get(cutNumber - 1))).isEqualTo(cutNumber);
+        }
+        assertThatThrownBy(() -> findCutNumber(times.get(10))).hasMessageContaining("no backup before");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"logs,0", "logs,1", "bases,0"})
+    void namesMissingObject(String kind, int index) throws IOException {
+        uploadCut(1);
+        uploadCut(2);
+        uploadCut(3);
+        String key = listKeys(kind).get(index);
+        store.deleteObject(key);
+
+        assertThatThrownBy(() -> findCutNumber(null)).hasMessageContaining(key + " is missing");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"logs", "bases"})
+    void replacesObjectsThatTheArchiveLost(String kind) throws IOException {
+        uploadCut(1);
+        uploadCut(2);
+        store.deleteObject(listKeys(kind).getFirst());
+        first.evictLog();
+        first.advanceTime(ShardUploader.LISTING_INTERVAL);
+        uploadCut(3);
+        uploadCut(4);
+
+        assertThat(findCutNumber(null)).isEqualTo(4);
+    }
+
+    @Test
+    void requiresClusterIdOnlyIfSeveralClustersPrecedeTheTime() throws IOException {
+        Instant time = uploadCut(1);
+        replaceUploaders("restored");
+        uploadCut(2);
+        uploadCut(3);
+
+        assertThatThrownBy(() -> findCutNumber(null))
+                .hasMessageContainingAll("--source-cluster", "cluster source", "cluster restored");
+        assertThat(findCutNumber(time)).isEqualTo(1);
+        assertThat(ArchivedCut.findCut(store, "restored", null).getCutNumber()).isEqualTo(3);
+        assertThatThrownBy(() -> ArchivedCut.findCut(store, "other", null))
+                .hasMessageContaining("no backup of cluster other");
+    }
+
+    @Test
+    void uploadsNothingWithoutOwnership() throws IOException {
+        first.owner = false;
+        uploadCut(1);
+
+        assertThat(listKeys("logs")).isEmpty();
+    }
+
+    private static List<Object> describeEntry(LogEntry entry) {
+        return List.of(entry.term(), entry.index(), entry.timeMillis(), ByteBuffer.wrap(entry.payload()));
+    }
+
+    private void runOutage(int cutNumber) throws IOException {
+        Files.move(directory.resolve("archive"), directory.resolve("unavailable"));
+        Files.createFile(directory.resolve("archive"));
+        appendCut(cutNumber);
+        assertThatThrownBy(this::uploadShards).isInstanceOf(IOException.class);
+        Files.move(directory.resolve("unavailable"), directory.resolve("archive"), StandardCopyOption.REPLACE_EXISTING);
+    }
+
+    private void replaceUploaders(String clusterId) {
+        var description = new BackupManifest(BackupManifest.FORMAT_VERSION, clusterId, "0", 1, "", null, Map.of());
+        uploaders.clear();
+        for (int shard = 0; shard < replicas.size(); shard++) {
+            uploaders.add(new ShardUploader(
+                    new ShardObjects(store, clusterId, shard),
+                    replicas.get(shard),
+                    description,
+                    Duration.ZERO,
+                    _ -> {}));
+        }
+    }
+
+    private Instant appendCut(int cutNumber) {
+        first.appendCut(cutNumber);
+        return replicas.getLast().appendCut(cutNumber);
+    }
+
+    private Instant uploadCut(int cutNumber) throws IOException {
+        Instant time = appendCut(cutNumber);
+        uploadShards();
+        return time;
+    }
+
+    private void uploadShards() throws IOException {
+        for (ShardUploader uploader : uploaders) {
+            uploader.uploadLog();
+            uploader.uploadBase(RETENTION);
+        }
+    }
+
+    private long findCutNumber(Instant time) throws IOException {
+        return ArchivedCut.findCut(store, null, time).getCutNumber();
+    }
+
+    private List<String> listKeys(String kind) throws IOException {
+        return store.listObjects("backup/" + kind + "/source/shard-0/").stream()
+                .map(ObjectStore.ObjectSummary::key)
+                .toList();
+    }
+}
