@@ -309,7 +309,7 @@ paths:
     post:
       operationId: submitVerdict
       tags: [transfers]
-      summary: Resolve a pending approval (payer's participant)
+      summary: Resolve a pending approval (the participant that was asked)
       description: >-
         The first committed verdict wins. A verdict for an earlier epoch gets 409 stale_epoch.
       parameters:
@@ -1295,6 +1295,7 @@ components:
       properties:
         amount: {$ref: '#/components/schemas/Amount'}
         reason_code: {$ref: '#/components/schemas/ReasonCode'}
+        timeout_ms: {type: integer, format: int64, minimum: 1, maximum: 25000, description: By default 10000.}
     NewTransfer:
       type: object
       additionalProperties: false
@@ -1352,6 +1353,12 @@ components:
       properties:
         approved: {type: boolean}
         epoch: {type: integer, format: int64, minimum: 0, description: The epoch of the approval request.}
+        type: {$ref: '#/components/schemas/ApprovalType'}
+        reason_code: {$ref: '#/components/schemas/ReasonCode'}
+    ApprovalType:
+      type: string
+      enum: [approve, approve_credit]
+      description: That of the approval request, by default approve. Only the payee's participant may answer approve_credit.
     Transfer:
       type: object
       additionalProperties: false
@@ -1500,6 +1507,7 @@ components:
         limit: {type: integer}
         cursor: {type: string}
         approved: {type: boolean}
+        type: {$ref: '#/components/schemas/ApprovalType'}
         epoch: {type: integer, format: int64}
         account: {$ref: '#/components/schemas/AccountId'}
         name: {$ref: '#/components/schemas/ParticipantName'}

@@ -190,13 +190,22 @@ public final class SagaledgerClient implements AutoCloseable {
         return submitWrite(createLine("void_transfer").put("id", id), Transfer.class);
     }
 
+    /** Answers a pending {@code approve} request. */
     public CompletableFuture<Transfer> submitVerdict(String id, boolean approved, long epoch) {
-        return submitWrite(
-                createLine("submit_verdict")
-                        .put("id", id)
-                        .put("approved", approved)
-                        .put("epoch", epoch),
-                Transfer.class);
+        return submitVerdict(id, ApprovalType.APPROVE, approved, epoch, null);
+    }
+
+    /** Answers the pending request with {@code type} and {@code epoch}. Only a decline stores {@code reasonCode}. */
+    public CompletableFuture<Transfer> submitVerdict(
+            String id, ApprovalType type, boolean approved, long epoch, @Nullable String reasonCode) {
+        ObjectNode line = createLine("submit_verdict")
+                .put("id", id)
+                .put("approved", approved)
+                .put("epoch", epoch);
+        if (type == ApprovalType.APPROVE_CREDIT) {
+            line.put("type", type.toString());
+        }
+        return submitWrite(putReasonCode(line, reasonCode), Transfer.class);
     }
 
     public CompletableFuture<Transfer> createRefund(String id, String key, long amount) {
@@ -204,8 +213,17 @@ public final class SagaledgerClient implements AutoCloseable {
     }
 
     public CompletableFuture<Transfer> createRefund(String id, String key, long amount, @Nullable String reasonCode) {
+        return createRefund(id, key, amount, reasonCode, null);
+    }
+
+    /** A null {@code timeoutMillis} selects the default of 10 s. */
+    public CompletableFuture<Transfer> createRefund(
+            String id, String key, long amount, @Nullable String reasonCode, @Nullable Long timeoutMillis) {
         ObjectNode line =
                 createLine("create_refund").put("id", id).put("key", key).put("amount", amount);
+        if (timeoutMillis != null) {
+            line.put("timeout_ms", timeoutMillis);
+        }
         return submitWrite(putReasonCode(line, reasonCode), Transfer.class);
     }
 

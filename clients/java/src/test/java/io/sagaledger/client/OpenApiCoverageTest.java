@@ -80,8 +80,11 @@ class OpenApiCoverageTest {
         addCalls("acceptTransfer", client -> client.acceptHold("id"), client -> client.acceptHold("id", 1));
         addCalls("rejectTransfer", client -> client.rejectHold("id", "AC04"));
         addCalls("voidTransfer", client -> client.voidHold("id"));
-        addCalls("submitVerdict", client -> client.submitVerdict("id", true, 1));
-        addCalls("createRefund", client -> client.createRefund("id", "key", 1, "MD06"));
+        addCalls(
+                "submitVerdict",
+                client -> client.submitVerdict("id", true, 1),
+                client -> client.submitVerdict("id", ApprovalType.APPROVE_CREDIT, false, 1, "AC04"));
+        addCalls("createRefund", client -> client.createRefund("id", "key", 1, "MD06", 7_000L));
         addCalls("streamEvents", client -> client.listEvents("cursor", 1));
         addCalls("listLosses", client -> client.listLosses(1, "cursor"));
         addCalls("resolveLoss", client -> client.resolveLoss("id", 1L));

@@ -59,7 +59,8 @@ final class WarmUpBackend implements Backend {
                 null,
                 null,
                 List.of(new Step(Step.Name.HOLD, 0, 1, nowMillis)),
-                TransferAttributes.NONE);
+                TransferAttributes.NONE,
+                false);
     }
 
     @Override

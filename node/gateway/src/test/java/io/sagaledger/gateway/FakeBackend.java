@@ -134,7 +134,8 @@ class FakeBackend implements Backend {
                 null,
                 null,
                 STEPS,
-                TransferAttributes.NONE);
+                TransferAttributes.NONE,
+                false);
     }
 
     static Response.Transfer createCompletedTransfer(String key) {

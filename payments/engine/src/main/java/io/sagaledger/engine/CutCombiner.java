@@ -68,7 +68,7 @@ public final class CutCombiner {
     }
 
     public static boolean affectsResult(CutRequest query, Message message) {
-        if (!(message instanceof StepReply reply) || reply.getRefusal() != null || reply.isForLeg()) {
+        if (!(message instanceof StepReply reply) || !reply.isExecuted() || reply.isForLeg()) {
             return false;
         }
         boolean credited = reply.getStep() == Step.Name.CREDIT;

@@ -3,7 +3,6 @@ package io.sagaledger.engine;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.Snapshot;
 import io.sagaledger.consensus.Generations;
-import io.sagaledger.engine.context.ApprovalTask;
 import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.handler.Caller;
 import io.sagaledger.engine.handler.GroupQueries;
@@ -24,8 +23,8 @@ import io.sagaledger.engine.reconciliation.GroupReconciler;
 import io.sagaledger.engine.reconciliation.PaymentReconciler;
 import io.sagaledger.engine.saga.SagaEngine;
 import io.sagaledger.engine.saga.StepDefinition;
-import io.sagaledger.engine.saga.StepKind;
 import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.engine.table.ApprovalTask;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -250,18 +249,18 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     @Override
     public List<EndpointCall> listEndpointCalls() {
         List<EndpointCall> calls = new ArrayList<>(engine.listEndpointCalls());
-        calls.addAll(state.cancelNotices.listTasks());
+        calls.addAll(state.notices.listTasks());
         return calls;
     }
 
     @Override
     public boolean isPending(EndpointCall call) {
         ApprovalTask task = (ApprovalTask) call;
-        if (task.cancel()) {
-            return state.cancelNotices.contains(task.id());
+        if (task.isNotice()) {
+            return state.notices.containsNotice(task.role(), task.id().sequence());
         }
         StepDefinition step = state.sagas.findCurrentStep(task.id());
-        return step != null && step.kind() == StepKind.CALL_ENDPOINT;
+        return step != null && step.name() == task.role().getStep();
     }
 
     @Override

@@ -7,8 +7,8 @@ import static io.sagaledger.engine.TestCluster.assertProblem;
 import static io.sagaledger.engine.TestCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sagaledger.engine.context.ApprovalTask;
-import io.sagaledger.engine.table.CancelNotices;
+import io.sagaledger.engine.table.ApprovalTask;
+import io.sagaledger.engine.table.OutcomeNotices;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
@@ -17,7 +17,7 @@ import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
-import io.sagaledger.model.operation.transfer.RecordCancelDelivered;
+import io.sagaledger.model.operation.transfer.RecordNoticeDelivered;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.EndpointCall;
@@ -79,14 +79,14 @@ class ApprovalTest {
         TransferId id = cluster.runSaga(createRequest("key", 900, 100, false)).id();
         assertThat(cluster.runSaga(new SubmitVerdict(id, true, 1)).reason()).isEqualTo(Reason.PAYEE_NOT_FOUND);
         ApprovalTask notice = owner.tasks.getLast();
-        assertThat(notice.cancel()).isTrue();
+        assertThat(notice.type()).isEqualTo(ApprovalTask.Type.CANCEL_NOTICE);
 
         cluster.changeOwners();
         cluster.applyEntry(
-                0, replica -> replica.machine.applyWrite(Principal.OPERATOR, new RecordCancelDelivered(id, 1), false));
+                0, replica -> replica.machine.applyWrite(Principal.OPERATOR, new RecordNoticeDelivered(id, 1), false));
         assertThat(owner.machine.listEndpointCalls()).containsExactly(notice);
         cluster.applyEntry(
-                0, replica -> replica.machine.applyWrite(Principal.OPERATOR, new RecordCancelDelivered(id, 2), false));
+                0, replica -> replica.machine.applyWrite(Principal.OPERATOR, new RecordNoticeDelivered(id, 2), false));
         assertThat(owner.machine.isPending(notice)).isFalse();
     }
 
@@ -95,7 +95,7 @@ class ApprovalTest {
         CreateTransfer first = createRequest("first", PAYEE, 1, false);
         TransferId firstId = cluster.runSaga(first).id();
         cluster.applyEntry(0, replica -> {
-            for (int index = 0; index < CancelNotices.MAX_COUNT_PER_PARTICIPANT; index++) {
+            for (int index = 0; index < OutcomeNotices.MAX_COUNT_PER_ENDPOINT; index++) {
                 var request = new CreateTransfer(PAYER, "key" + index, PAYEE, 1, TIMEOUT_MILLIS, null, false, false);
                 var answer = (ApplyResult.Ready) replica.machine.applyWrite(bank, request, true);
                 replica.machine.applyWrite(
@@ -104,7 +104,7 @@ class ApprovalTest {
         });
         cluster.runSaga(new SubmitVerdict(firstId, false, 1));
         List<EndpointCall> notices = owner.machine.listEndpointCalls();
-        assertThat(notices).hasSize(CancelNotices.MAX_COUNT_PER_PARTICIPANT + 1);
+        assertThat(notices).hasSize(OutcomeNotices.MAX_COUNT_PER_ENDPOINT + 1);
 
         CreateTransfer refused = createRequest("refused", PAYEE, 1, false);
         assertProblem(cluster.submitRequest(refused), ErrorCode.OVERLOADED);
@@ -119,7 +119,7 @@ class ApprovalTest {
                 replica -> notices.subList(0, 2)
                         .forEach(notice -> replica.machine.applyWrite(
                                 Principal.OPERATOR,
-                                new RecordCancelDelivered(((ApprovalTask) notice).id(), 1),
+                                new RecordNoticeDelivered(((ApprovalTask) notice).id(), 1),
                                 false)));
         assertThat(cluster.runSaga(refused).state()).isEqualTo(TransferState.APPROVING);
     }

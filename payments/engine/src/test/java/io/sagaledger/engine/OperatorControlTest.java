@@ -7,7 +7,7 @@ import static io.sagaledger.engine.TestCluster.assertProblem;
 import static io.sagaledger.engine.TestCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sagaledger.engine.context.ApprovalTask;
+import io.sagaledger.engine.table.ApprovalTask;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Limits;
@@ -142,7 +142,7 @@ class OperatorControlTest {
             assertThat(cluster.runSaga(new SubmitVerdict(id, true, 1)).reason()).isEqualTo(expected);
         }
         assertThat(cluster.getOwner(0).tasks)
-                .filteredOn(ApprovalTask::cancel)
+                .filteredOn(ApprovalTask::isNotice)
                 .extracting(ApprovalTask::id)
                 .containsExactly(first, second);
         assertThat(cluster.getTransfer(unrelated).state()).isEqualTo(TransferState.APPROVING);

@@ -311,7 +311,8 @@ final class TestCluster {
                 original.capturedAmount(),
                 original.steps().getLast().timeMillis(),
                 (Response.RefundTotal) readRefundTotal(original),
-                reasonCode);
+                reasonCode,
+                CreateTransfer.DEFAULT_TIMEOUT_MILLIS);
     }
 
     /** Submits {@code write} again at each tick, as a replica would, until it has a response. */

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.Snapshot;
-import io.sagaledger.engine.context.ApprovalTask;
 import io.sagaledger.engine.context.SagaConfig;
 import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.engine.table.ApprovalTask;
 import io.sagaledger.model.Response;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Effect;
@@ -99,7 +99,8 @@ final class TestReplica {
             case Effect.SendMessage send ->
                 outbox.add(
                         new SentMessage(send.destinationShard(), send.message().toByteArray()));
-            case Effect.CallEndpoint call -> tasks.add((ApprovalTask) call.call());
+            case Effect.CallEndpoint call ->
+                tasks.add((ApprovalTask) call.call().get());
             case Effect.NotifyWaiter notification ->
                 notifyWaiters(notification.waitKey(), notification.response().get());
         }

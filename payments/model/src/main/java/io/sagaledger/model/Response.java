@@ -82,6 +82,7 @@ public sealed interface Response extends MachineResponse, View {
      * A saga, a deposit or fee sweep ({@code payer} 0), or withdrawal ({@code payee} 0).
      *
      * @param payeeParticipantId -1 until the payee's shard has reported it
+     * @param creditApprovalRequested whether the payee's participant has been asked for a verdict
      */
     record Transfer(
             TransferId id,
@@ -101,7 +102,8 @@ public sealed interface Response extends MachineResponse, View {
             @Nullable String reference,
             @Nullable TransferId refundOf,
             List<Step> steps,
-            TransferAttributes attributes)
+            TransferAttributes attributes,
+            boolean creditApprovalRequested)
             implements Response {
         public static final int UNKNOWN_PARTICIPANT = -1;
 
@@ -111,6 +113,10 @@ public sealed interface Response extends MachineResponse, View {
 
         public @Nullable String reasonCode() {
             return attributes.getReasonCode();
+        }
+
+        public long getTimeoutMillis() {
+            return deadlineMillis - steps.getFirst().timeMillis();
         }
 
         public String key() {
@@ -141,7 +147,8 @@ public sealed interface Response extends MachineResponse, View {
                     reference,
                     refundOf,
                     steps,
-                    attributes);
+                    attributes,
+                    creditApprovalRequested);
         }
 
         public boolean isVisibleTo(Principal principal) {
@@ -150,7 +157,8 @@ public sealed interface Response extends MachineResponse, View {
                             principal,
                             payerParticipantId,
                             payeeParticipantId,
-                            steps.stream().anyMatch(step -> step.name() == Step.Name.CREDIT));
+                            creditApprovalRequested
+                                    || steps.stream().anyMatch(step -> step.name() == Step.Name.CREDIT));
         }
     }
 

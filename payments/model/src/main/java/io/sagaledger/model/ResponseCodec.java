@@ -237,6 +237,7 @@ public final class ResponseCodec {
         writer.writeNullable(transfer.refundOf(), TransferId::writeTo);
         StepList.copyOf(transfer.steps()).writeTo(writer);
         transfer.attributes().writeTo(writer);
+        writer.writeBoolean(transfer.creditApprovalRequested());
     }
 
     private static Response.Transfer readTransfer(ByteReader reader) {
@@ -258,7 +259,8 @@ public final class ResponseCodec {
                 reader.readNullableString(),
                 reader.readNullable(TransferId::readFrom),
                 StepList.readFrom(reader),
-                TransferAttributes.readFrom(reader));
+                TransferAttributes.readFrom(reader),
+                reader.readBoolean());
     }
 
     private static void writeEntry(AccountEntry entry, ByteWriter writer) {

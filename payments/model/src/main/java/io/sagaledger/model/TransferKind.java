@@ -30,8 +30,9 @@ public enum TransferKind implements Coded {
      * Returns whether {@code principal} may see a transfer of this kind. The payee's participant may once the transfer has reached it. A
      * payment learns that participant even from a refused credit, whereas a hold learns it only when it is confirmed.
      */
-    public boolean isVisibleTo(Principal principal, int payerParticipantId, int payeeParticipantId, boolean credited) {
-        boolean reachedPayee = credited || (this != TRANSFER && this != REFUND);
+    public boolean isVisibleTo(
+            Principal principal, int payerParticipantId, int payeeParticipantId, boolean creditedOrAsked) {
+        boolean reachedPayee = creditedOrAsked || (this != TRANSFER && this != REFUND);
         return principal.canAccess(payerParticipantId) || (reachedPayee && principal.canAccess(payeeParticipantId));
     }
 }

@@ -7,6 +7,7 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.SnapshotPart;
+import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.OperatorRole;
 import io.sagaledger.model.OperatorTokens;
 import io.sagaledger.model.Problems;
@@ -41,6 +42,7 @@ public final class ReplicatedSettings {
     private final SettingsOutputs outputs;
     private final IntIntHashMap participantIdsByTokenId = new IntIntHashMap();
     private final IntHashSet approvingParticipantIds = new IntHashSet();
+    private final IntHashSet creditApprovingParticipantIds = new IntHashSet();
     private final IntObjectHashMap<Settings.Participant> participantsWithQuotas = new IntObjectHashMap<>();
     private Settings settings = Settings.EMPTY;
 
@@ -82,8 +84,12 @@ public final class ReplicatedSettings {
                 : Problems.createTokenRevoked(principal);
     }
 
-    public boolean hasApprovalEndpoint(int participantId) {
-        return approvingParticipantIds.contains(participantId);
+    public boolean hasApprovalEndpoint(ApprovalRole role, int participantId) {
+        return getApprovingIds(role).contains(participantId);
+    }
+
+    private IntHashSet getApprovingIds(ApprovalRole role) {
+        return role == ApprovalRole.PAYER ? approvingParticipantIds : creditApprovingParticipantIds;
     }
 
     public Settings.@Nullable Participant findParticipantWithQuotas(int participantId) {
@@ -178,6 +184,7 @@ public final class ReplicatedSettings {
         setSettings(SettingsCache.SHARED.internSettings(replacement));
         participantIdsByTokenId.clear();
         approvingParticipantIds.clear();
+        creditApprovingParticipantIds.clear();
         participantsWithQuotas.clear();
         indexSettings(settings);
         hashSettings();
@@ -230,10 +237,12 @@ public final class ReplicatedSettings {
     private void indexSettings(Settings part) {
         part.tokens().values().forEach(token -> participantIdsByTokenId.put(token.tokenId(), token.participantId()));
         for (Settings.Participant participant : part.participants().values()) {
-            if (participant.approvalUrl() == null) {
-                approvingParticipantIds.remove(participant.id());
-            } else {
-                approvingParticipantIds.add(participant.id());
+            for (ApprovalRole role : ApprovalRole.values()) {
+                if (participant.findEndpointUrl(role) == null) {
+                    getApprovingIds(role).remove(participant.id());
+                } else {
+                    getApprovingIds(role).add(participant.id());
+                }
             }
             if (participant.quotas().equals(Quotas.NONE)) {
                 participantsWithQuotas.remove(participant.id());

@@ -1,5 +1,6 @@
 package io.sagaledger.cli.api;
 
+import io.sagaledger.client.ApprovalType;
 import io.sagaledger.client.HoldFilter;
 import io.sagaledger.client.NewTransfer;
 import io.sagaledger.client.Transfer;
@@ -141,10 +142,17 @@ public final class TransferCommand {
                             paramLabel = "EPOCH",
                             required = true,
                             description = "That of the approval request.")
-                    long epoch)
+                    long epoch,
+            @Option(
+                            names = "--type",
+                            paramLabel = "TYPE",
+                            defaultValue = "approve",
+                            description = "That of the approval request: approve (default) or approve_credit.")
+                    ApprovalType type,
+            @Mixin ReasonCodeOption reason)
             throws IOException {
         return api.runOperation(
-                client -> client.submitVerdict(id, approved, epoch),
+                client -> client.submitVerdict(id, type, approved, epoch, reason.getReasonCode()),
                 ResultTables::formatTransfer,
                 transfer -> approved != (transfer.state() == Transfer.State.COMPENSATED));
     }
@@ -154,10 +162,16 @@ public final class TransferCommand {
             @Mixin ApiInvocation api,
             @Parameters(paramLabel = "ID") String id,
             @Mixin KeyedAmount money,
-            @Mixin ReasonCodeOption reason)
+            @Mixin ReasonCodeOption reason,
+            @Option(
+                            names = "--timeout-ms",
+                            paramLabel = "MILLIS",
+                            description = "How long the approvals may take (default: 10000).")
+                    @Nullable
+                    Long timeoutMillis)
             throws IOException {
-        return api.runTransfer(
-                client -> client.createRefund(id, money.getOrGenerateKey(), money.getAmount(), reason.getReasonCode()));
+        return api.runTransfer(client -> client.createRefund(
+                id, money.getOrGenerateKey(), money.getAmount(), reason.getReasonCode(), timeoutMillis));
     }
 
     @Command(name = "get", description = "Read a transfer by id, or by key if --payer is given.")

@@ -18,6 +18,10 @@ final class EndpointQueue {
 
     private static final int MAX_SMALL_POST_CALLS = 64;
     private static final int MAX_NEW_CALLS_PER_POST = 1024;
+
+    /** With one more call, a post stays below 1 MiB, which is the default limit of common servers. */
+    private static final int MAX_POST_BYTES = 960 << 10;
+
     private static final int MAX_RECENT_POSTS = 32;
     private static final int MAX_OPEN_POSTS = 2 * MAX_RECENT_POSTS;
     private static final long MIN_BACKOFF_NANOS = 50_000_000;
@@ -78,8 +82,8 @@ final class EndpointQueue {
         if (context.getNowNanos() >= getPostDueNanos()) {
             nextPostNanos = context.getNowNanos() + POST_INTERVAL_NANOS;
             List<ScheduledCall> calls = new ArrayList<>();
-            takeCalls(resumedCalls, maxResumedCalls, calls);
-            takeCalls(newCalls, MAX_NEW_CALLS_PER_POST, calls);
+            int resumedBytes = takeCalls(resumedCalls, maxResumedCalls, MAX_POST_BYTES / 2, calls);
+            takeCalls(newCalls, MAX_NEW_CALLS_PER_POST, MAX_POST_BYTES - resumedBytes, calls);
             if (!calls.isEmpty()) {
                 postCalls(calls);
             }
@@ -106,13 +110,23 @@ final class EndpointQueue {
         return newCalls.size() + resumedCalls.size();
     }
 
-    private static void takeCalls(ArrayDeque<ScheduledCall> queue, int maxCount, List<ScheduledCall> calls) {
-        for (int remaining = Math.min(maxCount, queue.size()); remaining > 0; remaining--) {
+    /** Moves calls from {@code queue} to {@code calls} until either limit is reached, and returns their bytes. */
+    private static int takeCalls(
+            ArrayDeque<ScheduledCall> queue, int maxCount, int maxBytes, List<ScheduledCall> calls) {
+        int byteCount = 0;
+        for (int remaining = Math.min(maxCount, queue.size()); remaining > 0 && byteCount < maxBytes; remaining--) {
             ScheduledCall call = queue.remove();
-            if (!call.isObsolete()) {
-                (call.owner().hasLease() ? calls : queue).add(call);
+            if (call.isObsolete()) {
+                continue;
+            }
+            if (call.owner().hasLease()) {
+                calls.add(call);
+                byteCount += call.call().estimateBytes();
+            } else {
+                queue.add(call);
             }
         }
+        return byteCount;
     }
 
     private void postCalls(List<ScheduledCall> calls) {

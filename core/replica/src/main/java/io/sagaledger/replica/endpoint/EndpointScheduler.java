@@ -6,7 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Calls participants' endpoints for the shards that a worker owns. Each participant has its own queue, so a slow endpoint delays no other. */
+/** Calls participants' endpoints for the shards that a worker owns. Each endpoint has its own queue, so a slow one delays no other. */
 public final class EndpointScheduler {
     /** The resumption budget per post interval, which leaves room for new traffic. The participants share it. */
     private static final int MAX_RESUMED_CALLS = 640;
@@ -15,7 +15,9 @@ public final class EndpointScheduler {
     private static final int MIN_RESUMED_CALLS_PER_POST = 32;
 
     private final HostContext context;
-    private final Map<Integer, EndpointQueue> queuesByParticipant = new LinkedHashMap<>();
+    private final Map<EndpointId, EndpointQueue> queuesByEndpoint = new LinkedHashMap<>();
+
+    private record EndpointId(int participantId, int endpointIndex) {}
 
     public EndpointScheduler(HostContext context) {
         this.context = context;
@@ -36,7 +38,7 @@ public final class EndpointScheduler {
     public long flushCalls() {
         long deadlineNanos = Long.MAX_VALUE;
         int maxResumedCalls = computeResumedCallsPerPost();
-        for (EndpointQueue queue : queuesByParticipant.values()) {
+        for (EndpointQueue queue : queuesByEndpoint.values()) {
             deadlineNanos = Math.min(deadlineNanos, queue.flushCalls(maxResumedCalls));
         }
         return deadlineNanos;
@@ -44,14 +46,15 @@ public final class EndpointScheduler {
 
     private int computeResumedCallsPerPost() {
         int resumingCount = 0;
-        for (EndpointQueue queue : queuesByParticipant.values()) {
+        for (EndpointQueue queue : queuesByEndpoint.values()) {
             resumingCount += queue.hasResumedCalls() ? 1 : 0;
         }
         return Math.max(MIN_RESUMED_CALLS_PER_POST, MAX_RESUMED_CALLS / Math.max(1, resumingCount));
     }
 
     private EndpointQueue getQueue(EndpointCall call) {
-        return queuesByParticipant.computeIfAbsent(
-                call.participantId(), participantId -> new EndpointQueue(context, participantId));
+        return queuesByEndpoint.computeIfAbsent(
+                new EndpointId(call.participantId(), call.getEndpointIndex()),
+                id -> new EndpointQueue(context, id.participantId()));
     }
 }

@@ -31,7 +31,6 @@ import io.sagaledger.replica.log.ShardState;
 import io.sagaledger.replica.log.StateHashComparator;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Effect;
-import io.sagaledger.replica.machine.EndpointCall;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.MachineConfig;
 import io.sagaledger.replica.machine.MachineRequest;
@@ -446,7 +445,7 @@ final class ShardReplica implements ReplicaView {
     private void handleEffect(Effect effect) {
         switch (effect) {
             case Effect.SendMessage(int destination, ByteWriter message) -> sendMessage(destination, message);
-            case Effect.CallEndpoint(EndpointCall call) -> ownership.addEndpointCall(call);
+            case Effect.CallEndpoint(var call) -> ownership.addEndpointCall(call);
             case Effect.NotifyWaiter notification -> waiters.addNotification(notification);
         }
     }

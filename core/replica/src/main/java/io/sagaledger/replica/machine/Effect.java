@@ -8,8 +8,8 @@ public sealed interface Effect {
     /** A message for the exactly-once FIFO channel to another shard. {@code message} is valid until the consumer returns. */
     record SendMessage(int destinationShard, ByteWriter message) implements Effect {}
 
-    /** A call that the shard's owner must make. Other replicas ignore it. */
-    record CallEndpoint(EndpointCall call) implements Effect {}
+    /** A call that the shard's owner must make. {@code call} is valid until the consumer returns, and is lazy because other replicas ignore it. */
+    record CallEndpoint(Supplier<? extends EndpointCall> call) implements Effect {}
 
     /**
      * A change for the results that are {@link ApplyResult.Pending} on {@code waitKey}. {@code response} is valid until the consumer

@@ -2,6 +2,13 @@ package io.sagaledger.replica.machine;
 
 /** A call to a participant's endpoint, which the owner repeats until it is answered or no longer pending. */
 public interface EndpointCall {
-    /** Each participant has its own queue of calls. */
     int participantId();
+
+    /** Selects one of the participant's endpoints. Each has its own queue of calls. */
+    default int getEndpointIndex() {
+        return 0;
+    }
+
+    /** Returns an upper bound of the bytes that the call adds to a post. */
+    int estimateBytes();
 }

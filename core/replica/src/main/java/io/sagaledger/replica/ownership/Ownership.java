@@ -12,6 +12,7 @@ import io.sagaledger.replica.machine.EndpointCall;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.worker.HostContext;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -101,9 +102,9 @@ public final class Ownership {
         }
     }
 
-    public void addEndpointCall(EndpointCall call) {
+    public void addEndpointCall(Supplier<? extends EndpointCall> call) {
         if (owner != null) {
-            endpoints.addNewCall(owner, call);
+            endpoints.addNewCall(owner, call.get());
         }
     }
 

@@ -16,7 +16,12 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class EndpointQueueTest {
-    private record Call(int participantId, int number) implements EndpointCall {}
+    private record Call(int participantId, int number, int getEndpointIndex, int estimateBytes)
+            implements EndpointCall {
+        Call(int participantId, int number) {
+            this(participantId, number, 0, 100);
+        }
+    }
 
     private record Post(
             EndpointBatch batch,
@@ -81,6 +86,34 @@ class EndpointQueueTest {
         }
 
         assertThat(posts).hasSize(64);
+    }
+
+    @Test
+    void keepsEachPostBelowOneMebibyte() {
+        for (int number = 0; number < 200; number++) {
+            scheduler.addNewCall(owner, new Call(1, number, 0, 20_000));
+            scheduler.resumeCalls(owner, List.of(new Call(1, 200 + number, 0, 20_000)));
+        }
+        advanceTime(500);
+
+        assertThat(posts)
+                .allMatch(post -> post.batch().lines().size() * 20_000 < 1 << 20)
+                .flatMap(post -> post.batch().lines())
+                .hasSize(400);
+    }
+
+    @Test
+    void postsToOneEndpointOfAParticipantWhileItsOtherDoesNotAnswer() {
+        for (int number = 0; number < 200; number++) {
+            scheduler.addNewCall(owner, new Call(1, number, 1, 100));
+            advanceTime(50);
+        }
+        scheduler.addNewCall(owner, new Call(1, 0));
+        advanceTime(1);
+
+        assertThat(posts.getLast().batch().lines())
+                .map(EndpointBatch.Line::call)
+                .containsExactly(new Call(1, 0));
     }
 
     private void advanceTime(int millis) {

@@ -157,6 +157,7 @@ class LedgerJsonTest {
                 List.of(
                         new Step(Step.Name.HOLD, 0, 1, TIME_MILLIS),
                         new Step(Step.Name.RESOLVE_PAYEE, 4, 12, TIME_MILLIS + 86_400_000)),
-                TransferAttributes.NONE);
+                TransferAttributes.NONE,
+                false);
     }
 }

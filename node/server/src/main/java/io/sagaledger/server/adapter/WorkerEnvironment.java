@@ -53,7 +53,7 @@ public record WorkerEnvironment(Mailbox<ShardHost> mailbox, Outputs outputs) imp
 
     @Override
     public void postApprovals(
-            ApprovalBatch batch, Consumer<Map<TransferId, ApprovalBatch.Verdict>> onVerdicts, Runnable onFailure) {
+            ApprovalBatch batch, Consumer<Map<TransferId, ApprovalBatch.Answer>> onVerdicts, Runnable onFailure) {
         var _ = outputs.approvals()
                 .postBatch(batch)
                 .whenComplete((verdicts, failure) ->

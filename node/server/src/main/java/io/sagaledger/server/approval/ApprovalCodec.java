@@ -4,8 +4,11 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.sagaledger.consensus.NodeIds;
-import io.sagaledger.engine.context.ApprovalTask;
+import io.sagaledger.engine.history.SagaDetails;
 import io.sagaledger.engine.runtime.ApprovalBatch;
+import io.sagaledger.engine.table.ApprovalTask;
+import io.sagaledger.model.ApprovalRole;
+import io.sagaledger.model.CurrencyCodes;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,6 +17,7 @@ import java.security.GeneralSecurityException;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Collectors;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -23,7 +27,7 @@ final class ApprovalCodec {
     private static final JsonFactory JSON =
             new JsonFactoryBuilder().rootValueSeparator("").build();
     private static final String SIGNATURE_ALGORITHM = "HmacSHA256";
-    private static final int TYPICAL_LINE_BYTES = 192;
+    private static final int TYPICAL_LINE_BYTES = 320;
 
     private ApprovalCodec() {}
 
@@ -43,7 +47,13 @@ final class ApprovalCodec {
     private static void writeLine(JsonGenerator generator, ApprovalBatch.Line line, String site) throws IOException {
         ApprovalTask task = line.task();
         generator.writeStartObject();
-        generator.writeStringField("type", task.cancel() ? "cancel" : "approve");
+        generator.writeStringField(
+                "type",
+                switch (task.type()) {
+                    case REQUEST -> task.role().getRequestType();
+                    case CANCEL_NOTICE -> "cancel";
+                    case CREDIT_NOTICE -> "credited";
+                });
         generator.writeStringField("transfer_id", task.id().toApiString());
         generator.writeNumberField("epoch", line.epoch());
         generator.writeStringField("site", site);
@@ -52,8 +62,42 @@ final class ApprovalCodec {
         generator.writeNumberField("amount", task.amount());
         generator.writeStringField(
                 "deadline", Instant.ofEpochMilli(task.deadlineMillis()).toString());
+        if (task.description() != null) {
+            writeDescription(generator, task.role(), task.description());
+        }
         generator.writeEndObject();
         generator.writeRaw('\n');
+    }
+
+    private static void writeDescription(
+            JsonGenerator generator, ApprovalRole role, ApprovalTask.Description description) throws IOException {
+        SagaDetails details = description.details();
+        generator.writeStringField("kind", formatConstant(description.kind()));
+        generator.writeStringField("currency", CurrencyCodes.toCode(description.currencyNumber()));
+        generator.writeStringField("reference", details.reference());
+        generator.writeObjectFieldStart("metadata");
+        if (!details.attributes().metadata().isEmpty()) {
+            for (var pair : details.attributes().metadata().toMap().entrySet()) {
+                generator.writeStringField(pair.getKey(), pair.getValue());
+            }
+        }
+        generator.writeEndObject();
+        if (role == ApprovalRole.PAYER) {
+            generator.writeStringField("key", details.key().toString());
+        }
+        if (details.refundOf() != null) {
+            generator.writeStringField("refund_of", details.refundOf().toApiString());
+        }
+        if (description.reason() != null) {
+            generator.writeStringField("reason", formatConstant(description.reason()));
+        }
+        if (details.attributes().getReasonCode() != null) {
+            generator.writeStringField("reason_code", details.attributes().getReasonCode());
+        }
+    }
+
+    private static String formatConstant(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT);
     }
 
     /** Returns the value of the signature header. */

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 /** One attempt to post a batch. Whichever of the response, a failure and the timeout comes first completes {@code result}. */
 record ApprovalPost(
         ApprovalBatch batch,
-        CompletableFuture<Map<TransferId, ApprovalBatch.Verdict>> result,
+        CompletableFuture<Map<TransferId, ApprovalBatch.Answer>> result,
         MemoryBudget.Reservation memory) {
     /** Reserves memory until the post ends. Fails the post and returns false if there is none. */
     boolean reserveOrFail(long byteCount) {

@@ -7,6 +7,7 @@ import io.netty.resolver.AddressResolver;
 import io.netty.resolver.AddressResolverGroup;
 import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.memory.MemoryBudget;
+import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.transport.EventLoops;
@@ -24,7 +25,7 @@ import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Posts approval batches from its own event loop. Each participant has its own connections, so a slow one delays no other. */
+/** Posts approval batches from its own event loop. Each endpoint has its own connections, so a slow one delays no other. */
 @SuppressWarnings("FutureReturnValueIgnored") // The caller handles the result that these callbacks observe.
 public final class ApprovalPoster implements AutoCloseable {
     public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
@@ -39,9 +40,11 @@ public final class ApprovalPoster implements AutoCloseable {
     private final AddressResolver<InetSocketAddress> resolver;
     private final MemoryBudget memoryBudget;
     private final Predicate<String> hostFilter;
-    private final Map<String, Endpoint> endpointsByParticipant = new HashMap<>();
+    private final Map<EndpointId, Endpoint> endpoints = new HashMap<>();
     private final Map<String, Long> nextWarningNanosByParticipant = new HashMap<>();
     private final Map<String, PostCounts> postCountsByParticipant = new ConcurrentHashMap<>();
+
+    private record EndpointId(String participant, ApprovalRole role) {}
 
     /** The posts to one participant that have ended, and those among them that failed. */
     public record PostCounts(long postCount, long failureCount) {
@@ -71,7 +74,7 @@ public final class ApprovalPoster implements AutoCloseable {
     }
 
     /** Posts {@code batch} unless its lease expires first. Thread-safe; the result completes within the timeout. */
-    public CompletableFuture<Map<TransferId, ApprovalBatch.Verdict>> postBatch(ApprovalBatch batch) {
+    public CompletableFuture<Map<TransferId, ApprovalBatch.Answer>> postBatch(ApprovalBatch batch) {
         // An endpoint has its own share, because its participant's may be full of requests that wait for these posts.
         MemoryBudget.Reservation memory =
                 memoryBudget.createReservation(~batch.participant().id());
@@ -106,25 +109,25 @@ public final class ApprovalPoster implements AutoCloseable {
             }
         });
         try {
-            Endpoint endpoint = getEndpoint(participant);
+            Endpoint endpoint = getEndpoint(participant, post.batch().role());
             if (hostFilter.test(endpoint.getHost())) {
                 endpoint.sendPost(post);
             } else {
                 post.recordFailure("approval_hosts in the configuration excludes host=" + endpoint.getHost());
             }
         } catch (IllegalArgumentException _) {
-            post.recordFailure("approval_url is not a valid HTTP URL");
+            post.recordFailure("the endpoint's URL is not a valid HTTP URL");
         }
     }
 
-    private Endpoint getEndpoint(Settings.Participant participant) {
-        URI url = URI.create(Objects.requireNonNullElse(participant.approvalUrl(), ""));
+    private Endpoint getEndpoint(Settings.Participant participant, ApprovalRole role) {
+        URI url = URI.create(Objects.requireNonNullElse(participant.findEndpointUrl(role), ""));
         if (url.getHost() == null) {
-            throw new IllegalArgumentException("approvalUrl has no host");
+            throw new IllegalArgumentException("the URL for role=%s has no host".formatted(role));
         }
         // A replaced endpoint finishes its posts, and its connections then close as idle.
-        return endpointsByParticipant.compute(
-                participant.name(),
+        return endpoints.compute(
+                new EndpointId(participant.name(), role),
                 (_, current) -> current != null && current.getUrl().equals(url)
                         ? current
                         : new Endpoint(url, eventLoop, sslContext, resolver));

@@ -46,8 +46,8 @@ final class Endpoint extends AbstractChannelPoolHandler {
     private static final long SUSPICION_DELAY_NANOS = EndpointBatch.REPEAT_DELAY_NANOS * 9 / 10;
     /** The buffers of TLS and HTTP. */
     private static final int CONNECTION_BYTES = 64 << 10;
-    /** A request line on the heap and in direct memory. */
-    private static final int LINE_BYTES = 512;
+    /** A request body is on the heap and in direct memory. */
+    private static final int BODY_COPY_COUNT = 2;
 
     private static final AttributeKey<Origin> ORIGIN = AttributeKey.valueOf(Endpoint.class, "origin");
 
@@ -184,7 +184,7 @@ final class Endpoint extends AbstractChannelPoolHandler {
             return;
         }
         if (!post.reserveOrFail(
-                CONNECTION_BYTES + (long) LINE_BYTES * post.batch().lines().size())) {
+                CONNECTION_BYTES + (long) BODY_COPY_COUNT * post.batch().estimateBytes())) {
             return;
         }
         FullHttpRequest request = createRequest(post.batch());

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.async.ByteArrayFeeder;
 import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.api.FieldParsers;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,14 +23,15 @@ final class VerdictParser {
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .build();
-    private static final int VERDICT_BYTES = 96;
+    private static final int VERDICT_BYTES = 192;
     /** The worst case is a line of short field names, which the detection of duplicates keeps as strings. */
     private static final int HEAP_BYTES_PER_LINE_BYTE = 12;
 
     private final JsonParser parser;
-    private final Map<TransferId, ApprovalBatch.Verdict> verdicts = new HashMap<>();
+    private final Map<TransferId, ApprovalBatch.Answer> verdicts = new HashMap<>();
     private @Nullable TransferId id;
     private ApprovalBatch.@Nullable Verdict verdict;
+    private @Nullable String reasonCode;
     private long lineBytes;
     private long maxLineBytes;
 
@@ -49,7 +51,7 @@ final class VerdictParser {
         return maxLineBytes * HEAP_BYTES_PER_LINE_BYTE + (long) verdicts.size() * VERDICT_BYTES;
     }
 
-    Map<TransferId, ApprovalBatch.Verdict> finishParsing() throws IOException {
+    Map<TransferId, ApprovalBatch.Answer> finishParsing() throws IOException {
         try (parser) {
             parser.getNonBlockingInputFeeder().endOfInput();
             readTokens();
@@ -78,6 +80,9 @@ final class VerdictParser {
     private void readField(@Nullable String name) throws IOException {
         if ("transfer_id".equals(name)) {
             id = TransferId.parse(parser.getText());
+        } else if ("reason_code".equals(name)) {
+            // A decline counts even if its code is invalid.
+            reasonCode = FieldParsers.isReasonCode(parser.getText()) ? parser.getText() : null;
         } else if ("verdict".equals(name)) {
             verdict = switch (parser.getText()) {
                 case "approved" -> ApprovalBatch.Verdict.APPROVED;
@@ -90,10 +95,11 @@ final class VerdictParser {
 
     private void endLine() {
         if (id != null && verdict != null) {
-            verdicts.putIfAbsent(id, verdict);
+            verdicts.putIfAbsent(id, new ApprovalBatch.Answer(verdict, reasonCode));
         }
         id = null;
         verdict = null;
+        reasonCode = null;
         lineBytes = 0;
     }
 }

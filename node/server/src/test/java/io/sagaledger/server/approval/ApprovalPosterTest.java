@@ -15,9 +15,10 @@ import io.netty.resolver.AddressResolverGroup;
 import io.netty.resolver.InetNameResolver;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Promise;
-import io.sagaledger.engine.context.ApprovalTask;
 import io.sagaledger.engine.runtime.ApprovalBatch;
+import io.sagaledger.engine.table.ApprovalTask;
 import io.sagaledger.memory.MemoryBudget;
+import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.replica.EndpointBatch;
@@ -77,7 +78,8 @@ class ApprovalPosterTest {
         ApprovalBatch batch = createBatch("bank", serveResponse(200, APPROVED_LINE), Long.MAX_VALUE);
 
         poster.postBatch(batch).join();
-        assertThat(poster.postBatch(batch).join()).isEqualTo(Map.of(ID, ApprovalBatch.Verdict.APPROVED));
+        assertThat(poster.postBatch(batch).join())
+                .isEqualTo(Map.of(ID, new ApprovalBatch.Answer(ApprovalBatch.Verdict.APPROVED, null)));
 
         ReceivedPost post = posts.getFirst();
         assertThat(post.clientPort()).isEqualTo(posts.get(1).clientPort());
@@ -136,7 +138,8 @@ class ApprovalPosterTest {
             parser.parseContent(new byte[] {value});
         }
 
-        assertThat(parser.finishParsing()).isEqualTo(Map.of(ID, ApprovalBatch.Verdict.APPROVED));
+        assertThat(parser.finishParsing())
+                .isEqualTo(Map.of(ID, new ApprovalBatch.Answer(ApprovalBatch.Verdict.APPROVED, null)));
     }
 
     @Test
@@ -295,8 +298,13 @@ class ApprovalPosterTest {
     }
 
     private static ApprovalBatch createBatch(String participant, String url, long leaseExpiryNanos) {
-        ApprovalBatch.Line line = new ApprovalBatch.Line(new ApprovalTask(false, 1, ID, 1, 2, 500, 1_500), 9);
+        ApprovalBatch.Line line = new ApprovalBatch.Line(
+                new ApprovalTask(ApprovalTask.Type.REQUEST, ApprovalRole.PAYER, 1, ID, 1, 2, 500, 1_500, null), 9);
         return new ApprovalBatch(
-                new Settings.Participant(1, participant, url, "secret"), 1, leaseExpiryNanos, List.of(line));
+                new Settings.Participant(1, participant, url, "secret"),
+                ApprovalRole.PAYER,
+                1,
+                leaseExpiryNanos,
+                List.of(line));
     }
 }

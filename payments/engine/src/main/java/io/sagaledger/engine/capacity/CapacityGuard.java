@@ -5,12 +5,13 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.group.GroupTable;
 import io.sagaledger.engine.saga.SagaTable;
-import io.sagaledger.engine.table.CancelNotices;
+import io.sagaledger.engine.table.OutcomeNotices;
 import io.sagaledger.engine.table.RefundCounters;
 import io.sagaledger.engine.table.UsageCounter;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.Ledger;
 import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -39,7 +40,6 @@ public final class CapacityGuard {
     private static final int CURRENCY_BYTES = 320;
     private static final int POSITION_BYTES = 116;
     private static final int REFUND_COUNTER_BYTES = 120;
-    private static final int CANCEL_NOTICE_BYTES = 96;
 
     /** The records, entries and index entry of a transfer without its texts. */
     private static final int HISTORY_BYTES = 160;
@@ -52,7 +52,7 @@ public final class CapacityGuard {
     private final SagaTable sagas;
     private final GroupTable groups;
     private final RefundCounters refunds;
-    private final CancelNotices cancelNotices;
+    private final OutcomeNotices notices;
     private final RecentHistory recentHistory = new RecentHistory();
     private ShardCapacity capacity = ShardCapacity.UNLIMITED;
 
@@ -62,13 +62,13 @@ public final class CapacityGuard {
             SagaTable sagas,
             GroupTable groups,
             RefundCounters refunds,
-            CancelNotices cancelNotices) {
+            OutcomeNotices notices) {
         this.context = context;
         this.ledger = ledger;
         this.sagas = sagas;
         this.groups = groups;
         this.refunds = refunds;
-        this.cancelNotices = cancelNotices;
+        this.notices = notices;
     }
 
     public void setCapacity(ShardCapacity newCapacity) {
@@ -153,14 +153,13 @@ public final class CapacityGuard {
 
     /** Rows and texts have separate tables, so the freed space of one is of no use to the other. */
     private boolean hasSagaMemory(Principal principal, int participantId, long unappliedBytes) {
-        long unallocatedBytes = Math.max(capacity.heapBytes() - getPermanentBytes(), capacity.reservedHeapBytes())
-                - getAllocatedSagaBytes();
+        long unallocatedBytes = getUnallocatedSagaBytes();
         long unusedRowBytes = (sagas.getAllocatedCount() - sagas.getSagaCounts().getTotal()) * SAGA_ROW_BYTES;
         long unusedDetailBytes =
                 sagas.getAllocatedDetailBytes() - sagas.getDetailBytes().getTotal();
         long ownRowBytes = sagas.getSagaCounts().get(participantId) * SAGA_ROW_BYTES;
         long ownDetailBytes = sagas.getDetailBytes().get(participantId);
-        long ownNoticeBytes = cancelNotices.getCounts().get(participantId) * CANCEL_NOTICE_BYTES;
+        long ownNoticeBytes = notices.getBytes(ApprovalRole.PAYER, participantId);
         return hasShare(
                         principal,
                         ownRowBytes
@@ -171,6 +170,23 @@ public final class CapacityGuard {
                         unallocatedBytes + unusedRowBytes + unusedDetailBytes - unappliedBytes)
                 && hasShare(principal, ownRowBytes, Math.max(0, unallocatedBytes) + unusedRowBytes)
                 && hasShare(principal, ownDetailBytes, Math.max(0, unallocatedBytes) + unusedDetailBytes);
+    }
+
+    private long getUnallocatedSagaBytes() {
+        return Math.max(capacity.heapBytes() - getPermanentBytes(), capacity.reservedHeapBytes())
+                - getAllocatedSagaBytes();
+    }
+
+    /**
+     * Returns whether another saga may ask the credit endpoint of {@code participantId}, which adds a notice later. Other participants cause
+     * those notices, so they have a share of their own and never refuse the participant's outgoing payments.
+     */
+    public boolean hasPayeeNoticeCapacity(int participantId) {
+        return !notices.isBacklogged(ApprovalRole.PAYEE, participantId)
+                && notices.getBytes(ApprovalRole.PAYEE, participantId)
+                        <= Math.max(
+                                getUnallocatedSagaBytes(),
+                                Math.max(0, capacity.reservedHeapBytes() / 2 - notices.getTotalBytes()));
     }
 
     /** Checks a new account of {@code participantId}, or new limits of one. */
@@ -235,7 +251,7 @@ public final class CapacityGuard {
         return (long) sagas.getAllocatedCount() * SAGA_ROW_BYTES
                 + sagas.getAllocatedDetailBytes()
                 + groups.getUsedBytes().getTotal()
-                + cancelNotices.getCounts().getTotal() * CANCEL_NOTICE_BYTES;
+                + notices.getTotalBytes();
     }
 
     private Response.Problem createDiskProblem(String resource) {

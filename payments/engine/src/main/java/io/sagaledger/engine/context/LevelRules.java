@@ -84,6 +84,16 @@ public enum LevelRules {
         return isAtLeast(LEVEL_2);
     }
 
+    /** Returns whether a notice has its transfer's kind, currency, reason and details. */
+    public boolean describesNotices() {
+        return isAtLeast(LEVEL_3);
+    }
+
+    /** Returns whether a refund records that the operator started it from an account that the operator had frozen. */
+    public boolean recordsFreezeExemption() {
+        return isAtLeast(LEVEL_3);
+    }
+
     // Refunds
 
     // History

@@ -46,7 +46,7 @@ import io.sagaledger.model.operation.transfer.GetRefundTotal;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.model.operation.transfer.ListHolds;
-import io.sagaledger.model.operation.transfer.RecordCancelDelivered;
+import io.sagaledger.model.operation.transfer.RecordNoticeDelivered;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.model.operation.transfer.ReleaseHolds;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
@@ -104,7 +104,7 @@ public final class OperationHandlers {
         addHandler(VoidHold.SPEC, decisions::voidHold);
         addHandler(ReleaseHolds.SPEC, decisions::releaseHolds);
         addHandler(SubmitVerdict.SPEC, decisions::applyVerdict);
-        addHandler(RecordCancelDelivered.SPEC, decisions::removeCancelNotice);
+        addHandler(RecordNoticeDelivered.SPEC, decisions::removeNotice);
         addHandler(CreateAccount.SPEC, accounts::createAccount);
         addHandler(UpdateAccount.SPEC, accounts::updateAccount);
         addHandler(GetAccount.SPEC, accounts::getAccount);

@@ -9,6 +9,7 @@ import io.sagaledger.engine.saga.SagaEngine;
 import io.sagaledger.engine.saga.StepKind;
 import io.sagaledger.engine.saga.StepResult;
 import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Reason;
@@ -19,7 +20,7 @@ import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.operation.transfer.AcceptHold;
-import io.sagaledger.model.operation.transfer.RecordCancelDelivered;
+import io.sagaledger.model.operation.transfer.RecordNoticeDelivered;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.model.operation.transfer.ReleaseHolds;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
@@ -141,17 +142,21 @@ final class SagaDecisions {
                                 + context.getStamp().epoch())
                 : null;
         Validator validator = transfer -> {
-            if (principal.canAccess(transfer.getPayerParticipantId())) {
+            if (maySubmitVerdict(principal, request.role(), transfer)) {
                 return staleEpoch;
             }
             return transfer.isVisibleTo(principal)
-                    ? createProblem(ErrorCode.FORBIDDEN, transfer, "has a payer of another participant")
+                    ? createProblem(
+                            ErrorCode.FORBIDDEN,
+                            transfer,
+                            "has a %s of another participant"
+                                    .formatted(request.role() == ApprovalRole.PAYER ? "payer" : "payee"))
                     : Problems.TRANSFER_NOT_FOUND;
         };
         Saga saga = state.sagas.findById(request.id());
         // The count is replicated, so it omits a participant's verdict on a finished saga, which only the history can
         // authorize.
-        boolean authorized = saga == null ? principal.isOperator() : principal.canAccess(saga.getPayerParticipantId());
+        boolean authorized = saga == null ? principal.isOperator() : maySubmitVerdict(principal, request.role(), saga);
         boolean effective = authorized && !context.fenceDecision(request.epoch());
         if (saga == null) {
             return answerFromHistory(request.id(), validator);
@@ -164,18 +169,29 @@ final class SagaDecisions {
             return new ApplyResult.Ready(Objects.requireNonNull(validator.findProblem(saga)));
         }
         if (saga.isWaitingFor(StepKind.CALL_ENDPOINT)
-                && saga.getCurrentStep().name() == request.step()
-                && request.leg() == 0
+                && saga.getCurrentStep().name() == request.role().getStep()
                 && !engine.expireIfOverdue(saga)) {
-            engine.continueSaga(saga, StepResult.ofCheck(request.approved() ? null : Reason.DECLINED));
+            saga.setDecisionReasonCode(request.approved() ? null : request.reasonCode());
+            engine.continueSaga(
+                    saga,
+                    StepResult.ofCheck(
+                            request.approved() ? null : request.role().getDeclineReason()));
+        }
+        if (saga.isWaitingFor(StepKind.CALL_ENDPOINT)) {
+            // One participant's request does not wait for the other's verdict.
+            return TransferResults.awaitState(caller, saga, _ -> true);
         }
         // An approved hold is still reported as approving until its payee is resolved.
         return TransferResults.awaitState(caller, saga, transferState -> transferState != TransferState.APPROVING);
     }
 
-    ApplyResult removeCancelNotice(Caller caller, RecordCancelDelivered request) {
+    private static boolean maySubmitVerdict(Principal principal, ApprovalRole role, TransferRecord transfer) {
+        return principal.canAccess(transfer.getParticipantId(role)) && transfer.isVisibleTo(principal);
+    }
+
+    ApplyResult removeNotice(Caller caller, RecordNoticeDelivered request) {
         if (!context.fenceDecision(request.epoch())) {
-            state.cancelNotices.remove(request.id());
+            state.notices.removeNotice(request.role(), request.sequence());
         }
         return Caller.NO_RESULT;
     }

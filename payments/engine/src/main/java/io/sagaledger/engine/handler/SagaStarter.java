@@ -11,10 +11,11 @@ import io.sagaledger.engine.saga.StepResult;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.engine.step.Level1Definitions;
 import io.sagaledger.engine.step.SagaDefinitions;
-import io.sagaledger.engine.table.CancelNotices;
+import io.sagaledger.engine.table.OutcomeNotices;
 import io.sagaledger.engine.table.RefundCounters;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.Money;
+import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.GroupLeg;
@@ -38,8 +39,9 @@ import org.jspecify.annotations.Nullable;
 final class SagaStarter {
     private static final Response.Problem CANCEL_BACKLOG = new Response.Problem(
             ErrorCode.OVERLOADED,
-            "The participant's approval endpoint has %d or more undelivered cancel notices. The request had no effect."
-                    .formatted(CancelNotices.MAX_COUNT_PER_PARTICIPANT));
+            "The participant's approval endpoint has %d or more undelivered cancel notices, or %d MiB of them. The request had no effect."
+                    .formatted(
+                            OutcomeNotices.MAX_COUNT_PER_ENDPOINT, OutcomeNotices.MAX_DETAIL_BYTES_PER_ENDPOINT >> 20));
 
     private static final Response.Problem OUTDATED_REFUND_TOTAL = new Response.Problem(
             ErrorCode.OVERLOADED,
@@ -113,7 +115,7 @@ final class SagaStarter {
                 null,
                 request.original(),
                 TransferAttributes.ofRefund(request.reasonCode()));
-        setPaymentTerms(saga, payer, request.payee(), CreateTransfer.DEFAULT_TIMEOUT_MILLIS);
+        setPaymentTerms(saga, payer, request.payee(), request.timeoutMillis());
         return runSaga(caller, request, saga);
     }
 
@@ -178,7 +180,7 @@ final class SagaStarter {
     /** Returns null if {@code participantId} may start another saga, and otherwise the result of a write that has no effect. */
     @Nullable
     ApplyResult checkAdmission(Principal principal, int participantId) {
-        if (state.cancelNotices.isBacklogged(participantId)) {
+        if (state.notices.isBacklogged(ApprovalRole.PAYER, participantId)) {
             return new ApplyResult.Ready(CANCEL_BACKLOG);
         }
         Response.Problem problem = state.capacity.checkSaga(principal, participantId);

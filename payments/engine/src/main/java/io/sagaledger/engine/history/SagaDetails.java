@@ -17,7 +17,7 @@ public record SagaDetails(
     }
 
     /** Returns whether there is only a key that is a UUID, which a {@link TransferRow} holds. */
-    boolean fitsInRow() {
+    public boolean fitsInRow() {
         return key.text() == null && reference == null && refundOf == null && attributes.isEmpty();
     }
 

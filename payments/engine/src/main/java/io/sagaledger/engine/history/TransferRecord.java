@@ -1,6 +1,7 @@
 package io.sagaledger.engine.history;
 
 import io.sagaledger.engine.message.Stamp;
+import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.GroupMembership;
 import io.sagaledger.model.PackedKey;
@@ -117,6 +118,22 @@ public class TransferRecord {
 
     public final void setPayeeParticipantId(int payeeParticipantId) {
         TransferRow.PAYEE_PARTICIPANT_ID.set(values, payeeParticipantId);
+    }
+
+    public final int getParticipantId(ApprovalRole role) {
+        return role == ApprovalRole.PAYER ? getPayerParticipantId() : getPayeeParticipantId();
+    }
+
+    public final boolean isApprovalRequested(ApprovalRole role) {
+        return (role == ApprovalRole.PAYER
+                        ? TransferRow.APPROVAL_REQUESTED.get(values)
+                        : TransferRow.CREDIT_APPROVAL_REQUESTED.get(values))
+                != 0;
+    }
+
+    public final void markApprovalRequested(ApprovalRole role) {
+        (role == ApprovalRole.PAYER ? TransferRow.APPROVAL_REQUESTED : TransferRow.CREDIT_APPROVAL_REQUESTED)
+                .set(values, 1);
     }
 
     public final long getDeadlineMillis() {
@@ -252,7 +269,11 @@ public class TransferRecord {
 
     public final boolean isVisibleTo(Principal principal) {
         return getKind()
-                .isVisibleTo(principal, getPayerParticipantId(), getPayeeParticipantId(), hasStep(Step.Name.CREDIT));
+                .isVisibleTo(
+                        principal,
+                        getPayerParticipantId(),
+                        getPayeeParticipantId(),
+                        hasStep(Step.Name.CREDIT) || isApprovalRequested(ApprovalRole.PAYEE));
     }
 
     public final Response.Transfer toResponse() {
@@ -275,7 +296,8 @@ public class TransferRecord {
                 decoded.reference(),
                 decoded.refundOf(),
                 listSteps(),
-                decoded.attributes());
+                decoded.attributes(),
+                isApprovalRequested(ApprovalRole.PAYEE));
     }
 
     private int getStampNumber(Step.Name name) {

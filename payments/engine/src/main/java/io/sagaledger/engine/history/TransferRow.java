@@ -50,9 +50,14 @@ public final class TransferRow {
     public static final RowField KEY_LOW_BITS = LAYOUT.addField(Long.SIZE);
 
     /** These two belong to the table, and may differ between replicas. */
-    public static final RowField DETAILS_HANDLE = LAYOUT.addWorkingField(Integer.SIZE);
+    public static final RowField DETAILS_HANDLE = LAYOUT.addWorkingField(30);
 
     public static final RowField ACTIVE_POSITION = LAYOUT.addWorkingField(Integer.SIZE);
+
+    public static final RowField EXEMPT_FROM_FREEZE = LAYOUT.addWorkingField(1);
+
+    /** Is stored, because it lets the payee's participant see a transfer that was never credited. */
+    public static final RowField CREDIT_APPROVAL_REQUESTED = LAYOUT.addField(1);
 
     /** Four bits per step code: 0 if the step is not recorded, and otherwise the number of its stamp, from 1. */
     public static final RowField STAMP_NUMBERS = LAYOUT.addWorkingField(Long.SIZE);

@@ -4,7 +4,7 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.engine.message.Level1Requests;
 import io.sagaledger.model.TransferId;
-import io.sagaledger.model.operation.transfer.RecordCancelDelivered;
+import io.sagaledger.model.operation.transfer.RecordNoticeDelivered;
 import io.sagaledger.replica.machine.CommandSink;
 import io.sagaledger.replica.machine.Principal;
 
@@ -40,7 +40,7 @@ public final class EntryTranslator {
                         CommandSink.NO_ORIGIN,
                         0,
                         Principal.OPERATOR,
-                        new RecordCancelDelivered(TransferId.readFrom(entry), epoch));
+                        new RecordNoticeDelivered(TransferId.readFrom(entry), epoch));
             }
             case CUT -> commands.addCut(entry.readVarLong());
             default -> throw new MalformedDataException("code=%d is not a command of feature level 1".formatted(code));

@@ -10,8 +10,9 @@ import java.util.Map;
 
 /** Reads the step messages of feature levels 1 and 2. They name no definition, because each remote step had one action. */
 final class Level2StepMessages {
+    /** A credit has the definition of a hold, because no released credit asks the payee's participant. */
     private static final Map<Step.Name, Integer> DEFINITION_CODES_BY_STEP =
-            Map.of(Step.Name.CREDIT, 1, Step.Name.RESOLVE_PAYEE, 2, Step.Name.COLLECT_FEES, 4);
+            Map.of(Step.Name.CREDIT, 2, Step.Name.RESOLVE_PAYEE, 2, Step.Name.COLLECT_FEES, 4);
 
     private Level2StepMessages() {}
 

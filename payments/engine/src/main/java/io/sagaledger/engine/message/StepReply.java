@@ -20,7 +20,7 @@ public record StepReply(Row row) implements Message.ForStep {
     static final int SLOT = LAYOUT.addColumn();
     static final int SEQUENCE = LAYOUT.addColumn();
 
-    /** The code plus 1, or 0. */
+    /** The code plus 1, 0, or {@link #APPROVAL_REQUIRED}. */
     static final int REFUSAL = LAYOUT.addColumn();
 
     static final int PAYEE_PARTICIPANT = LAYOUT.addColumn();
@@ -30,6 +30,9 @@ public record StepReply(Row row) implements Message.ForStep {
     static final int PAYER = LAYOUT.addTransientColumn();
     static final int CURRENCY = LAYOUT.addTransientColumn();
     static final int REQUESTED_AMOUNT = LAYOUT.addTransientColumn();
+
+    /** Above the codes of all reasons, and one byte long. */
+    private static final int APPROVAL_REQUIRED = 127;
 
     public int getDefinitionCode() {
         return row.getInt(DEFINITION);
@@ -51,9 +54,23 @@ public record StepReply(Row row) implements Message.ForStep {
         return row.get(SEQUENCE);
     }
 
-    /** Returns null if the step was executed. */
+    public boolean isExecuted() {
+        return row.get(REFUSAL) == 0;
+    }
+
+    /** Returns whether a credit had no effect, because the payee's participant must approve it first. */
+    public boolean isApprovalRequired() {
+        return row.get(REFUSAL) == APPROVAL_REQUIRED;
+    }
+
+    public StepReply markApprovalRequired() {
+        row.set(REFUSAL, APPROVAL_REQUIRED);
+        return this;
+    }
+
+    /** Returns null if the step was executed or {@link #isApprovalRequired}. */
     public @Nullable Reason getRefusal() {
-        return row.get(REFUSAL) == 0 ? null : Reason.CODES.get(row.getInt(REFUSAL) - 1);
+        return isExecuted() || isApprovalRequired() ? null : Reason.CODES.get(row.getInt(REFUSAL) - 1);
     }
 
     public int getPayeeParticipantId() {

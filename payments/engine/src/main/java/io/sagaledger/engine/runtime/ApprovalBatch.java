@@ -1,21 +1,32 @@
 package io.sagaledger.engine.runtime;
 
-import io.sagaledger.engine.context.ApprovalTask;
+import io.sagaledger.engine.table.ApprovalTask;
+import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.Settings;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One post to an approval endpoint.
  *
  * @param leaseExpiryNanos the monotonic time after which the post must not be sent
  */
-public record ApprovalBatch(Settings.Participant participant, int site, long leaseExpiryNanos, List<Line> lines) {
+public record ApprovalBatch(
+        Settings.Participant participant, ApprovalRole role, int site, long leaseExpiryNanos, List<Line> lines) {
     /** A task with the epoch that fences it. */
     public record Line(ApprovalTask task, long epoch) {}
+
+    /** The response line for one request. */
+    public record Answer(Verdict verdict, @Nullable String reasonCode) {}
 
     public enum Verdict {
         APPROVED,
         DECLINED,
         PENDING
+    }
+
+    /** Returns an upper bound of the bytes of the body. */
+    public int estimateBytes() {
+        return lines.stream().mapToInt(line -> line.task().estimateBytes()).sum();
     }
 }

@@ -1,9 +1,10 @@
 package io.sagaledger.engine.runtime;
 
-import io.sagaledger.engine.context.ApprovalTask;
+import io.sagaledger.engine.table.ApprovalTask;
+import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
-import io.sagaledger.model.operation.transfer.RecordCancelDelivered;
+import io.sagaledger.model.operation.transfer.RecordNoticeDelivered;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.replica.EndpointBatch;
 import java.util.List;
@@ -18,27 +19,34 @@ final class ApprovalMapper {
     static @Nullable ApprovalBatch createBatch(EndpointBatch calls) {
         Settings.Participant participant =
                 ((Settings) calls.settings()).participantsById().get(calls.participantId());
-        if (participant == null || participant.approvalUrl() == null) {
+        ApprovalRole role = ((ApprovalTask) calls.lines().getFirst().call()).role();
+        if (participant == null || participant.findEndpointUrl(role) == null) {
             return null;
         }
         List<ApprovalBatch.Line> lines = calls.lines().stream()
                 .map(line -> new ApprovalBatch.Line((ApprovalTask) line.call(), line.epoch()))
                 .toList();
-        return new ApprovalBatch(participant, calls.site(), calls.leaseExpiryNanos(), lines);
+        return new ApprovalBatch(participant, role, calls.site(), calls.leaseExpiryNanos(), lines);
     }
 
-    static EndpointBatch.Outcome mapVerdict(EndpointBatch.Line line, Map<TransferId, ApprovalBatch.Verdict> verdicts) {
+    static EndpointBatch.Outcome mapVerdict(EndpointBatch.Line line, Map<TransferId, ApprovalBatch.Answer> verdicts) {
         ApprovalTask task = (ApprovalTask) line.call();
-        if (task.cancel()) {
-            return new EndpointBatch.Outcome(true, new RecordCancelDelivered(task.id(), line.epoch()));
+        if (task.isNotice()) {
+            return new EndpointBatch.Outcome(
+                    true,
+                    new RecordNoticeDelivered(task.id().shard(), task.id().sequence(), task.role(), line.epoch()));
         }
-        ApprovalBatch.Verdict verdict = verdicts.get(task.id());
-        return switch (verdict) {
-            case null -> EndpointBatch.Outcome.UNANSWERED;
-            case PENDING -> new EndpointBatch.Outcome(true, null);
-            case APPROVED, DECLINED ->
-                new EndpointBatch.Outcome(
-                        true, new SubmitVerdict(task.id(), verdict == ApprovalBatch.Verdict.APPROVED, line.epoch()));
-        };
+        ApprovalBatch.Answer answer = verdicts.get(task.id());
+        if (answer == null) {
+            return EndpointBatch.Outcome.UNANSWERED;
+        }
+        return new EndpointBatch.Outcome(
+                true,
+                switch (answer.verdict()) {
+                    case PENDING -> null;
+                    case APPROVED -> new SubmitVerdict(task.id(), task.role(), true, line.epoch(), null);
+                    case DECLINED ->
+                        new SubmitVerdict(task.id(), task.role(), false, line.epoch(), answer.reasonCode());
+                });
     }
 }

@@ -13,7 +13,7 @@ import java.util.function.Function;
 public interface PaymentEnvironment extends HostEnvironment {
     /** Posts a batch and later runs exactly one callback, within a bounded time: {@code onVerdicts} after a successful response. */
     void postApprovals(
-            ApprovalBatch batch, Consumer<Map<TransferId, ApprovalBatch.Verdict>> onVerdicts, Runnable onFailure);
+            ApprovalBatch batch, Consumer<Map<TransferId, ApprovalBatch.Answer>> onVerdicts, Runnable onFailure);
 
     /** Reports settings that a local replica has applied. Versions from different replicas can repeat or decrease. */
     void onSettings(Settings settings);
@@ -29,7 +29,7 @@ public interface PaymentEnvironment extends HostEnvironment {
             Consumer<Function<EndpointBatch.Line, EndpointBatch.Outcome>> onResponse,
             Runnable onFailure) {
         ApprovalBatch batch = ApprovalMapper.createBatch(calls);
-        Consumer<Map<TransferId, ApprovalBatch.Verdict>> onVerdicts =
+        Consumer<Map<TransferId, ApprovalBatch.Answer>> onVerdicts =
                 verdicts -> onResponse.accept(line -> ApprovalMapper.mapVerdict(line, verdicts));
         if (batch == null) {
             // The endpoint was removed: nobody is left to notify, and undecided sagas wait for a verdict or their

@@ -9,6 +9,7 @@ import io.sagaledger.engine.message.Stamp;
 import io.sagaledger.ledger.Ledger;
 import io.sagaledger.ledger.table.RowMap;
 import io.sagaledger.ledger.table.SlotTable;
+import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
@@ -75,7 +76,9 @@ public class Level2SagaFormat {
                 progress >>> BASIS_POINTS_SHIFT);
         saga.setPayerParticipantId((int) (values[PARTICIPANTS] >> Integer.SIZE));
         saga.setPayeeParticipantId((int) values[PARTICIPANTS]);
-        saga.setApprovalRequested((progress & APPROVAL_REQUESTED) != 0);
+        if ((progress & APPROVAL_REQUESTED) != 0) {
+            saga.markApprovalRequested(ApprovalRole.PAYER);
+        }
         saga.setPendingReplyCount((int) (values[PROGRESS] >>> Integer.SIZE));
         return saga;
     }

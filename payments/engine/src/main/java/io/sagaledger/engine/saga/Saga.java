@@ -106,12 +106,13 @@ public final class Saga extends TransferRecord {
         TransferRow.FEE_BASIS_POINTS.set(values, schedule.basisPoints());
     }
 
-    public boolean isApprovalRequested() {
-        return TransferRow.APPROVAL_REQUESTED.get(values) != 0;
+    /** Returns whether the operator started this saga although the operator had frozen its payer. */
+    public boolean isExemptFromFreeze() {
+        return TransferRow.EXEMPT_FROM_FREEZE.get(values) != 0;
     }
 
-    public void setApprovalRequested(boolean requested) {
-        TransferRow.APPROVAL_REQUESTED.set(values, requested ? 1 : 0);
+    public void markExemptFromFreeze() {
+        TransferRow.EXEMPT_FROM_FREEZE.set(values, 1);
     }
 
     public StepDefinition getCurrentStep() {

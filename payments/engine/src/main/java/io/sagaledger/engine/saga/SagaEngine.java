@@ -1,10 +1,10 @@
 package io.sagaledger.engine.saga;
 
 import io.sagaledger.codec.MalformedDataException;
-import io.sagaledger.engine.context.ApprovalTask;
 import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.message.StepReply;
 import io.sagaledger.engine.message.StepRequest;
+import io.sagaledger.engine.table.ApprovalTask;
 import io.sagaledger.engine.table.Level1Keys;
 import io.sagaledger.engine.table.PartialReplies;
 import io.sagaledger.ledger.table.SlotTable;
@@ -49,11 +49,22 @@ public final class SagaEngine {
                 compensateSaga(saga, reason);
                 return;
             }
+            if (result instanceof StepResult.Redirected(SagaDefinition definition, Step.Name step)) {
+                saga.setDefinition(definition);
+                saga.setStepIndex(definition.getStepIndex(step));
+                if (expireIfOverdue(saga)) {
+                    return;
+                }
+                continue;
+            }
             if (result == StepResult.Progress.DONE) {
                 recordStep(saga);
             }
             saga.setStepIndex(saga.getStepIndex() + 1);
             if (saga.getStepIndex() == saga.getDefinition().getStepCount()) {
+                for (EndpointAction action : saga.getDefinition().endpointActions) {
+                    action.onSagaCompleted(saga, stepContext);
+                }
                 finishSaga(saga, TransferState.COMPLETED);
                 return;
             }
@@ -68,12 +79,13 @@ public final class SagaEngine {
                             .formatted(
                                     saga.getCurrentStep().name(), saga.getId().toApiString(), reason));
         }
+        saga.setReason(reason);
         // A local step that refuses has had no effect, whereas a waiting step may have had one.
         int lastIndex = saga.getCurrentStep().kind() == StepKind.LOCAL ? saga.getStepIndex() - 1 : saga.getStepIndex();
         for (int index = lastIndex; index >= 0; index--) {
             saga.getDefinition().getStep(index).compensation().compensateStep(saga, stepContext);
         }
-        saga.setReason(reason);
+
         saga.setCapturedAmount(0);
         saga.setFee(0);
         finishSaga(saga, TransferState.COMPENSATED);
@@ -174,7 +186,7 @@ public final class SagaEngine {
         }
         storeWaitingSaga(saga);
         if (action instanceof EndpointAction endpointAction) {
-            context.emitEffect(new Effect.CallEndpoint(endpointAction.createCall(saga)));
+            context.emitEffect(new Effect.CallEndpoint(() -> endpointAction.createCall(saga)));
         }
         return result;
     }

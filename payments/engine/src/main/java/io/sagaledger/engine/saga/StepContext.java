@@ -4,14 +4,15 @@ import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.group.LegTracker;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.message.Stamp;
-import io.sagaledger.engine.table.CancelNotices;
 import io.sagaledger.engine.table.CollectedFees;
 import io.sagaledger.engine.table.FeeFlows;
 import io.sagaledger.engine.table.LossTable;
+import io.sagaledger.engine.table.OutcomeNotices;
 import io.sagaledger.engine.table.RefundCounters;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.Ledger;
 import io.sagaledger.settings.ReplicatedSettings;
+import java.util.function.IntPredicate;
 
 /** What a step may read and change besides its saga. It reaches no other saga, and nothing that admits or stores one. */
 public record StepContext(
@@ -19,7 +20,8 @@ public record StepContext(
         Ledger ledger,
         HistoryAppender history,
         ReplicatedSettings settings,
-        CancelNotices cancelNotices,
+        OutcomeNotices notices,
+        IntPredicate hasPayeeNoticeCapacity,
         RefundCounters refunds,
         LegTracker legs,
         LossTable losses,

@@ -1,6 +1,7 @@
 package io.sagaledger.engine.saga;
 
 import io.sagaledger.model.Reason;
+import io.sagaledger.model.Step;
 import org.jspecify.annotations.Nullable;
 
 /** How the execution of a step ends. */
@@ -14,6 +15,9 @@ public sealed interface StepResult {
 
     /** The saga is compensated. {@code recorded} tells whether it lists the step as executed. */
     record Refused(Reason reason, boolean recorded) implements StepResult {}
+
+    /** The step had no effect. The saga continues at {@code step} of {@code definition}, whose earlier steps are those that it has passed. */
+    record Redirected(SagaDefinition definition, Step.Name step) implements StepResult {}
 
     /** Returns the result of a check, which is recorded whether it passes or not. */
     static StepResult ofCheck(@Nullable Reason refusal) {

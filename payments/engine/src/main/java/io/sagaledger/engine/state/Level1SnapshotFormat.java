@@ -9,6 +9,7 @@ import io.sagaledger.engine.saga.SagaTable;
 import io.sagaledger.engine.step.Level1Definitions;
 import io.sagaledger.engine.step.SagaDefinitions;
 import io.sagaledger.ledger.Ledger;
+import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferKind;
@@ -76,7 +77,9 @@ public final class Level1SnapshotFormat implements SnapshotFormat {
                     values, ledger, definition, definition.getStepIndex(step), progress >>> BASIS_POINTS_SHIFT);
             saga.setPendingReplyCount(step == Step.Name.CREDIT ? 1 : 0);
             saga.setPayerParticipantId((int) values[PARTICIPANTS]);
-            saga.setApprovalRequested((progress & APPROVAL_REQUESTED) != 0);
+            if ((progress & APPROVAL_REQUESTED) != 0) {
+                saga.markApprovalRequested(ApprovalRole.PAYER);
+            }
             return saga;
         }
     }

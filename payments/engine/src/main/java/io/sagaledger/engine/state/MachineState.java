@@ -26,12 +26,12 @@ import io.sagaledger.engine.saga.SagaTable;
 import io.sagaledger.engine.saga.StepContext;
 import io.sagaledger.engine.step.SagaDefinitions;
 import io.sagaledger.engine.table.BookingReceipts;
-import io.sagaledger.engine.table.CancelNotices;
 import io.sagaledger.engine.table.CollectedFees;
 import io.sagaledger.engine.table.FeeFlows;
 import io.sagaledger.engine.table.Level1Keys;
 import io.sagaledger.engine.table.Loss;
 import io.sagaledger.engine.table.LossTable;
+import io.sagaledger.engine.table.OutcomeNotices;
 import io.sagaledger.engine.table.PartialReplies;
 import io.sagaledger.engine.table.RefundCounters;
 import io.sagaledger.ledger.Account;
@@ -62,7 +62,7 @@ public final class MachineState {
     public final SagaTable sagas;
     public final ReplicatedSettings settings;
     public final RefundCounters refunds;
-    public final CancelNotices cancelNotices;
+    public final OutcomeNotices notices;
     public final IssuanceAllowance allowance;
     public final CollectedFees collectedFees;
     public final FeeFlows sentFees = new FeeFlows();
@@ -94,13 +94,13 @@ public final class MachineState {
         refunds = new RefundCounters(context, ledger);
         sagas = new SagaTable(SagaDefinitions.CODES, context, ledger, refunds);
         settings = new ReplicatedSettings(config.sharding().shardCount(), new SettingsChannel(context));
-        cancelNotices = new CancelNotices(context);
+        notices = new OutcomeNotices(context);
         allowance = new IssuanceAllowance(context);
         groups = new GroupTable(context);
         groupOutbox = new GroupOutbox(context);
         legs = new LegTracker(context, groups, groupOutbox);
         collectedFees = new CollectedFees(context);
-        capacity = new CapacityGuard(context, ledger, sagas, groups, refunds, cancelNotices);
+        capacity = new CapacityGuard(context, ledger, sagas, groups, refunds, notices);
         quotaAllowances = new QuotaAllowances(context, settings, ledger, sagas);
         quotaPools = new QuotaPools(context, settings);
         losses = new LossTable(context, config.scratchSpace());
@@ -117,7 +117,8 @@ public final class MachineState {
                         ledger,
                         history,
                         settings,
-                        cancelNotices,
+                        notices,
+                        capacity::hasPayeeNoticeCapacity,
                         refunds,
                         legs,
                         losses,
@@ -199,7 +200,7 @@ public final class MachineState {
                 losses.takeSnapshot(),
                 groups.takeSnapshot(),
                 bookingReceipts.takeSnapshot(),
-                cancelNotices.takeSnapshot());
+                notices.takeSnapshot());
         return chunkSink -> {
             ChunkWriter chunks = new ChunkWriter(chunkSink);
             chunks.writeLargeItem(header);
@@ -252,7 +253,7 @@ public final class MachineState {
         losses.restoreLosses(chunks);
         groups.restore(chunks);
         bookingReceipts.restore(chunks);
-        cancelNotices.restore(chunks);
+        format.restoreNotices(chunks, notices);
     }
 
     private static SnapshotFormat selectFormat(int formatVersion) {
@@ -276,6 +277,11 @@ public final class MachineState {
         @Override
         public void restoreSagas(ChunkReader chunks, SagaTable sagas) {
             sagas.restore(chunks);
+        }
+
+        @Override
+        public void restoreNotices(ChunkReader chunks, OutcomeNotices notices) {
+            notices.restore(chunks);
         }
 
         @Override

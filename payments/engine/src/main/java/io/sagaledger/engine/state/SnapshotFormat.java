@@ -3,6 +3,7 @@ package io.sagaledger.engine.state;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.engine.saga.SagaTable;
+import io.sagaledger.engine.table.OutcomeNotices;
 import io.sagaledger.ledger.Ledger;
 import io.sagaledger.model.Settings;
 
@@ -16,4 +17,8 @@ public interface SnapshotFormat {
     Ledger.ProfileFormat getProfileFormat();
 
     void restoreSagas(ChunkReader chunks, SagaTable sagas);
+
+    default void restoreNotices(ChunkReader chunks, OutcomeNotices notices) {
+        notices.restoreLevel2(chunks);
+    }
 }

@@ -1,51 +1,77 @@
 package io.sagaledger.engine.step;
 
-import io.sagaledger.engine.context.ApprovalTask;
+import io.sagaledger.engine.saga.Compensation;
 import io.sagaledger.engine.saga.EndpointAction;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.saga.StepContext;
 import io.sagaledger.engine.saga.StepDefinition;
 import io.sagaledger.engine.saga.StepKind;
 import io.sagaledger.engine.saga.StepResult;
-import io.sagaledger.model.Step;
+import io.sagaledger.engine.table.ApprovalTask;
+import io.sagaledger.model.ApprovalRole;
+import io.sagaledger.model.Reason;
 import io.sagaledger.model.TransferState;
 
-/** Asks the endpoint of the payer's participant, if it has one. Its compensation tells that endpoint to cancel. */
-public final class ApproveStep implements EndpointAction {
-    public static final StepDefinition STEP = new StepDefinition(
-            Step.Name.APPROVE,
-            StepKind.CALL_ENDPOINT,
-            TransferState.APPROVING,
-            new ApproveStep(),
-            ApproveStep::sendCancelNotice);
+/** Asks the endpoint of the payer's or the payee's participant, if it has one. An endpoint that was asked is told of a compensation. */
+public final class ApproveStep implements EndpointAction, Compensation {
+    /** The step {@code approve}. */
+    public static final StepDefinition STEP = new ApproveStep(ApprovalRole.PAYER).toDefinition();
 
-    private ApproveStep() {}
+    /** The step {@code payee_approve}, which also reports the saga's completion. An earlier step must find the payee's participant. */
+    public static final StepDefinition PAYEE_STEP = new ApproveStep(ApprovalRole.PAYEE).toDefinition();
+
+    /** ISO 20022's OfflineCreditorAgent. */
+    private static final String OFFLINE_PAYEE_REASON_CODE = "AB08";
+
+    private final ApprovalRole role;
+
+    private ApproveStep(ApprovalRole role) {
+        this.role = role;
+    }
+
+    private StepDefinition toDefinition() {
+        return new StepDefinition(role.getStep(), StepKind.CALL_ENDPOINT, TransferState.APPROVING, this, this);
+    }
 
     @Override
     public StepResult executeStep(Saga saga, StepContext context) {
-        saga.setApprovalRequested(context.settings().hasApprovalEndpoint(saga.getPayerParticipantId()));
-        return saga.isApprovalRequested() ? StepResult.Progress.WAITING : StepResult.Progress.SKIPPED;
+        if (!hasEndpoint(saga, context)) {
+            return StepResult.Progress.SKIPPED;
+        }
+        // The backlog of the payer's endpoint is checked before the saga starts, when the payee's participant is still
+        // unknown.
+        if (role == ApprovalRole.PAYEE && !context.hasPayeeNoticeCapacity().test(saga.getPayeeParticipantId())) {
+            saga.setDecisionReasonCode(OFFLINE_PAYEE_REASON_CODE);
+            return new StepResult.Refused(Reason.PAYEE_DECLINED, false);
+        }
+        saga.markApprovalRequested(role);
+        return StepResult.Progress.WAITING;
     }
 
     @Override
     public ApprovalTask createCall(Saga saga) {
-        return createTask(saga, false);
+        return ApprovalTask.createRequest(role, saga);
     }
 
-    private static void sendCancelNotice(Saga saga, StepContext context) {
-        if (saga.isApprovalRequested() && context.settings().hasApprovalEndpoint(saga.getPayerParticipantId())) {
-            context.cancelNotices().sendNotice(createTask(saga, true));
+    @Override
+    public void compensateStep(Saga saga, StepContext context) {
+        sendNotice(saga, context);
+    }
+
+    @Override
+    public void onSagaCompleted(Saga saga, StepContext context) {
+        if (role == ApprovalRole.PAYEE) {
+            sendNotice(saga, context);
         }
     }
 
-    private static ApprovalTask createTask(Saga saga, boolean cancel) {
-        return new ApprovalTask(
-                cancel,
-                saga.getPayerParticipantId(),
-                saga.getId(),
-                saga.getPayer(),
-                saga.getPayee(),
-                saga.getAmount(),
-                saga.getDeadlineMillis());
+    private void sendNotice(Saga saga, StepContext context) {
+        if (saga.isApprovalRequested(role) && hasEndpoint(saga, context)) {
+            context.notices().sendNotice(role, saga);
+        }
+    }
+
+    private boolean hasEndpoint(Saga saga, StepContext context) {
+        return context.settings().hasApprovalEndpoint(role, saga.getParticipantId(role));
     }
 }

@@ -5,22 +5,42 @@ import io.sagaledger.engine.message.StepRequest;
 import io.sagaledger.engine.saga.Compensation;
 import io.sagaledger.engine.saga.RemoteAction;
 import io.sagaledger.engine.saga.Saga;
+import io.sagaledger.engine.saga.SagaDefinition;
 import io.sagaledger.engine.saga.StepContext;
 import io.sagaledger.engine.saga.StepDefinition;
 import io.sagaledger.engine.saga.StepKind;
 import io.sagaledger.engine.saga.StepResult;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.model.AccountEntry;
+import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferState;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Credits the payee on its shard, whose site, epoch and time the step records. */
 public final class CreditStep implements RemoteAction {
-    public static final StepDefinition STEP = new StepDefinition(
-            Step.Name.CREDIT, StepKind.REMOTE, TransferState.CREDITING, new CreditStep(), Compensation.NONE);
+    /** Credits without asking the payee's participant, which has decided already. */
+    public static final StepDefinition STEP = new CreditStep(null).toDefinition();
 
-    private CreditStep() {}
+    private final StepResult.@Nullable Redirected approvalRedirection;
+
+    private CreditStep(StepResult.@Nullable Redirected approvalRedirection) {
+        this.approvalRedirection = approvalRedirection;
+    }
+
+    /**
+     * Returns a step that credits only a payee whose participant has no credit approval URL. For any other it has no effect, and the saga
+     * continues at the step {@code payee_approve} of {@code approvalDefinition}. So only such a saga needs further commits.
+     */
+    static StepDefinition createConditionalStep(SagaDefinition approvalDefinition) {
+        return new CreditStep(new StepResult.Redirected(approvalDefinition, Step.Name.PAYEE_APPROVE)).toDefinition();
+    }
+
+    private StepDefinition toDefinition() {
+        return new StepDefinition(Step.Name.CREDIT, StepKind.REMOTE, TransferState.CREDITING, this, Compensation.NONE);
+    }
 
     @Override
     public StepResult executeStep(Saga saga, StepContext context) {
@@ -38,6 +58,10 @@ public final class CreditStep implements RemoteAction {
         Account payee = context.ledger().findAccount(request.getPayee());
         StepReply reply = ResolvePayeeStep.checkPayee(request, payee, context);
         if (payee != null && reply.getRefusal() == null) {
+            if (approvalRedirection != null
+                    && context.settings().hasApprovalEndpoint(ApprovalRole.PAYEE, reply.getPayeeParticipantId())) {
+                return reply.markApprovalRequired();
+            }
             payee.creditFunds(request.getAmount());
             context.history()
                     .appendEntry(payee, AccountEntry.Type.CREDIT, request.getAmount(), request.getId(sourceShard));
@@ -48,11 +72,24 @@ public final class CreditStep implements RemoteAction {
     @Override
     public StepResult applyReply(Saga saga, int sourceShard, StepReply reply, StepContext context) {
         saga.setPayeeParticipantId(reply.getPayeeParticipantId());
+        if (reply.isApprovalRequired()) {
+            return redirectToApproval(saga, context);
+        }
         Reason refusal = reply.getRefusal();
         if (refusal != null) {
             return new StepResult.Refused(refusal, false);
         }
         saga.setStep(Step.Name.CREDIT, reply.getStamp());
         return StepResult.Progress.DONE;
+    }
+
+    private StepResult redirectToApproval(Saga saga, StepContext context) {
+        saga.setCapturedAmount(0);
+        Account payer = context.getAccount(saga.getPayer());
+        // The operator's freeze ends approving sagas, but could not end this one while its credit request was
+        // unanswered.
+        return payer.isLockedByOperator() && !saga.isExemptFromFreeze()
+                ? new StepResult.Refused(Objects.requireNonNull(payer.checkDebit(0, false)), false)
+                : Objects.requireNonNull(approvalRedirection);
     }
 }

@@ -8,6 +8,31 @@ import java.util.List;
 
 /** The table of all saga definitions. */
 public final class SagaDefinitions {
+    /** A {@link #TRANSFER} changes to this definition if the payee's shard requires the approval of the payee's participant. */
+    private static final SagaDefinition PAYEE_APPROVED_TRANSFER = new SagaDefinition(
+            6,
+            TransferKind.TRANSFER,
+            true,
+            Step.Name.CREDIT,
+            CheckPayerStep.STEP,
+            HoldFundsStep.STEP,
+            ApproveStep.STEP,
+            ApproveStep.PAYEE_STEP,
+            CreditStep.STEP,
+            SettleStep.STEP);
+
+    private static final SagaDefinition PAYEE_APPROVED_REFUND = new SagaDefinition(
+            7,
+            TransferKind.REFUND,
+            false,
+            Step.Name.CREDIT,
+            CheckRefundStep.STEP,
+            HoldFundsStep.STEP,
+            ApproveStep.STEP,
+            ApproveStep.PAYEE_STEP,
+            CreditStep.STEP,
+            SettleStep.STEP);
+
     public static final SagaDefinition TRANSFER = new SagaDefinition(
             1,
             TransferKind.TRANSFER,
@@ -16,7 +41,7 @@ public final class SagaDefinitions {
             CheckPayerStep.STEP,
             HoldFundsStep.STEP,
             ApproveStep.STEP,
-            CreditStep.STEP,
+            CreditStep.createConditionalStep(PAYEE_APPROVED_TRANSFER),
             SettleStep.STEP);
 
     public static final SagaDefinition HOLD = new SagaDefinition(
@@ -40,7 +65,7 @@ public final class SagaDefinitions {
             CheckRefundStep.STEP,
             HoldFundsStep.STEP,
             ApproveStep.STEP,
-            CreditStep.STEP,
+            CreditStep.createConditionalStep(PAYEE_APPROVED_REFUND),
             SettleStep.STEP);
 
     public static final SagaDefinition FEE_SWEEP = new SagaDefinition(
@@ -65,6 +90,8 @@ public final class SagaDefinitions {
             FEE_SWEEP,
             FIRST_LEG,
             LEG,
+            PAYEE_APPROVED_TRANSFER,
+            PAYEE_APPROVED_REFUND,
             Level1Definitions.HOLD,
             Level1Definitions.MIGRATED_HOLD,
             Level1Definitions.REFUND);

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.model.TransferId;
-import io.sagaledger.model.operation.transfer.RecordCancelDelivered;
+import io.sagaledger.model.operation.transfer.RecordNoticeDelivered;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.replica.machine.CommandSink;
 import io.sagaledger.replica.machine.Principal;
@@ -36,7 +36,7 @@ class EntryTranslatorTest {
                                 CommandSink.NO_ORIGIN,
                                 0L,
                                 Principal.OPERATOR,
-                                new RecordCancelDelivered(id, 6)),
+                                new RecordNoticeDelivered(id, 6)),
                         List.of("addCut", 64L));
     }
 

@@ -62,13 +62,20 @@ public final class FieldParsers {
 
     private static String parseIdentifier(RequestFields fields, Field field, int maxLength) {
         String name = fields.getText(field, 1, maxLength);
-        if (!matchesEveryCharacter(
-                name,
-                character ->
-                        (character < 0x80 && Character.isLetterOrDigit(character)) || "._-".indexOf(character) >= 0)) {
+        if (!matchesEveryCharacter(name, FieldParsers::isIdentifierCharacter)) {
             throw fields.createInvalidField(field, "must contain only ASCII letters, digits, '.', '_' and '-'");
         }
         return name;
+    }
+
+    private static boolean isIdentifierCharacter(int character) {
+        return (character < 0x80 && Character.isLetterOrDigit(character)) || "._-".indexOf(character) >= 0;
+    }
+
+    public static boolean isReasonCode(String text) {
+        return !text.isEmpty()
+                && text.length() <= MAX_REASON_CODE_LENGTH
+                && matchesEveryCharacter(text, FieldParsers::isIdentifierCharacter);
     }
 
     public static @Nullable String parseOptionalParticipant(RequestFields fields) {

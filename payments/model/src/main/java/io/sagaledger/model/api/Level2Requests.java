@@ -8,6 +8,7 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.RecordNoticeDelivered;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import java.util.Map;
@@ -23,7 +24,9 @@ public final class Level2Requests {
             8,
             Level2Requests::readReject,
             9,
-            Level2Requests::readVerdict);
+            Level2Requests::readVerdict,
+            25,
+            reader -> new RecordNoticeDelivered(TransferId.readFrom(reader), reader.readVarLong()));
 
     private Level2Requests() {}
 
@@ -49,7 +52,8 @@ public final class Level2Requests {
                 reader.readVarLong(),
                 reader.readVarLong(),
                 Response.RefundTotal.readFields(reader),
-                null);
+                null,
+                CreateTransfer.DEFAULT_TIMEOUT_MILLIS);
     }
 
     public static Request readReject(ByteReader reader) {

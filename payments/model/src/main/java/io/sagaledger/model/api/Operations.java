@@ -52,7 +52,7 @@ import io.sagaledger.model.operation.transfer.GetRefundTotal;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.model.operation.transfer.ListHolds;
-import io.sagaledger.model.operation.transfer.RecordCancelDelivered;
+import io.sagaledger.model.operation.transfer.RecordNoticeDelivered;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.model.operation.transfer.ReleaseHolds;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
@@ -104,7 +104,7 @@ public final class Operations {
             GetAudit.SPEC,
             GetStatus.SPEC,
             FindRefundPayer.SPEC,
-            RecordCancelDelivered.SPEC,
+            RecordNoticeDelivered.SPEC,
             ListHolds.SPEC,
             GetAccruedFees.SPEC,
             SweepFees.SPEC,

@@ -3,6 +3,7 @@ package io.sagaledger.simulator.cluster;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 
 import io.sagaledger.engine.runtime.ApprovalBatch;
+import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.simulator.runtime.TaskGroup;
@@ -31,9 +32,11 @@ public final class ApprovalEndpoint {
     private final Trace trace;
     private final List<ApprovalBatch.Line> calls = new ArrayList<>();
     private final Set<SubmitVerdict> answers = new HashSet<>();
-    private final Set<TransferId> cancelledTransfers = new HashSet<>();
+    private final Set<Notice> notices = new HashSet<>();
     private Function<ApprovalBatch.Line, ApprovalBatch.Verdict> policy = _ -> ApprovalBatch.Verdict.APPROVED;
     private double failureProbability;
+
+    private record Notice(TransferId id, ApprovalRole role) {}
 
     ApprovalEndpoint(SplittableRandom random, Trace trace) {
         this.random = random;
@@ -59,17 +62,17 @@ public final class ApprovalEndpoint {
         return answers.contains(verdict);
     }
 
-    public boolean isCancelled(TransferId id) {
-        return cancelledTransfers.contains(id);
+    public boolean hasReceivedNotice(TransferId id, ApprovalRole role) {
+        return notices.contains(new Notice(id, role));
     }
 
     void receivePost(
             ApprovalBatch batch,
             TaskGroup caller,
-            Consumer<Map<TransferId, ApprovalBatch.Verdict>> onVerdicts,
+            Consumer<Map<TransferId, ApprovalBatch.Answer>> onVerdicts,
             Runnable onFailure) {
         if (random.nextDouble() >= failureProbability) {
-            Map<TransferId, ApprovalBatch.Verdict> verdicts = decideBatch(batch);
+            Map<TransferId, ApprovalBatch.Answer> verdicts = decideBatch(batch);
             caller.scheduleTask(caller.generateDelayNanos(TYPICAL_RESPONSE_NANOS), () -> onVerdicts.accept(verdicts));
             return;
         }
@@ -79,20 +82,24 @@ public final class ApprovalEndpoint {
         caller.scheduleTask(caller.generateDelayNanos(TYPICAL_FAILURE_NANOS), onFailure);
     }
 
-    private Map<TransferId, ApprovalBatch.Verdict> decideBatch(ApprovalBatch batch) {
-        Map<TransferId, ApprovalBatch.Verdict> verdicts = new HashMap<>();
+    private Map<TransferId, ApprovalBatch.Answer> decideBatch(ApprovalBatch batch) {
+        Map<TransferId, ApprovalBatch.Answer> verdicts = new HashMap<>();
         for (ApprovalBatch.Line line : batch.lines()) {
             calls.add(line);
-            if (line.task().cancel()) {
-                trace.recordEvent(TraceEvent.APPROVAL_CANCELLED, line);
-                cancelledTransfers.add(line.task().id());
+            if (line.task().isNotice()) {
+                trace.recordEvent(TraceEvent.OUTCOME_NOTIFIED, line);
+                notices.add(new Notice(line.task().id(), batch.role()));
             } else {
                 ApprovalBatch.Verdict verdict = policy.apply(line);
                 trace.recordEvent(TraceEvent.APPROVAL_REQUESTED, line, verdict);
-                verdicts.put(line.task().id(), verdict);
+                verdicts.put(line.task().id(), new ApprovalBatch.Answer(verdict, null));
                 if (verdict != ApprovalBatch.Verdict.PENDING) {
                     answers.add(new SubmitVerdict(
-                            line.task().id(), verdict == ApprovalBatch.Verdict.APPROVED, line.epoch()));
+                            line.task().id(),
+                            batch.role(),
+                            verdict == ApprovalBatch.Verdict.APPROVED,
+                            line.epoch(),
+                            null));
                 }
             }
         }

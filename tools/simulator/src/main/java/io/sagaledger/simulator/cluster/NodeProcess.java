@@ -442,9 +442,7 @@ public final class NodeProcess {
 
         @Override
         public void postApprovals(
-                ApprovalBatch batch,
-                Consumer<Map<TransferId, ApprovalBatch.Verdict>> onDiskStates,
-                Runnable onFailure) {
+                ApprovalBatch batch, Consumer<Map<TransferId, ApprovalBatch.Answer>> onDiskStates, Runnable onFailure) {
             context.checker().checkApprovalCall(node, batch);
             context.approvalEndpoint()
                     .receivePost(

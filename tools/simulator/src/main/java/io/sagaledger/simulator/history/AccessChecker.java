@@ -129,6 +129,7 @@ final class AccessChecker {
 
     private static boolean hasReachedPayee(Response.Transfer transfer) {
         return transfer.payer() == 0
+                || transfer.creditApprovalRequested()
                 || Observations.hasStep(transfer, Step.Name.CREDIT)
                 || Observations.hasStep(transfer, Step.Name.RESOLVE_PAYEE);
     }

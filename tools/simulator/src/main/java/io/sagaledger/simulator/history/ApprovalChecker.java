@@ -1,7 +1,7 @@
 package io.sagaledger.simulator.history;
 
-import io.sagaledger.engine.runtime.ApprovalBatch;
-import io.sagaledger.model.Reason;
+import io.sagaledger.engine.table.ApprovalTask;
+import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferState;
@@ -11,7 +11,7 @@ import io.sagaledger.simulator.cluster.SimulatedCluster;
 import io.sagaledger.simulator.runtime.Invariant;
 import java.util.List;
 
-/** Checks that only a verdict of the current epoch decides a saga, and that compensation sends a cancel notice. */
+/** Checks that only a verdict of its own role and of the current epoch decides a step, and that each endpoint is told the outcome. */
 final class ApprovalChecker {
     private final SimulatedCluster cluster;
     private final ApprovalEndpoint endpoint;
@@ -27,15 +27,18 @@ final class ApprovalChecker {
 
     void checkApprovals() {
         for (Response.Transfer transfer : ledger.getTransfers()) {
-            transfer.steps().stream()
-                    .filter(step -> step.name() == Step.Name.APPROVE)
-                    .forEach(step -> checkVerdict(transfer, step));
+            for (ApprovalRole role : ApprovalRole.values()) {
+                transfer.steps().stream()
+                        .filter(step -> step.name() == role.getStep())
+                        .forEach(step -> checkVerdict(transfer, role, step));
+            }
         }
-        List.copyOf(endpoint.getCalls()).forEach(this::checkCall);
+        List.copyOf(endpoint.getCalls()).forEach(line -> checkCall(line.task()));
     }
 
-    private void checkVerdict(Response.Transfer transfer, Step step) {
-        var verdict = new SubmitVerdict(transfer.id(), transfer.reason() != Reason.DECLINED, step.epoch());
+    private void checkVerdict(Response.Transfer transfer, ApprovalRole role, Step step) {
+        var verdict = new SubmitVerdict(
+                transfer.id(), role, transfer.reason() != role.getDeclineReason(), step.epoch(), null);
         Invariant.EPOCH_FENCING.checkCondition(
                 endpoint.hasAnswered(verdict) || writes.containsDecision(transfer, verdict),
                 "%s needs %s, which nobody gave",
@@ -43,19 +46,26 @@ final class ApprovalChecker {
                 verdict);
     }
 
-    private void checkCall(ApprovalBatch.Line line) {
-        Response.Transfer transfer = ledger.getTransfer(line.task().id());
-        if (transfer.state() == TransferState.COMPLETED) {
-            Invariant.CANCEL_NOTICE.checkCondition(
-                    !line.task().cancel(), "the endpoint got a cancel notice for %s", transfer);
-            Invariant.EPOCH_FENCING.checkCondition(
-                    transfer.steps().stream().anyMatch(step -> step.name() == Step.Name.APPROVE),
-                    "%s skipped its approval",
-                    transfer);
-        } else {
+    private void checkCall(ApprovalTask task) {
+        Response.Transfer transfer = ledger.getTransfer(task.id());
+        boolean completed = transfer.state() == TransferState.COMPLETED;
+        Invariant.OUTCOME_NOTICE.checkCondition(
+                !task.isNotice() || completed == (task.type() == ApprovalTask.Type.CREDIT_NOTICE),
+                "%s contradicts %s",
+                task,
+                transfer);
+        Invariant.EPOCH_FENCING.checkCondition(
+                !completed || Observations.hasStep(transfer, task.role().getStep()),
+                "%s skipped the approval of %s",
+                transfer,
+                task);
+        if (!completed || task.role() == ApprovalRole.PAYEE) {
             boolean notified = cluster.getScheduler()
-                    .runUntil(() -> endpoint.isCancelled(transfer.id()), SimulatedCluster.LIVENESS_TIMEOUT_NANOS);
-            Invariant.CANCEL_NOTICE.checkCondition(notified, "the endpoint got no cancel notice for %s", transfer);
+                    .runUntil(
+                            () -> endpoint.hasReceivedNotice(transfer.id(), task.role()),
+                            SimulatedCluster.LIVENESS_TIMEOUT_NANOS);
+            Invariant.OUTCOME_NOTICE.checkCondition(
+                    notified, "the endpoint for role=%s got no notice for %s", task.role(), transfer);
         }
     }
 }

@@ -4,6 +4,7 @@ import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.simulator.runtime.Invariant;
@@ -106,7 +107,12 @@ final class ReadOrderChecker {
     }
 
     private static Version getVersion(Response.Transfer transfer) {
-        return new Version(ScopedKey.of(transfer), transfer.state().ordinal());
+        // A transfer passes through approving and crediting again once the payee's participant is asked.
+        boolean secondPass =
+                transfer.creditApprovalRequested() || transfer.state().isTerminal();
+        return new Version(
+                ScopedKey.of(transfer),
+                transfer.state().ordinal() + (secondPass ? (long) TransferState.values().length : 0));
     }
 
     private static Version getVersion(Response.Account account) {

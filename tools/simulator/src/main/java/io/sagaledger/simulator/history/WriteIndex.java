@@ -1,5 +1,6 @@
 package io.sagaledger.simulator.history;
 
+import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
@@ -75,7 +76,9 @@ final class WriteIndex {
         return !operation.isWrite()
                 || observations.actsFor(
                         operation.getPrincipal(),
-                        operation.getRequest() instanceof SubmitVerdict ? transfer.payer() : transfer.payee());
+                        operation.getRequest() instanceof SubmitVerdict verdict && verdict.role() == ApprovalRole.PAYER
+                                ? transfer.payer()
+                                : transfer.payee());
     }
 
     private Stream<Operation> streamDecisions(Response.Transfer transfer) {

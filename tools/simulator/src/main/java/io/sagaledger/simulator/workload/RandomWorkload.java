@@ -6,6 +6,7 @@ import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
@@ -53,7 +54,7 @@ public final class RandomWorkload {
     private final WorkloadFixture fixture;
     private final RequestGenerator generator;
     private final long intervalNanos;
-    private final Map<TransferId, Boolean> lastVerdicts = new HashMap<>();
+    private final Map<Map.Entry<TransferId, ApprovalRole>, Boolean> lastVerdicts = new HashMap<>();
     private final Set<TransferId> scheduledHolds = new HashSet<>();
     private int completedCount;
     private boolean running;
@@ -236,14 +237,15 @@ public final class RandomWorkload {
     /** Gives each new owner the opposite of the previous verdict, at once or through a late request. */
     private ApprovalBatch.Verdict decideApproval(ApprovalBatch.Line line) {
         TransferId id = line.task().id();
-        boolean approved = lastVerdicts.merge(id, random.nextInt(4) != 0, (previous, _) -> !previous);
+        ApprovalRole role = line.task().role();
+        boolean approved = lastVerdicts.merge(Map.entry(id, role), random.nextInt(4) != 0, (previous, _) -> !previous);
         if (random.nextBoolean()) {
             return approved ? ApprovalBatch.Verdict.APPROVED : ApprovalBatch.Verdict.DECLINED;
         }
         scheduleDecision(
                 random.nextLong(MAX_VERDICT_DELAY_NANOS),
-                line.task().payer(),
-                new SubmitVerdict(id, approved, line.epoch()));
+                role == ApprovalRole.PAYER ? line.task().payer() : line.task().payee(),
+                new SubmitVerdict(id, role, approved, line.epoch(), null));
         return ApprovalBatch.Verdict.PENDING;
     }
 

@@ -67,10 +67,16 @@ final class WorkloadFixture {
     void createInCluster(RecordingClient client, SimulatedNode node) {
         Quotas quotas =
                 random.nextBoolean() ? Quotas.NONE : new Quotas(Quotas.UNLIMITED, random.nextInt(1, MAX_SAGA_QUOTA));
+        Patch<String> creditApprovalUrl = accounts.size() % 4 == 0 ? Patch.ofAbsent() : Patch.of(ApprovalEndpoint.URL);
         List<PutParticipant> participants = List.of(
                 new PutParticipant(PLAIN_PARTICIPANT, Patch.ofAbsent(), "secret"),
-                new PutParticipant(THIRD_PARTICIPANT, Patch.ofAbsent(), Patch.of(quotas), "secret"),
-                new PutParticipant(APPROVING_PARTICIPANT, Patch.of(ApprovalEndpoint.URL), "secret"));
+                new PutParticipant(THIRD_PARTICIPANT, Patch.ofAbsent(), Patch.of(quotas), "secret", creditApprovalUrl),
+                new PutParticipant(
+                        APPROVING_PARTICIPANT,
+                        Patch.of(ApprovalEndpoint.URL),
+                        Patch.ofAbsent(),
+                        "secret",
+                        creditApprovalUrl));
         client.executeAll(node, participants, Response.SettingsExcerpt.class);
         List<CreateToken> tokens = participants.stream()
                 .map(participant -> new CreateToken(participant.name(), participant.name()))

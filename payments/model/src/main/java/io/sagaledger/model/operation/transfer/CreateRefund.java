@@ -29,7 +29,8 @@ public record CreateRefund(
         long originalCapturedAmount,
         long originalFinishedAtMillis,
         Response.RefundTotal storedTotal,
-        @Nullable String reasonCode)
+        @Nullable String reasonCode,
+        long timeoutMillis)
         implements Request.Payment {
     public static final OperationSpec<CreateRefund> SPEC = new OperationSpec<>(
             62,
@@ -44,7 +45,7 @@ public record CreateRefund(
                     "create_refund",
                     "POST /v1/transfers/{id}/refunds",
                     Field.toMask(Field.ID, Field.KEY),
-                    Field.toMask(Field.AMOUNT, Field.REASON_CODE),
+                    Field.toMask(Field.AMOUNT, Field.REASON_CODE, Field.TIMEOUT_MS),
                     ResultShape.STORED_OBJECT,
                     (fields, call) -> new RefundCall(fields, call).startRefund())));
 
@@ -65,13 +66,15 @@ public record CreateRefund(
                 originalCapturedAmount,
                 originalFinishedAtMillis,
                 Response.RefundTotal.UNREAD,
-                null);
+                null,
+                CreateTransfer.DEFAULT_TIMEOUT_MILLIS);
     }
 
     @Override
     public boolean isRetryOf(Response.Transfer stored) {
         return original.equals(stored.refundOf())
                 && amount == stored.amount()
+                && timeoutMillis == stored.getTimeoutMillis()
                 && Objects.equals(reasonCode, stored.attributes().refundReasonCode());
     }
 
@@ -91,6 +94,7 @@ public record CreateRefund(
         writer.writeVarLong(originalFinishedAtMillis);
         storedTotal.writeFields(writer);
         writer.writeNullableString(reasonCode);
+        writer.writeVarLong(timeoutMillis);
     }
 
     private static CreateRefund readFields(ByteReader reader) {
@@ -103,6 +107,7 @@ public record CreateRefund(
                 reader.readVarLong(),
                 reader.readVarLong(),
                 Response.RefundTotal.readFields(reader),
-                reader.readNullableString());
+                reader.readNullableString(),
+                reader.readVarLong());
     }
 }

@@ -198,9 +198,7 @@ public record CreateTransfer(
                 && original.attributes().group() == null
                 && payee == original.payee()
                 && amount == original.amount()
-                && timeoutMillis
-                        == original.deadlineMillis()
-                                - original.steps().getFirst().timeMillis()
+                && timeoutMillis == original.getTimeoutMillis()
                 && Objects.equals(reference, original.reference())
                 && (currency == null || currency.equals(original.currency()))
                 && attributes.metadata().equals(original.metadata())

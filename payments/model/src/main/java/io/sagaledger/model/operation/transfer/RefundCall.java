@@ -24,6 +24,7 @@ final class RefundCall {
     private final String key;
     private final long amount;
     private final @Nullable String reasonCode;
+    private final long timeoutMillis;
     private final TransferId originalId;
     private int remainingShardCount;
     private Response searchFailure = Problems.TRANSFER_NOT_FOUND;
@@ -33,6 +34,7 @@ final class RefundCall {
         key = fields.getKeySpelling();
         amount = fields.getPositiveInteger(Field.AMOUNT);
         reasonCode = FieldParsers.parseOptionalReasonCode(fields);
+        timeoutMillis = CreateTransfer.parseTimeoutMillis(fields);
         originalId = FieldParsers.parseTransferId(fields);
         remainingShardCount = fields.getShardCount();
     }
@@ -80,7 +82,8 @@ final class RefundCall {
                         original.capturedAmount(),
                         finishedAtMillis,
                         total,
-                        reasonCode));
+                        reasonCode,
+                        timeoutMillis));
             } else if (Problems.isTransferNotFound(response)) {
                 findEarlierRefund(original.payee(), Problems.TRANSFER_NOT_FOUND);
             } else {
@@ -143,7 +146,16 @@ final class RefundCall {
                 // The shard compares the retry and waits for the outcome. If the key expires first, no second
                 // refund can start, because originalFinishedAtMillis=0 is outside the refund window.
                 call.submitRequest(new CreateRefund(
-                        payer, key, stored.payee(), amount, originalId, 0, 0, Response.RefundTotal.UNREAD, reasonCode));
+                        payer,
+                        key,
+                        stored.payee(),
+                        amount,
+                        originalId,
+                        0,
+                        0,
+                        Response.RefundTotal.UNREAD,
+                        reasonCode,
+                        timeoutMillis));
             } else {
                 boolean hidden = Problems.isTransferNotFound(response)
                         || ((Response.Problem) response).code() == ErrorCode.FORBIDDEN;

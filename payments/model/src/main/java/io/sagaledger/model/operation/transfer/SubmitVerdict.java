@@ -1,10 +1,11 @@
 package io.sagaledger.model.operation.transfer;
 
+import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.Row;
 import io.sagaledger.codec.RowLayout;
+import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.Request;
-import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
@@ -19,14 +20,24 @@ import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A participant answers the call that the owner of {@code epoch} made for {@code step} and {@code leg}. It decides no other step. */
-public record SubmitVerdict(TransferId id, Step.Name step, int leg, boolean approved, long epoch)
-        implements Request.ForTransfer {
+/**
+ * A participant answers the call that the owner of {@code epoch} made to its endpoint for {@code role}. It decides only that role's step
+ * of the saga {@code id}. Each leg of a group has its own id.
+ *
+ * @param reasonCode has no effect if {@code approved}
+ */
+public record SubmitVerdict(
+        TransferId id,
+        ApprovalRole role,
+        boolean approved,
+        long epoch,
+        @Nullable String reasonCode) implements Request.ForTransfer {
     private static final RowLayout LAYOUT = new RowLayout();
     private static final IdColumns ID = IdColumns.addTo(LAYOUT);
-    private static final int STEP = LAYOUT.addColumn();
-    private static final int LEG = LAYOUT.addColumn();
+    private static final int ROLE = LAYOUT.addColumn();
+    private static final int HAS_REASON_CODE = LAYOUT.addColumn();
     private static final int APPROVED = LAYOUT.addColumn();
     private static final int EPOCH = LAYOUT.addColumn();
 
@@ -38,24 +49,32 @@ public record SubmitVerdict(TransferId id, Step.Name step, int leg, boolean appr
             WorkClass.DECISION,
             ShardKey.TRANSFER,
             Idempotency.NATURAL,
-            new RowDecoder<>(LAYOUT, (row, _) -> readFields(row)),
+            new RowDecoder<>(LAYOUT, SubmitVerdict::readFields),
             List.of(new ApiRoute(
                     "submit_verdict",
                     "POST /v1/transfers/{id}/verdict",
                     Field.toMask(Field.ID),
-                    Field.toMask(Field.APPROVED, Field.EPOCH),
+                    Field.toMask(Field.APPROVED, Field.EPOCH, Field.TYPE, Field.REASON_CODE),
                     ResultShape.STORED_OBJECT,
                     ApiRoute.submitParsed(SubmitVerdict::parseFields))));
 
-    /** Creates the verdict of the payer's participant on a transfer with one leg. */
+    /** Creates the verdict of the payer's participant. */
     public SubmitVerdict(TransferId id, boolean approved, long epoch) {
-        this(id, Step.Name.APPROVE, 0, approved, epoch);
+        this(id, ApprovalRole.PAYER, approved, epoch, null);
     }
 
     private static SubmitVerdict parseFields(RequestFields fields) {
         boolean approved = fields.getBoolean(Field.APPROVED);
         long epoch = fields.getInteger(Field.EPOCH, 0, RequestFields.MAX_INTEGER);
-        return new SubmitVerdict(FieldParsers.parseTransferId(fields), approved, epoch);
+        boolean ofPayee = fields.isAlternativeSelected(
+                Field.TYPE, ApprovalRole.PAYER.getRequestType(), ApprovalRole.PAYEE.getRequestType());
+        String reasonCode = FieldParsers.parseOptionalReasonCode(fields);
+        return new SubmitVerdict(
+                FieldParsers.parseTransferId(fields),
+                ofPayee ? ApprovalRole.PAYEE : ApprovalRole.PAYER,
+                approved,
+                epoch,
+                reasonCode);
     }
 
     @Override
@@ -67,19 +86,22 @@ public record SubmitVerdict(TransferId id, Step.Name step, int leg, boolean appr
     public void writeFields(ByteWriter writer) {
         Row row = LAYOUT.createRow();
         ID.setId(row, id);
-        row.set(STEP, step.getCode());
-        row.set(LEG, leg);
+        row.set(ROLE, role.getCode());
+        row.set(HAS_REASON_CODE, reasonCode == null ? 0 : 1);
         row.set(APPROVED, approved ? 1 : 0);
         row.set(EPOCH, epoch);
         LAYOUT.writeRow(row, writer);
+        if (reasonCode != null) {
+            writer.writeString(reasonCode);
+        }
     }
 
-    private static SubmitVerdict readFields(Row row) {
+    private static SubmitVerdict readFields(Row row, ByteReader tail) {
         return new SubmitVerdict(
                 ID.getId(row),
-                Step.Name.CODES.get(row.getInt(STEP)),
-                row.getInt(LEG),
+                ApprovalRole.CODES.get(row.getInt(ROLE)),
                 row.get(APPROVED) != 0,
-                row.get(EPOCH));
+                row.get(EPOCH),
+                row.get(HAS_REASON_CODE) == 0 ? null : tail.readString());
     }
 }

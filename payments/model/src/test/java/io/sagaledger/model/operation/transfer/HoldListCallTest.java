@@ -72,7 +72,8 @@ class HoldListCallTest {
                         null,
                         null,
                         List.of(),
-                        TransferAttributes.NONE))
+                        TransferAttributes.NONE,
+                        false))
                 .toList();
     }
 

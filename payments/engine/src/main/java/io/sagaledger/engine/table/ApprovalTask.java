@@ -1,0 +1,87 @@
+package io.sagaledger.engine.table;
+
+import io.sagaledger.engine.history.SagaDetails;
+import io.sagaledger.engine.history.TransferRecord;
+import io.sagaledger.model.ApprovalRole;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferKind;
+import io.sagaledger.replica.machine.EndpointCall;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A call that the owner must make to the endpoint that {@code participantId} has for {@code role}.
+ *
+ * @param description null in a notice of feature level 1 or 2
+ */
+public record ApprovalTask(
+        Type type,
+        ApprovalRole role,
+        int participantId,
+        TransferId id,
+        long payer,
+        long payee,
+        long amount,
+        long deadlineMillis,
+        @Nullable Description description)
+        implements EndpointCall {
+    /** The longest line without a key of text, a reference or metadata. */
+    private static final int FIXED_LINE_BYTES = 560;
+
+    private static final int JSON_ESCAPE_BYTES = 6;
+
+    public enum Type {
+        /** Asks for a verdict. */
+        REQUEST,
+        /** Reports that the saga was compensated. */
+        CANCEL_NOTICE,
+        /** Reports that the saga has completed. */
+        CREDIT_NOTICE
+    }
+
+    /** The fields that the notices of feature levels 1 and 2 lack. */
+    public record Description(
+            TransferKind kind,
+            long currencyNumber,
+            @Nullable Reason reason,
+            SagaDetails details) {}
+
+    public static ApprovalTask createRequest(ApprovalRole role, TransferRecord transfer) {
+        return new ApprovalTask(
+                Type.REQUEST,
+                role,
+                transfer.getParticipantId(role),
+                transfer.getId(),
+                transfer.getPayer(),
+                transfer.getPayee(),
+                transfer.getAmount(),
+                transfer.getDeadlineMillis(),
+                new Description(
+                        transfer.getKind(), transfer.getCurrencyNumber(), transfer.getReason(), transfer.getDetails()));
+    }
+
+    public boolean isNotice() {
+        return type != Type.REQUEST;
+    }
+
+    @Override
+    public int estimateBytes() {
+        if (description == null) {
+            return FIXED_LINE_BYTES;
+        }
+        SagaDetails details = description.details();
+        return FIXED_LINE_BYTES
+                + estimateTextBytes(details.key().text())
+                + estimateTextBytes(details.reference())
+                + details.attributes().metadata().estimateJsonBytes();
+    }
+
+    private static int estimateTextBytes(@Nullable String text) {
+        return text == null ? 0 : JSON_ESCAPE_BYTES * text.length();
+    }
+
+    @Override
+    public int getEndpointIndex() {
+        return role.getCode();
+    }
+}

@@ -1,0 +1,241 @@
+package io.sagaledger.engine.table;
+
+import io.sagaledger.codec.ChunkReader;
+import io.sagaledger.codec.Row;
+import io.sagaledger.codec.RowField;
+import io.sagaledger.codec.RowLayout;
+import io.sagaledger.codec.SnapshotPart;
+import io.sagaledger.engine.context.MachineContext;
+import io.sagaledger.engine.history.SagaDetails;
+import io.sagaledger.engine.history.TransferRecord;
+import io.sagaledger.ledger.table.BlobTable;
+import io.sagaledger.ledger.table.RowMap;
+import io.sagaledger.ledger.table.SlotTable;
+import io.sagaledger.model.ApprovalRole;
+import io.sagaledger.model.PackedKey;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferKind;
+import io.sagaledger.replica.machine.Effect;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** The outcomes of sagas that approval endpoints have not received yet. They are replicated, so a new owner delivers them. */
+public final class OutcomeNotices {
+    /** From here on no further saga asks the endpoint, so only those in flight can add notices. */
+    public static final int MAX_COUNT_PER_ENDPOINT = 65_536;
+
+    /** Like {@link #MAX_COUNT_PER_ENDPOINT}, for the notices' keys, references and metadata. */
+    public static final int MAX_DETAIL_BYTES_PER_ENDPOINT = 8 << 20;
+
+    /** The heap of a notice without its details. It is part of the feature level, because it decides which writes are refused. */
+    private static final int ROW_BYTES = 96;
+
+    private static final int MIN_COMPACTION_BYTES = 16 << 10;
+    private static final int COMPACTION_DIVISOR = 4;
+
+    private static final RowLayout LAYOUT = new RowLayout();
+
+    /** The saga's sequence, negated for {@link ApprovalRole#PAYEE}. */
+    private static final int KEY = LAYOUT.addColumn();
+
+    private static final int KEY_HASH = LAYOUT.addColumn();
+    private static final int PARTICIPANT = LAYOUT.addColumn();
+    private static final int PAYER = LAYOUT.addColumn();
+    private static final int PAYEE = LAYOUT.addColumn();
+    private static final int AMOUNT = LAYOUT.addColumn();
+    private static final int DEADLINE = LAYOUT.addColumn();
+    private static final int LEVEL_2_COLUMN_COUNT = LAYOUT.getColumnCount();
+
+    /** This and the following fields are 0 in a notice of feature level 1 or 2. */
+    private static final RowField DESCRIBED = LAYOUT.addField(1);
+
+    private static final RowField KIND = LAYOUT.addField(Byte.SIZE);
+
+    /** The code plus 1, or 0. */
+    private static final RowField REASON = LAYOUT.addField(Byte.SIZE);
+
+    private static final RowField DETAILS_HANDLE = LAYOUT.addField(Integer.SIZE);
+    private static final int CURRENCY = LAYOUT.addColumn();
+    private static final int KEY_HIGH_BITS = LAYOUT.addColumn();
+    private static final int KEY_LOW_BITS = LAYOUT.addColumn();
+
+    private final MachineContext context;
+    private final RowMap notices = new RowMap(LAYOUT.getColumnCount());
+    private BlobTable details = new BlobTable();
+
+    // Both are indexed by toEndpointId.
+    private final UsageCounter counts = new UsageCounter();
+    private final UsageCounter detailBytes = new UsageCounter();
+
+    public OutcomeNotices(MachineContext context) {
+        this.context = context;
+    }
+
+    /** Adds a notice for {@code role} and has the owner deliver it. {@code transfer} has a reason unless it has completed. */
+    public void sendNotice(ApprovalRole role, TransferRecord transfer) {
+        long key = toKey(role, transfer.getSequence());
+        int endpointId = toEndpointId(role, transfer.getParticipantId(role));
+        counts.add(endpointId, 1);
+        Row row = notices.findOrInsert(key);
+        row.set(KEY_HASH, transfer.getKeyHash());
+        row.set(PARTICIPANT, transfer.getParticipantId(role));
+        row.set(PAYER, transfer.getPayer());
+        row.set(PAYEE, transfer.getPayee());
+        row.set(AMOUNT, transfer.getAmount());
+        row.set(DEADLINE, transfer.getDeadlineMillis());
+        if (context.getRules().describesNotices()) {
+            storeDescription(row, transfer, endpointId);
+        }
+        context.getStateHash().add(key, notices.size());
+        context.emitEffect(new Effect.CallEndpoint(() -> createTask(row)));
+    }
+
+    private void storeDescription(Row row, TransferRecord transfer, int endpointId) {
+        Reason reason = transfer.getReason();
+        DESCRIBED.set(row, 1);
+        KIND.set(row, transfer.getKind().getCode());
+        REASON.set(row, reason == null ? 0 : reason.getCode() + 1);
+        row.set(CURRENCY, transfer.getCurrencyNumber());
+        SagaDetails transferDetails = transfer.getDetails();
+        if (transferDetails.fitsInRow()) {
+            row.set(KEY_HIGH_BITS, transferDetails.key().highBits());
+            row.set(KEY_LOW_BITS, transferDetails.key().lowBits());
+        } else {
+            byte[] encoded = transferDetails.encode();
+            DETAILS_HANDLE.set(row, details.add(encoded));
+            detailBytes.add(endpointId, BlobTable.getStoredBytes(encoded.length));
+        }
+    }
+
+    public boolean isBacklogged(ApprovalRole role, int participantId) {
+        int endpointId = toEndpointId(role, participantId);
+        long count = counts.get(endpointId);
+        return count >= MAX_COUNT_PER_ENDPOINT
+                || (count > 0 && detailBytes.get(endpointId) >= MAX_DETAIL_BYTES_PER_ENDPOINT);
+    }
+
+    /** Returns the heap that the notices for one endpoint take. */
+    public long getBytes(ApprovalRole role, int participantId) {
+        int endpointId = toEndpointId(role, participantId);
+        long count = counts.get(endpointId);
+        return count == 0 ? 0 : count * ROW_BYTES + detailBytes.get(endpointId);
+    }
+
+    public long getTotalBytes() {
+        return counts.getTotal() * ROW_BYTES + detailBytes.getTotal();
+    }
+
+    public boolean containsNotice(ApprovalRole role, long sequence) {
+        return notices.findRow(toKey(role, sequence)) != null;
+    }
+
+    public void removeNotice(ApprovalRole role, long sequence) {
+        long key = toKey(role, sequence);
+        Row row = notices.findRow(key);
+        if (row == null) {
+            return;
+        }
+        countUsage(row, -1);
+        details.remove(getDetailsHandle(row));
+        notices.remove(key);
+        context.getStateHash().add(key, notices.size());
+        if (details.getAllocatedBytes() > MIN_COMPACTION_BYTES + COMPACTION_DIVISOR * getTotalBytes()) {
+            compactDetails();
+        }
+    }
+
+    private void compactDetails() {
+        BlobTable compacted = new BlobTable();
+        notices.forEachRow(row -> {
+            if (getDetailsHandle(row) != SlotTable.NO_SLOT) {
+                DETAILS_HANDLE.set(row, compacted.add(details.get(getDetailsHandle(row))));
+            }
+        });
+        details = compacted;
+    }
+
+    private void countUsage(Row row, int sign) {
+        int endpointId = toEndpointId(getRole(row), row.getInt(PARTICIPANT));
+        counts.add(endpointId, sign);
+        if (getDetailsHandle(row) != SlotTable.NO_SLOT) {
+            detailBytes.add(endpointId, sign * BlobTable.getStoredBytes(details.get(getDetailsHandle(row)).length));
+        }
+    }
+
+    /** Returns the notices in the order in which their sagas began. */
+    public List<ApprovalTask> listTasks() {
+        List<ApprovalTask> tasks = new ArrayList<>(notices.size());
+        notices.forEachRow(row -> tasks.add(createTask(row)));
+        tasks.sort(Comparator.<ApprovalTask>comparingLong(task -> task.id().sequence())
+                .thenComparing(ApprovalTask::role));
+        return tasks;
+    }
+
+    private ApprovalTask createTask(Row row) {
+        ApprovalTask.Description description = DESCRIBED.get(row) == 0 ? null : readDescription(row);
+        return new ApprovalTask(
+                description != null && description.reason() == null
+                        ? ApprovalTask.Type.CREDIT_NOTICE
+                        : ApprovalTask.Type.CANCEL_NOTICE,
+                getRole(row),
+                row.getInt(PARTICIPANT),
+                new TransferId(context.getShard(), Math.abs(row.get(KEY)), row.get(KEY_HASH)),
+                row.get(PAYER),
+                row.get(PAYEE),
+                row.get(AMOUNT),
+                row.get(DEADLINE),
+                description);
+    }
+
+    private ApprovalTask.Description readDescription(Row row) {
+        return new ApprovalTask.Description(
+                TransferKind.CODES.get((int) KIND.get(row)),
+                row.get(CURRENCY),
+                REASON.get(row) == 0 ? null : Reason.CODES.get((int) REASON.get(row) - 1),
+                getDetailsHandle(row) == SlotTable.NO_SLOT
+                        ? new SagaDetails(
+                                new PackedKey(row.get(KEY_HIGH_BITS), row.get(KEY_LOW_BITS), null), null, null)
+                        : SagaDetails.decode(details.get(getDetailsHandle(row))));
+    }
+
+    private static int getDetailsHandle(Row row) {
+        return (int) DETAILS_HANDLE.get(row);
+    }
+
+    private static ApprovalRole getRole(Row row) {
+        return row.get(KEY) > 0 ? ApprovalRole.PAYER : ApprovalRole.PAYEE;
+    }
+
+    private static long toKey(ApprovalRole role, long sequence) {
+        return role == ApprovalRole.PAYER ? sequence : -sequence;
+    }
+
+    private static int toEndpointId(ApprovalRole role, int participantId) {
+        return role == ApprovalRole.PAYER ? participantId : ~participantId;
+    }
+
+    public SnapshotPart takeSnapshot() {
+        return SnapshotPart.concatenateParts(notices.takeSnapshot(), details.takeSnapshot());
+    }
+
+    public void restore(ChunkReader chunks) {
+        notices.restore(chunks);
+        details.restore(chunks);
+        notices.forEachRow(row -> countUsage(row, 1));
+    }
+
+    /** Loads a snapshot of level 1 or 2, which has only cancel notices for payers. */
+    public void restoreLevel2(ChunkReader chunks) {
+        RowMap stored = new RowMap(LEVEL_2_COLUMN_COUNT);
+        stored.restore(chunks);
+        stored.forEachRow(source -> {
+            Row row = notices.findOrInsert(source.get(KEY));
+            for (int column = 0; column < LEVEL_2_COLUMN_COUNT; column++) {
+                row.set(column, source.get(column));
+            }
+            countUsage(row, 1);
+        });
+    }
+}

@@ -1,0 +1,257 @@
+package io.sagaledger.engine;
+
+import static io.sagaledger.engine.TestCluster.PAYEE;
+import static io.sagaledger.engine.TestCluster.PAYER;
+import static io.sagaledger.engine.TestCluster.SAME_SHARD_PAYEE;
+import static io.sagaledger.engine.TestCluster.TIMEOUT_MILLIS;
+import static io.sagaledger.engine.TestCluster.assertProblem;
+import static io.sagaledger.engine.TestCluster.createRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.engine.table.ApprovalTask;
+import io.sagaledger.engine.table.OutcomeNotices;
+import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.ApprovalRole;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.Metadata;
+import io.sagaledger.model.Patch;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Step;
+import io.sagaledger.model.TransferAttributes;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.account.UpdateAccount;
+import io.sagaledger.model.operation.settings.PutParticipant;
+import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.GetTransfer;
+import io.sagaledger.model.operation.transfer.RecordNoticeDelivered;
+import io.sagaledger.model.operation.transfer.SubmitVerdict;
+import io.sagaledger.replica.machine.EndpointCall;
+import io.sagaledger.replica.machine.Principal;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PayeeApprovalTest {
+    private static final String URL = "https://bank.example/approvals";
+
+    private final TestCluster cluster = new TestCluster();
+    private final TestReplica owner = cluster.getOwner(0);
+    private final Principal sender = cluster.createParticipant("sender", null);
+    private final Principal receiver = cluster.createParticipant("receiver", null);
+
+    @BeforeEach
+    void createAccounts() {
+        setUrls("receiver", null, URL);
+        cluster.createAccount(PAYER, "sender", 1_000_000);
+        cluster.createAccount(PAYEE, "receiver", 0);
+        cluster.createAccount(SAME_SHARD_PAYEE, "receiver", 0);
+    }
+
+    @AfterEach
+    void auditTotals() {
+        assertThat(cluster.auditTotals()).isEqualTo(1_000_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void creditsOnlyAfterApprovalAndKeepsTheNoticeUntilItIsDelivered(boolean sameShard) {
+        long payee = sameShard ? SAME_SHARD_PAYEE : PAYEE;
+        Response.Transfer waiting = cluster.runSaga(createRequest("key", payee, 100, false));
+        assertThat(waiting.state()).isEqualTo(TransferState.APPROVING);
+        assertThat(waiting.capturedAmount()).isZero();
+        cluster.assertBalances(payee, 0, 0);
+
+        Response.Transfer completed = cluster.runSaga(createVerdict(waiting.id(), true, 1));
+
+        assertThat(completed.steps())
+                .map(Step::name)
+                .containsExactly(
+                        Step.Name.HOLD, Step.Name.CHECK, Step.Name.PAYEE_APPROVE, Step.Name.CREDIT, Step.Name.SETTLE);
+        assertThat(completed.reasonCode()).isNull();
+        cluster.assertBalances(payee, 100, 0);
+        assertThat(describeTasks()).containsExactly("PAYEE REQUEST", "PAYEE CREDIT_NOTICE");
+        cluster.changeOwners();
+        recordDelivery(waiting.id(), ApprovalRole.PAYEE, 1);
+        recordDelivery(waiting.id(), ApprovalRole.PAYER, 2);
+        assertThat(owner.machine.listEndpointCalls()).containsExactly(owner.tasks.getLast());
+        recordDelivery(waiting.id(), ApprovalRole.PAYEE, 2);
+        assertThat(owner.machine.listEndpointCalls()).isEmpty();
+    }
+
+    @Test
+    void compensatesADeclineWithItsReasonCodeAndNotifiesBothBanks() {
+        setUrls("sender", URL, null);
+        TransferId id = startTransfer("key");
+        cluster.runSaga(new SubmitVerdict(id, true, 1));
+
+        var declined = (Response.Transfer) cluster.submitRequest(receiver, createVerdict(id, false, 1));
+
+        assertThat(declined.reason()).isEqualTo(Reason.PAYEE_DECLINED);
+        assertThat(declined.reasonCode()).isEqualTo("AC04");
+        cluster.assertBalances(PAYER, 1_000_000, 0);
+        assertThat(describeTasks())
+                .containsExactly("PAYER REQUEST", "PAYEE REQUEST", "PAYEE CANCEL_NOTICE", "PAYER CANCEL_NOTICE");
+        assertThat(owner.tasks.getLast().description().details().attributes().getReasonCode())
+                .isEqualTo("AC04");
+    }
+
+    @Test
+    void bindsAVerdictToItsRoleParticipantAndEpoch() {
+        setUrls("sender", URL, null);
+        TransferId id = startTransfer("key");
+        assertProblem(cluster.submitRequest(receiver, createVerdict(id, true, 1)), ErrorCode.TRANSFER_NOT_FOUND);
+        assertThat(cluster.runSaga(createVerdict(id, true, 1)).steps()).hasSize(2);
+        cluster.runSaga(new SubmitVerdict(id, true, 1));
+        assertThat(owner.machine.isPending(owner.tasks.getFirst())).isFalse();
+
+        assertThat(cluster.awaitResponse(sender, new SubmitVerdict(id, true, 1)))
+                .isInstanceOf(Response.Transfer.class);
+        assertProblem(cluster.submitRequest(sender, createVerdict(id, true, 1)), ErrorCode.FORBIDDEN);
+        assertProblem(cluster.submitRequest(receiver, new SubmitVerdict(id, true, 1)), ErrorCode.FORBIDDEN);
+        cluster.changeOwners();
+        assertProblem(cluster.submitRequest(receiver, createVerdict(id, true, 1)), ErrorCode.STALE_EPOCH);
+
+        assertThat(owner.machine.listEndpointCalls()).containsExactly(owner.tasks.getLast());
+        assertThat(cluster.runSaga(createVerdict(id, false, 2)).reason()).isEqualTo(Reason.PAYEE_DECLINED);
+    }
+
+    @Test
+    void expiresWithoutAVerdictAndStaysVisibleToThePayee() {
+        TransferId id = startTransfer("key");
+        cluster.advanceTime(TIMEOUT_MILLIS);
+        cluster.expireSagas();
+
+        var expired = (Response.Transfer) cluster.submitRequest(receiver, createVerdict(id, true, 1));
+
+        assertThat(expired.reason()).isEqualTo(Reason.EXPIRED);
+        assertThat(expired.isVisibleTo(receiver)).isTrue();
+        assertThat(describeTasks()).containsExactly("PAYEE REQUEST", "PAYEE CANCEL_NOTICE");
+        cluster.assertBalances(PAYER, 1_000_000, 0);
+    }
+
+    @Test
+    void asksNobodyIfTheDeadlinePassesDuringTheFirstCreditRequest() {
+        TransferId id = startTransferWithReplyInChannel();
+        cluster.auditTotals();
+        cluster.advanceTime(TIMEOUT_MILLIS);
+        cluster.deliverAllMessages();
+
+        assertThat(cluster.getTransfer(id).reason()).isEqualTo(Reason.EXPIRED);
+        assertThat(owner.tasks).isEmpty();
+        assertProblem(cluster.submitRequest(receiver, new GetTransfer(id, true)), ErrorCode.TRANSFER_NOT_FOUND);
+    }
+
+    @Test
+    void appliesAFreezeThatArrivesDuringTheFirstCreditRequest() {
+        TransferId id = startTransferWithReplyInChannel();
+        cluster.submitRequest(new UpdateAccount(PAYER, AccountStatus.FROZEN, null));
+        cluster.deliverAllMessages();
+
+        assertThat(cluster.getTransfer(id).reason()).isEqualTo(Reason.PAYER_FROZEN);
+        assertThat(owner.tasks).isEmpty();
+    }
+
+    @Test
+    void asksForTheOperatorsRefundFromAFrozenAccountAndFreesADeclinedAmount() {
+        Response.Transfer original = cluster.runSaga(createVerdict(startTransfer("key"), true, 1));
+        setUrls("sender", null, URL);
+        cluster.submitRequest(new UpdateAccount(PAYEE, AccountStatus.FROZEN, null));
+
+        TransferId first =
+                cluster.runSaga(cluster.createRefund("first", original, 100)).id();
+        assertThat(cluster.runSaga(createVerdict(first, false, 1)).reason()).isEqualTo(Reason.PAYEE_DECLINED);
+        TransferId second =
+                cluster.runSaga(cluster.createRefund("second", original, 100)).id();
+        assertThat(cluster.runSaga(createVerdict(second, true, 1)).state()).isEqualTo(TransferState.COMPLETED);
+        cluster.assertBalances(PAYER, 1_000_000, 0);
+    }
+
+    @Test
+    void asksNobodyForAnAcceptedHoldOrAfterTheUrlIsRemoved() {
+        TransferId hold =
+                cluster.runSaga(createRequest("hold", PAYEE, 100, true)).id();
+        cluster.runSaga(new AcceptHold(hold, 0));
+        setUrls("receiver", null, null);
+        startTransferWithReplyInChannel();
+
+        cluster.assertBalances(PAYEE, 200, 0);
+        assertThat(owner.tasks).isEmpty();
+    }
+
+    @Test
+    void declinesOnlyTransfersToABankWhoseNoticesExceedTheByteLimit() {
+        cluster.runSaga(createVerdict(
+                cluster.runSaga(createRequest("funding", SAME_SHARD_PAYEE, 5, false))
+                        .id(),
+                true,
+                1));
+        var attributes = TransferAttributes.of(Metadata.of(Map.of("text", "x".repeat(2_000))), false);
+        cluster.applyEntry(0, replica -> {
+            for (int index = 0; index < OutcomeNotices.MAX_DETAIL_BYTES_PER_ENDPOINT / 2_500; index++) {
+                replica.machine.applyWrite(
+                        sender,
+                        createRequest("key" + index, SAME_SHARD_PAYEE, 1, false).withOptions(null, attributes),
+                        false);
+            }
+        });
+        cluster.advanceTime(TIMEOUT_MILLIS);
+        cluster.expireSagas();
+
+        Response.Transfer refused = cluster.getTransfer(startTransfer("refused"));
+        assertThat(refused.reason()).isEqualTo(Reason.PAYEE_DECLINED);
+        assertThat(refused.reasonCode()).isEqualTo("AB08");
+        assertThat(cluster.runSaga(new CreateTransfer(
+                                SAME_SHARD_PAYEE, "outgoing", PAYER, 1, TIMEOUT_MILLIS, null, false, true))
+                        .state())
+                .isEqualTo(TransferState.COMPLETED);
+
+        List<EndpointCall> notices = owner.machine.listEndpointCalls();
+        cluster.applyEntry(
+                0,
+                replica -> notices.subList(0, notices.size() - 1)
+                        .forEach(notice -> replica.machine.applyWrite(
+                                Principal.OPERATOR,
+                                new RecordNoticeDelivered(
+                                        0, ((ApprovalTask) notice).id().sequence(), ApprovalRole.PAYEE, 1),
+                                false)));
+        assertThat(owner.machine.listEndpointCalls()).containsExactly(notices.getLast());
+        assertThat(cluster.getTransfer(startTransfer("asked")).state()).isEqualTo(TransferState.APPROVING);
+    }
+
+    private void setUrls(String participant, String approvalUrl, String creditApprovalUrl) {
+        cluster.changeSettings(new PutParticipant(
+                participant, Patch.of(approvalUrl), Patch.ofAbsent(), "secret", Patch.of(creditApprovalUrl)));
+    }
+
+    private TransferId startTransfer(String key) {
+        return cluster.runSaga(createRequest(key, PAYEE, 100, false)).id();
+    }
+
+    private TransferId startTransferWithReplyInChannel() {
+        var transfer = (Response.Transfer) cluster.submitRequest(createRequest("key", PAYEE, 100, false));
+        cluster.deliverMessage(0);
+        return transfer.id();
+    }
+
+    private static SubmitVerdict createVerdict(TransferId id, boolean approved, long epoch) {
+        return new SubmitVerdict(id, ApprovalRole.PAYEE, approved, epoch, "AC04");
+    }
+
+    private void recordDelivery(TransferId id, ApprovalRole role, long epoch) {
+        cluster.applyEntry(
+                0,
+                replica -> replica.machine.applyWrite(
+                        Principal.OPERATOR, new RecordNoticeDelivered(0, id.sequence(), role, epoch), false));
+    }
+
+    private List<String> describeTasks() {
+        return owner.tasks.stream().map(task -> task.role() + " " + task.type()).toList();
+    }
+}
