@@ -12,7 +12,7 @@ import java.util.function.ToLongFunction;
 /** Sweeps collect, and reads of the accrued fees count, each charged fee exactly once. Only the open group has fees. */
 final class FeeCheck implements Check {
     /** An amount that took effect between two times. */
-    private record Movement(long amount, long startMicros, long endMicros) {}
+    record Movement(long amount, long startMicros, long endMicros) {}
 
     @Override
     public String getName() {
@@ -49,8 +49,7 @@ final class FeeCheck implements Check {
         }
     }
 
-    private static List<Movement> listMovements(
-            History history, Predicate<Transfer> filter, ToLongFunction<Transfer> amount) {
+    static List<Movement> listMovements(History history, Predicate<Transfer> filter, ToLongFunction<Transfer> amount) {
         return history.finalTransfers.values().stream()
                 .filter(filter.and(Transfer::hasCompleted))
                 .map(transfer -> new Movement(
@@ -75,14 +74,14 @@ final class FeeCheck implements Check {
         return totals;
     }
 
-    private static long sumStarted(List<Movement> movements, long timeMicros) {
+    static long sumStarted(List<Movement> movements, long timeMicros) {
         return movements.stream()
                 .filter(movement -> movement.startMicros() <= timeMicros)
                 .mapToLong(Movement::amount)
                 .sum();
     }
 
-    private static long sumEnded(List<Movement> movements, long timeMicros) {
+    static long sumEnded(List<Movement> movements, long timeMicros) {
         return movements.stream()
                 .filter(movement -> movement.endMicros() < timeMicros)
                 .mapToLong(Movement::amount)

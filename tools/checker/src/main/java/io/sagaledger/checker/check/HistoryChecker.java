@@ -20,6 +20,7 @@ public final class HistoryChecker {
             new AccountRuleCheck(),
             new AccountControlsCheck(),
             new FeeCheck(),
+            new PositionCheck(),
             new VisibilityCheck(),
             new EventStreamCheck(),
             new LogTimeCheck(),

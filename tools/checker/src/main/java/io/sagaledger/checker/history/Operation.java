@@ -20,6 +20,7 @@ public enum Operation {
     LIST_EVENTS("GET", "/v1/events"),
     LIST_HOLDS("GET", "/v1/holds"),
     GET_ACCRUED_FEES("GET", "/v1/fees/{currency}/accrued"),
+    GET_POSITIONS("GET", "/v1/positions"),
     AUDIT("GET", "/v1/audit");
 
     private final String method;

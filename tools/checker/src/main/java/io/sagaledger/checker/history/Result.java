@@ -17,7 +17,8 @@ public record Result(
         Map<String, Totals> currencies,
         long accruedFees,
         String cursor,
-        String error) {
+        String error,
+        List<Position> positions) {
     /** An account; {@code sequence} is 0 in a multi-account read. */
     public record Account(
             long id,
@@ -48,35 +49,42 @@ public record Result(
     /** The audit of one currency. */
     public record Totals(long issued, long balances, long openHolds) {}
 
+    /** The totals of one of the run's banks in one currency. */
+    public record Position(Caller bank, String currency, long sent, long received, long fees) {}
+
+    public static Result ofPositions(List<Position> positions) {
+        return new Result(List.of(), List.of(), List.of(), Map.of(), 0, "", "", positions);
+    }
+
     public static Result ofError(String error) {
-        return new Result(List.of(), List.of(), List.of(), Map.of(), 0, "", error);
+        return new Result(List.of(), List.of(), List.of(), Map.of(), 0, "", error, List.of());
     }
 
     public static Result ofTransfers(List<Transfer> transfers, String cursor) {
-        return new Result(transfers, List.of(), List.of(), Map.of(), 0, cursor, "");
+        return new Result(transfers, List.of(), List.of(), Map.of(), 0, cursor, "", List.of());
     }
 
     public static Result ofAccounts(List<Account> accounts) {
-        return new Result(List.of(), accounts, List.of(), Map.of(), 0, "", "");
+        return new Result(List.of(), accounts, List.of(), Map.of(), 0, "", "", List.of());
     }
 
     public static Result ofEntries(List<Entry> entries, String cursor) {
-        return new Result(List.of(), List.of(), entries, Map.of(), 0, cursor, "");
+        return new Result(List.of(), List.of(), entries, Map.of(), 0, cursor, "", List.of());
     }
 
     public static Result ofAudit(Map<String, Totals> currencies) {
-        return new Result(List.of(), List.of(), List.of(), currencies, 0, "", "");
+        return new Result(List.of(), List.of(), List.of(), currencies, 0, "", "", List.of());
     }
 
     public static Result ofAccruedFees(long amount) {
-        return new Result(List.of(), List.of(), List.of(), Map.of(), amount, "", "");
+        return new Result(List.of(), List.of(), List.of(), Map.of(), amount, "", "", List.of());
     }
 
     public Result withTransfers(List<Transfer> newTransfers) {
-        return new Result(newTransfers, accounts, entries, currencies, accruedFees, cursor, error);
+        return new Result(newTransfers, accounts, entries, currencies, accruedFees, cursor, error, positions);
     }
 
     public Result withError(String newError) {
-        return new Result(transfers, accounts, entries, currencies, accruedFees, cursor, newError);
+        return new Result(transfers, accounts, entries, currencies, accruedFees, cursor, newError, positions);
     }
 }

@@ -49,6 +49,10 @@ final class FinalStateReader {
         readRequired(site, Request.create(Operation.GET_ACCRUED_FEES).withCurrency(currency));
     }
 
+    void readPositions(String site) throws IOException, InterruptedException {
+        readRequired(site, Request.create(Operation.GET_POSITIONS));
+    }
+
     void readAccount(String site, long account) throws IOException, InterruptedException {
         readRequired(site, Request.create(Operation.GET_ACCOUNT, account));
         Request firstPage = Request.create(Operation.LIST_ENTRIES, account).withQuery("limit", PAGE_SIZE);

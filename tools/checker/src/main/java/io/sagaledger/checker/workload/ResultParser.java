@@ -2,6 +2,7 @@ package io.sagaledger.checker.workload;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.sagaledger.checker.history.Caller;
 import io.sagaledger.checker.history.Entry;
 import io.sagaledger.checker.history.Json;
 import io.sagaledger.checker.history.Operation;
@@ -34,6 +35,7 @@ final class ResultParser {
             case GET_ACCRUED_FEES ->
                 Result.ofAccruedFees(
                         Json.MAPPER.readValue(text, AccruedFees.class).amount());
+            case GET_POSITIONS -> parsePositions(text);
             case LIST_HOLDS -> {
                 HoldPage page = Json.MAPPER.readValue(text, HoldPage.class);
                 yield Result.ofTransfers(page.holds(), Objects.requireNonNullElse(page.nextCursor(), ""));
@@ -44,6 +46,24 @@ final class ResultParser {
             }
             default -> Result.ofTransfers(List.of(Json.MAPPER.readValue(text, Transfer.class)), "");
         };
+    }
+
+    /** Keeps the positions of the banks of any run, whose names end with their {@link Caller}. Each run has its own currencies. */
+    private static Result parsePositions(String text) throws JsonProcessingException {
+        List<Result.Position> positions = new ArrayList<>();
+        for (JsonNode position : Json.MAPPER.readTree(text).path("positions")) {
+            for (Caller bank : Caller.values()) {
+                if (position.path("participant").asText().endsWith("-" + bank)) {
+                    positions.add(new Result.Position(
+                            bank,
+                            position.path("currency").asText(),
+                            position.path("sent").asLong(),
+                            position.path("received").asLong(),
+                            position.path("fees").asLong()));
+                }
+            }
+        }
+        return Result.ofPositions(positions);
     }
 
     /** Keeps only the transfers that the last cursor covers, because the next request delivers the others again. */

@@ -56,6 +56,7 @@ final class Scenario {
         weighted.addAll(Collections.nCopies(2, this::changeLimit));
         weighted.addAll(Collections.nCopies(3, this::sweepFees));
         weighted.addAll(Collections.nCopies(3, this::readAccruedFees));
+        weighted.addAll(Collections.nCopies(3, this::readPositions));
         weighted.addAll(Collections.nCopies(3, () -> listHolds(chooseElement(setup.listAccounts()))));
         chooseElement(weighted).run();
     }
@@ -195,6 +196,11 @@ final class Scenario {
             tasks.startTask(this::readAudit);
             tasks.startTask(this::readAccruedFees);
         }
+    }
+
+    private void readPositions() throws InterruptedException {
+        sendOnce(Request.create(Operation.GET_POSITIONS)
+                .withCaller(chooseElement(List.of(Caller.OPERATOR, Caller.PLAIN_BANK, Caller.APPROVING_BANK))));
     }
 
     private void readAccruedFees() throws InterruptedException {

@@ -119,6 +119,7 @@ public final class Workload {
                 tasks.startTask(() -> reader.readSite(site, client.listUsedKeys()));
                 tasks.startTask(
                         () -> reader.readAccruedFees(site, setup.openGroup().currency()));
+                tasks.startTask(() -> reader.readPositions(site));
                 setup.listAccounts().forEach(account -> tasks.startTask(() -> reader.readAccount(site, account)));
             }
         }
