@@ -654,6 +654,17 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/RevokedToken'}}}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/usage:
+    get:
+      operationId: getUsage
+      tags: [operator]
+      summary: Read each participant's request rate, refusals, accounts and open sagas (operator)
+      responses:
+        '200':
+          description: The usage in the whole cluster.
+          content: {application/json: {schema: {$ref: '#/components/schemas/UsageList'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
   /v1/operators:
     get:
       operationId: listOperatorTokens
@@ -1456,6 +1467,7 @@ components:
             - withdraw
             - list_entries
             - get_positions
+            - get_usage
             - create_transfer
             - create_hold
             - accept_transfer
@@ -1541,6 +1553,7 @@ components:
         - $ref: '#/components/schemas/AccountList'
         - $ref: '#/components/schemas/EntryPage'
         - $ref: '#/components/schemas/Positions'
+        - $ref: '#/components/schemas/UsageList'
         - $ref: '#/components/schemas/HoldPage'
         - $ref: '#/components/schemas/TransferGroup'
         - $ref: '#/components/schemas/LossPage'
@@ -1684,6 +1697,23 @@ components:
       required: [participants]
       properties:
         participants: {type: array, items: {$ref: '#/components/schemas/ParticipantSummary'}}
+    UsageList:
+      type: object
+      additionalProperties: false
+      required: [participants]
+      properties:
+        participants: {type: array, items: {$ref: '#/components/schemas/Usage'}}
+    Usage:
+      type: object
+      additionalProperties: false
+      required: [name, requests_per_s, requests, refusals, accounts, open_sagas]
+      properties:
+        name: {type: string, nullable: true, description: Null for the operator.}
+        requests_per_s: {type: number, description: Requests and batch lines over the last 5 to 10 s.}
+        requests: {type: integer, format: int64, description: In the last minute.}
+        refusals: {type: integer, format: int64, description: Those of the last minute that got 429.}
+        accounts: {type: integer, format: int64}
+        open_sagas: {type: integer, format: int64}
     Token:
       type: object
       additionalProperties: false

@@ -35,6 +35,20 @@ public record Participant(
         }
     }
 
+    /**
+     * What a participant uses in the whole cluster.
+     *
+     * @param name null for the operator
+     * @param requests those of the last minute, of which {@code refusals} got 429
+     */
+    public record Usage(
+            @JsonInclude @Nullable String name,
+            double requestsPerS,
+            long requests,
+            long refusals,
+            long accounts,
+            long openSagas) {}
+
     /** The result of releasing a participant's holds. */
     public record ReleasedHolds(long released) {}
 

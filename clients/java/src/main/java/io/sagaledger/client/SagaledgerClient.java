@@ -358,6 +358,11 @@ public final class SagaledgerClient implements AutoCloseable {
         return readList("/v1/participants", "participants", Participant.Summary[].class);
     }
 
+    public CompletableFuture<List<Participant.Usage>> getUsage() {
+        return new SagaledgerClient(dispatcher, false, null)
+                .readList("/v1/usage", "participants", Participant.Usage[].class);
+    }
+
     public CompletableFuture<Participant.Token> createToken(String participant) {
         String path = getParticipantPath(participant) + "/tokens";
         return submitRequest("POST", path, NO_BODY, Operation.Kind.NON_IDEMPOTENT_WRITE, Participant.Token.class);

@@ -60,6 +60,7 @@ class OpenApiCoverageTest {
                 client -> client.setAccountStatus(1, Account.Status.OPEN, 2),
                 client -> client.setAccountLimits(1, LIMITS));
         addCalls("getPositions", client -> client.getPositions("bank"));
+        addCalls("getUsage", SagaledgerClient::getUsage);
         addCalls("createDeposit", client -> client.deposit(1, "key", 2));
         addCalls("createWithdrawal", client -> client.withdraw(1, "key", 2));
         addCalls("listEntries", client -> client.withLocalReads().listEntries(1, 2, "cursor"));

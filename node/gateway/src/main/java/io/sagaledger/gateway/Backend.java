@@ -5,6 +5,7 @@ import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 
 /** The node behind a gateway. Every method is called from any event loop and must not block. */
@@ -36,6 +37,11 @@ public interface Backend {
 
     /** Returns the node's metrics, to which the gateway adds its own. */
     MetricSnapshots collectMetrics();
+
+    /** Returns the recent requests in the cluster by participant id. */
+    default Map<Integer, RequestUsage> getRequestUsages() {
+        return Map.of();
+    }
 
     /** Returns the routes to serve besides the ledger API. Called once, at the start. */
     List<ExtraRoute> getExtraRoutes();

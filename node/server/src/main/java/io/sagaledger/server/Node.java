@@ -16,6 +16,7 @@ import io.sagaledger.gateway.Gateway;
 import io.sagaledger.gateway.GatewayConfig;
 import io.sagaledger.gateway.HistoryOrigin;
 import io.sagaledger.gateway.Release;
+import io.sagaledger.gateway.operation.ParticipantQueues;
 import io.sagaledger.memory.MemoryPlan;
 import io.sagaledger.memory.MemoryPlan.Part;
 import io.sagaledger.model.Retention;
@@ -64,6 +65,9 @@ import io.sagaledger.server.thread.NodeThreads;
 import io.sagaledger.server.upgrade.ActiveFeatureLevel;
 import io.sagaledger.server.upgrade.NodeDescriptions;
 import io.sagaledger.server.upgrade.UpgradeFinalizer;
+import io.sagaledger.server.usage.ParticipantMetrics;
+import io.sagaledger.server.usage.RequestReporter;
+import io.sagaledger.server.usage.RequestWindow;
 import io.sagaledger.storage.NodeStorage;
 import io.sagaledger.storage.StorageConfig;
 import io.sagaledger.storage.StorageMetrics;
@@ -126,6 +130,8 @@ public final class Node implements AutoCloseable {
     private final Watchdog watchdog;
     private final HealthMonitor health;
     private final NodeMetrics metrics = new NodeMetrics();
+    private final RequestWindow requestWindow = new RequestWindow(System.nanoTime());
+    private final BackgroundAudit audit;
     private final LatencyCollector latencies;
     private final IncidentTimeline incidents;
     private final LogClock logClock = new LogClock();
@@ -165,6 +171,7 @@ public final class Node implements AutoCloseable {
         requests = new RequestDispatcher(topology, threads.workers);
         apiLoops = EventLoops.createGroup("api", config.tuning().apiThreadCount(), requests::getApiPollIntervalNanos);
         health = new HealthMonitor(config, threads, descriptions, requests, membership, watchdog);
+        audit = new BackgroundAudit(topology.sharding().getControlShard(), health, requests);
         incidents = new IncidentTimeline(node);
         backup = new ContinuousBackup(config, threads, logClock::getTimeMillis);
         latencies = new LatencyCollector(node, createSender(Lane.CONSOLE), health::getClusterView);
@@ -178,6 +185,7 @@ public final class Node implements AutoCloseable {
                 logClock,
                 health,
                 metrics,
+                requestWindow,
                 Stream.of(
                                 ConsoleRoutes.createRoutes(latencies, incidents),
                                 new BackupRoutes(config, threads.workers).createRoutes(),
@@ -317,7 +325,7 @@ public final class Node implements AutoCloseable {
         DiskState diskState = storage.replayWal(consensus::replayWalRecord);
         LOG.info("Opened data_directory={} with disk_state={}", config.dataDirectory(), diskState);
 
-        FrameDispatcher frames = new FrameDispatcher(threads, storage, latencies, admission);
+        FrameDispatcher frames = new FrameDispatcher(threads, storage, latencies, admission, requestWindow);
         NodePlacement placement = new NodePlacement(
                 config.dataDirectory(), memory.getPoolBytes(), threads, transport, membership, onFatalError);
         PlacementAgent agent = new PlacementAgent(
@@ -428,7 +436,6 @@ public final class Node implements AutoCloseable {
     }
 
     private void startMonitoring(NodeStorage storage) {
-        BackgroundAudit audit = new BackgroundAudit(topology.sharding().getControlShard(), health, requests);
         watchdog.addExecutor(
                 "disk",
                 Health.DISK_STALLED,
@@ -452,6 +459,14 @@ public final class Node implements AutoCloseable {
         metrics.registerHealth(health);
         metrics.registerAudit(audit);
         metrics.registerApprovals(approvals);
+    }
+
+    private void startUsageReports(ParticipantQueues queues) {
+        RequestReporter reporter = new RequestReporter(node, queues, requestWindow, transport);
+        threads.scheduleTask(RequestReporter.INTERVAL, () -> reporter.reportRequests(membership.getMap()));
+        ParticipantMetrics participants = new ParticipantMetrics(queues, requests);
+        threads.scheduleTask(ParticipantMetrics.POLL_INTERVAL, () -> participants.pollCounts(audit.ownsControlShard()));
+        metrics.registerParticipants(participants);
     }
 
     private void pollFeatureLevel() {
@@ -494,6 +509,7 @@ public final class Node implements AutoCloseable {
                 backend,
                 apiLoops);
         latencies.setLocalMetrics(gateway.getMetrics());
+        startUsageReports(gateway.getQueues());
         LoadReporter reporter = new LoadReporter(node, admission, gateway, transport);
         threads.scheduleTask(
                 LoadReporter.INTERVAL,

@@ -5,12 +5,15 @@ import io.sagaledger.gateway.Backend;
 import io.sagaledger.gateway.ClusterView;
 import io.sagaledger.gateway.ExtraRoute;
 import io.sagaledger.gateway.RequestChannel;
+import io.sagaledger.gateway.RequestUsage;
 import io.sagaledger.model.Settings;
 import io.sagaledger.server.adapter.LogClock;
 import io.sagaledger.server.dispatch.RequestDispatcher;
 import io.sagaledger.server.health.HealthMonitor;
 import io.sagaledger.server.metrics.NodeMetrics;
+import io.sagaledger.server.usage.RequestWindow;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 
 /** The node as its gateway sees it. */
@@ -21,6 +24,7 @@ final class NodeBackend implements Backend {
     private final LogClock logClock;
     private final HealthMonitor health;
     private final NodeMetrics metrics;
+    private final RequestWindow requestWindow;
     private final List<ExtraRoute> extraRoutes;
 
     NodeBackend(
@@ -28,12 +32,14 @@ final class NodeBackend implements Backend {
             LogClock logClock,
             HealthMonitor health,
             NodeMetrics metrics,
+            RequestWindow requestWindow,
             List<ExtraRoute> extraRoutes) {
         this.requests = requests;
 
         this.logClock = logClock;
         this.health = health;
         this.metrics = metrics;
+        this.requestWindow = requestWindow;
         this.extraRoutes = extraRoutes;
     }
 
@@ -70,6 +76,11 @@ final class NodeBackend implements Backend {
     @Override
     public MetricSnapshots collectMetrics() {
         return metrics.collectMetrics();
+    }
+
+    @Override
+    public Map<Integer, RequestUsage> getRequestUsages() {
+        return requestWindow.getUsages();
     }
 
     @Override

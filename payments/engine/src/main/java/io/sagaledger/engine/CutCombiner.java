@@ -13,6 +13,7 @@ import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.model.operation.account.GetPositions;
+import io.sagaledger.model.operation.account.GetUsage;
 import io.sagaledger.model.operation.fee.GetAccruedFees;
 import io.sagaledger.replica.machine.CutRequest;
 import io.sagaledger.replica.machine.MachineResponse;
@@ -92,6 +93,7 @@ public final class CutCombiner {
             case GetAccounts(long[] ids) -> buildAccounts(ids);
             case GetAccruedFees(String currency) -> buildAccruedFees(currency);
             case GetPositions _ -> ParticipantReports.combinePositions(parts, streamGroupMovements());
+            case GetUsage _ -> ParticipantReports.combineUsage(parts);
             default -> buildAudit();
         };
     }

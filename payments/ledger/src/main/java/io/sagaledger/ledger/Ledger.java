@@ -1,6 +1,7 @@
 package io.sagaledger.ledger;
 
 import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.procedures.IntIntProcedure;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.ChunkReader;
@@ -52,6 +53,11 @@ public final class Ledger {
 
     public long getAccountCount(int participantId) {
         return profiles.getAccountCount(participantId);
+    }
+
+    /** Passes the id of each participant that has accounts, and their number, to {@code action}. */
+    public void forEachAccountCount(IntIntProcedure action) {
+        profiles.forEachAccountCount(action);
     }
 
     /** Returns the highest number so far of distinct combinations of currency, participant and limits. */

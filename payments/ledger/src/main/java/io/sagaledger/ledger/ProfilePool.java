@@ -2,6 +2,7 @@ package io.sagaledger.ledger;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.IntIntHashMap;
+import com.carrotsearch.hppc.procedures.IntIntProcedure;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.ChunkReader;
@@ -36,6 +37,10 @@ final class ProfilePool {
 
     long getAccountCount(int participantId) {
         return accountCounts.get(participantId);
+    }
+
+    void forEachAccountCount(IntIntProcedure action) {
+        accountCounts.forEach(action);
     }
 
     AccountProfile get(int index) {

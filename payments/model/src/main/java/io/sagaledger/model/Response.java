@@ -6,8 +6,11 @@ import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The result of a {@link Request}. */
@@ -282,6 +285,32 @@ public sealed interface Response extends MachineResponse, View {
 
         public List<PositionTable.Position> listPositions() {
             return PositionTable.listPositions(rows.values(), rows.namesById());
+        }
+
+        @Override
+        public long estimateHeapBytes() {
+            return rows.estimateHeapBytes();
+        }
+    }
+
+    /** Each row has a participant's id, its number of accounts and its number of open sagas. */
+    record Usage(ParticipantRows rows) implements Response {
+        public static final int COLUMN_COUNT = 3;
+
+        /** {@code name} is null for the operator. */
+        public record Counts(int participantId, @Nullable String name, long accounts, long openSagas) {}
+
+        /** Returns the rows in the order of their names. */
+        public List<Counts> listCounts() {
+            long[] values = rows.values();
+            return IntStream.iterate(0, offset -> offset < values.length, offset -> offset + COLUMN_COUNT)
+                    .mapToObj(offset -> new Counts(
+                            (int) values[offset],
+                            rows.namesById().get((int) values[offset]),
+                            values[offset + 1],
+                            values[offset + 2]))
+                    .sorted(Comparator.comparing(counts -> Objects.toString(counts.name(), "")))
+                    .toList();
         }
 
         @Override

@@ -30,6 +30,7 @@ public final class ResponseCodec {
     private static final int GROUP_STATUS = 55;
     private static final int WITH_BRANCHES = 56;
     private static final int MOVEMENTS_APPLIED = 57;
+    private static final int USAGE = 82;
 
     private ResponseCodec() {}
 
@@ -49,6 +50,7 @@ public final class ResponseCodec {
             case Response.CurrentSettings _ -> CURRENT_SETTINGS;
             case Response.Accounts _ -> ACCOUNTS;
             case Response.Positions _ -> POSITIONS;
+            case Response.Usage _ -> USAGE;
             case Response.AccountPage _ -> ACCOUNT_PAGE;
             case Response.Audit _ -> AUDIT;
             case Response.SiteStatus _ -> SITE_STATUS;
@@ -91,6 +93,7 @@ public final class ResponseCodec {
                 writer.writeList(value.accounts(), ResponseCodec::writeAccount);
                 writer.writeVarLong(value.nextCursor());
             }
+            case Response.Usage value -> value.rows().writeTo(writer);
             case Response.Positions value -> {
                 writer.writeVarLong(value.timeMillis());
                 writer.writeSignedVarLong(value.participantId());
@@ -161,6 +164,7 @@ public final class ResponseCodec {
             case ACCOUNTS -> new Response.Accounts(reader.readList(ResponseCodec::readAccount));
             case ACCOUNT_PAGE ->
                 new Response.AccountPage(reader.readList(ResponseCodec::readAccount), reader.readVarLong());
+            case USAGE -> new Response.Usage(ParticipantRows.readFrom(reader));
             case POSITIONS ->
                 new Response.Positions(
                         reader.readVarLong(), (int) reader.readSignedVarLong(), ParticipantRows.readFrom(reader));

@@ -4,6 +4,7 @@ import io.sagaledger.client.EndpointChanges;
 import io.sagaledger.client.Participant;
 import io.sagaledger.client.SagaledgerClient;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -147,6 +148,26 @@ public final class ParticipantCommand {
     @Command(name = "list", description = "List the participants and their token ids.")
     int listParticipants(@Mixin ApiInvocation api) throws IOException {
         return api.runOperation(SagaledgerClient::listParticipants, ParticipantCommand::formatSummaries, _ -> true);
+    }
+
+    @Command(name = "usage", description = "Show each participant's request rate, refusals, accounts and open sagas.")
+    int getUsage(@Mixin ApiInvocation api) throws IOException {
+        return api.runOperation(SagaledgerClient::getUsage, ParticipantCommand::formatUsages, _ -> true);
+    }
+
+    private static String formatUsages(List<Participant.Usage> usages) {
+        Table table =
+                new Table("NAME", "REQUESTS/S", "REQUESTS IN 1 MIN", "REFUSALS IN 1 MIN", "ACCOUNTS", "OPEN SAGAS");
+        usages.stream()
+                .sorted(Comparator.comparingLong(Participant.Usage::requests).reversed())
+                .forEach(usage -> table.addRow(
+                        Objects.toString(usage.name(), "(operator)"),
+                        usage.requestsPerS(),
+                        usage.requests(),
+                        usage.refusals(),
+                        usage.accounts(),
+                        usage.openSagas()));
+        return table.formatRows();
     }
 
     private static String formatParticipant(Participant participant) {

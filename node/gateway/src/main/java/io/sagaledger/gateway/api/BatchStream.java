@@ -267,6 +267,7 @@ final class BatchStream implements ExchangeListener {
     private void sendResult(long index, Result result) {
         resultCount++;
         context.gateway().metrics().recordResult(result.getStatus());
+        queue.recordResult(result.getStatus());
         writer.appendResult(index, result);
         flush.scheduleFlush();
         if (orphanedBytes > 0 && resultCount == lineCount) {

@@ -38,7 +38,7 @@ record LoopContext(
                 new FieldParser(),
                 new Fields(gateway.config().shardCount()),
                 output,
-                new Responder(output, gateway.metrics()));
+                new Responder(output, gateway.metrics(), gateway.queues()));
     }
 
     /** Empties and returns the reusable {@link Fields}. */

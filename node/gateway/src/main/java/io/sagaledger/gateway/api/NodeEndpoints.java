@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -49,7 +50,7 @@ final class NodeEndpoints {
                 Access.PUBLIC,
                 request -> context.responder().sendReply(request.exchange(), checkReadiness(request))));
         routes.add(createGetRoute("/openapi.yaml", Access.PUBLIC, () -> OPENAPI_FILE));
-        routes.add(createGetRoute("/metrics", Access.METRICS, this::formatMetrics));
+        routes.add(Route.of("GET", "/metrics", Access.METRICS, this::serveMetrics));
         for (ExtraRoute route : extraRoutes) {
             routes.add(Route.of(
                     route.method(), route.pathPattern(), route.access(), request -> serveExtraRoute(route, request)));
@@ -74,6 +75,22 @@ final class NodeEndpoints {
         return caughtUp.equals("true") && !backend.isCaughtUp() ? NOT_CAUGHT_UP : PROBE_PASSED;
     }
 
+    /** Formatting the series of thousands of participants would delay the payments on this event loop. */
+    private void serveMetrics(ApiRequest request) {
+        var _ = CompletableFuture.supplyAsync(this::formatMetrics)
+                .whenCompleteAsync(createReplySender(request), this::executeOnEventLoop);
+    }
+
+    private BiConsumer<HttpReply, @Nullable Throwable> createReplySender(ApiRequest request) {
+        return (reply, failure) -> {
+            if (failure == null) {
+                context.responder().sendReply(request.exchange(), reply);
+            } else {
+                context.responder().sendFailure(request.exchange(), failure);
+            }
+        };
+    }
+
     private HttpReply formatMetrics() {
         String text = context.gateway().metrics().formatText(backend.collectMetrics());
         return HttpReply.ofContent(PrometheusTextFormatWriter.CONTENT_TYPE, text.getBytes(StandardCharsets.UTF_8));
@@ -82,16 +99,9 @@ final class NodeEndpoints {
     private void serveExtraRoute(ExtraRoute route, ApiRequest request) {
         Map<String, String> parameters = new HashMap<>(request.pathParameters());
         request.query().forEach((name, values) -> parameters.putIfAbsent(name, values.getFirst()));
-        BiConsumer<HttpReply, @Nullable Throwable> sendOutcome = (reply, failure) -> {
-            if (failure == null) {
-                context.responder().sendReply(request.exchange(), reply);
-            } else {
-                context.responder().sendFailure(request.exchange(), failure);
-            }
-        };
         Consumer<byte[]> onBody =
                 body -> auditor.executeRoute(route, request.credential().principal(), parameters, body)
-                        .whenCompleteAsync(sendOutcome, this::executeOnEventLoop);
+                        .whenCompleteAsync(createReplySender(request), this::executeOnEventLoop);
         if (route.access() == Access.PUBLIC) {
             onBody.accept(new byte[0]);
         } else {

@@ -6,11 +6,13 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.util.AsciiString;
 import io.sagaledger.gateway.HttpReply;
 import io.sagaledger.gateway.http.Exchange;
+import io.sagaledger.gateway.http.RequestMemory;
 import io.sagaledger.gateway.http.ResponseHead;
 import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.json.JsonOutput;
 import io.sagaledger.gateway.json.Result;
 import io.sagaledger.gateway.operation.GatewayMetrics;
+import io.sagaledger.gateway.operation.ParticipantQueues;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
@@ -32,8 +34,10 @@ final class Responder {
 
     private final JsonOutput output;
     private final GatewayMetrics metrics;
+    private final ParticipantQueues queues;
 
-    Responder(JsonOutput output, GatewayMetrics metrics) {
+    Responder(JsonOutput output, GatewayMetrics metrics, ParticipantQueues queues) {
+        this.queues = queues;
         this.output = output;
         this.metrics = metrics;
     }
@@ -58,6 +62,10 @@ final class Responder {
         }
         int status = result.getStatus();
         metrics.recordResult(status);
+        int participantId = exchange.getMemory().getParticipantId();
+        if (participantId != RequestMemory.ANONYMOUS) {
+            queues.getQueue(participantId).recordResult(status);
+        }
         exchange.sendResponse(
                 status == JSON_HEAD.status() ? JSON_HEAD : new ResponseHead(status, PROBLEM_JSON, problemHeaders),
                 body);

@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Accounts for the memory of one request. Retained bytes are released together, once the response is sent or abandoned. */
 public final class RequestMemory {
+    public static final int ANONYMOUS = -1;
+
     /** The objects of a request in Netty and in the gateway. */
     private static final int OVERHEAD_BYTES = 1_024;
 
@@ -14,6 +16,7 @@ public final class RequestMemory {
     private MemoryBudget.@Nullable Reservation reservation;
     private long retainedBytes;
     private boolean released;
+    private int participantId = ANONYMOUS;
 
     RequestMemory(ConnectionMemory connection, RequestHead head) {
         this.connection = connection;
@@ -22,6 +25,7 @@ public final class RequestMemory {
 
     /** Moves the request from the anonymous memory to the share of {@code participantId}, if that has room. */
     public boolean tryAssignParticipant(int participantId) {
+        this.participantId = participantId;
         MemoryBudget.Reservation assigned = released ? null : connection.createRequestReservation(participantId);
         long byteCount = Math.max(retainedBytes, headBytes);
         if (assigned == null || !assigned.tryReserve(byteCount)) {
@@ -31,6 +35,11 @@ public final class RequestMemory {
         reservation = assigned;
         retainedBytes = byteCount;
         return true;
+    }
+
+    /** Returns the caller, even if its share had no room, or {@link #ANONYMOUS}. */
+    public int getParticipantId() {
+        return participantId;
     }
 
     /** Returns the reservation of an assigned request, for bytes that the caller releases itself. */

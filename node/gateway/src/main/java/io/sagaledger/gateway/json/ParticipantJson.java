@@ -1,13 +1,15 @@
 package io.sagaledger.gateway.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.sagaledger.gateway.RequestUsage;
 import io.sagaledger.model.PositionTable;
 import io.sagaledger.model.Response;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Map;
 
 /** Writes the reports on participants. */
-final class ParticipantJson {
+public final class ParticipantJson {
     private ParticipantJson() {}
 
     static void writePositions(JsonGenerator json, Response.Positions positions) throws IOException {
@@ -23,6 +25,25 @@ final class ParticipantJson {
             json.writeNumberField("received", position.received());
             json.writeNumberField("fees", position.fees());
             json.writeNumberField("net", position.received().subtract(position.sent()));
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+        json.writeEndObject();
+    }
+
+    public static void writeUsage(JsonGenerator json, Response.Usage usage, Map<Integer, RequestUsage> requestUsages)
+            throws IOException {
+        json.writeStartObject();
+        json.writeArrayFieldStart("participants");
+        for (Response.Usage.Counts counts : usage.listCounts()) {
+            RequestUsage requests = requestUsages.getOrDefault(counts.participantId(), RequestUsage.NONE);
+            json.writeStartObject();
+            json.writeStringField("name", counts.name());
+            json.writeNumberField("requests_per_s", Math.round(10 * requests.requestsPerSecond()) / 10.0);
+            json.writeNumberField("requests", requests.requestCount());
+            json.writeNumberField("refusals", requests.refusalCount());
+            json.writeNumberField("accounts", counts.accounts());
+            json.writeNumberField("open_sagas", counts.openSagas());
             json.writeEndObject();
         }
         json.writeEndArray();

@@ -7,6 +7,7 @@ import io.sagaledger.gateway.json.EncodedProblem;
 import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.gateway.json.LedgerJson;
 import io.sagaledger.gateway.json.OperatorJson;
+import io.sagaledger.gateway.json.ParticipantJson;
 import io.sagaledger.gateway.json.Result;
 import io.sagaledger.gateway.json.StatusJson;
 import io.sagaledger.model.Request;
@@ -77,6 +78,9 @@ public final class OperationExecutor {
             case View.TransferGroup group ->
                 (output, includeSteps) -> LedgerJson.writeGroup(output, group, viewer, includeSteps);
             case Response.Accounts accounts -> (output, _) -> LedgerJson.writeAccounts(output, accounts);
+            case Response.Usage usage ->
+                (output, _) -> output.writeWithGenerator(json -> ParticipantJson.writeUsage(
+                        json, usage, gateway.backend().getRequestUsages()));
             case Response.SiteStatus status ->
                 (output, _) -> output.writeWithGenerator(json -> StatusJson.writeStatus(
                         json, gateway.config().node(), gateway.backend().getClusterView(), status));

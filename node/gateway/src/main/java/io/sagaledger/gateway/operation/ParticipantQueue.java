@@ -57,6 +57,8 @@ public final class ParticipantQueue {
 
     private final boolean operator;
     private final LongAdder usedCost = new LongAdder();
+    private final LongAdder resultCount = new LongAdder();
+    private final LongAdder refusalCount = new LongAdder();
     private final AtomicLong drainedAtNanos = new AtomicLong(Long.MIN_VALUE);
     private final AtomicLong pageCpuNanos = new AtomicLong();
     private final AtomicLong replayEndNanos = new AtomicLong(Long.MIN_VALUE);
@@ -216,6 +218,22 @@ public final class ParticipantQueue {
     public void releaseOperation() {
         operationCount.decrementAndGet();
         node.addOutstandingOperations(-1);
+    }
+
+    /** Counts a response or batch result with the HTTP {@code status}. */
+    public void recordResult(int status) {
+        resultCount.increment();
+        if (status == ErrorCode.OVERLOADED.getHttpStatus()) {
+            refusalCount.increment();
+        }
+    }
+
+    public long getResultCount() {
+        return resultCount.sum();
+    }
+
+    public long getRefusalCount() {
+        return refusalCount.sum();
     }
 
     public int getOutstandingCount() {

@@ -21,11 +21,16 @@ public final class ParticipantQueues {
     }
 
     public ParticipantQueue getQueue(Principal principal) {
-        ParticipantQueue queue = queuesByParticipantId.get(principal.participantId());
+        return getQueue(principal.participantId());
+    }
+
+    public ParticipantQueue getQueue(int participantId) {
+        ParticipantQueue queue = queuesByParticipantId.get(participantId);
         return queue != null
                 ? queue
                 : queuesByParticipantId.computeIfAbsent(
-                        principal.participantId(), _ -> new ParticipantQueue(this, principal.isOperator(), limits));
+                        participantId,
+                        _ -> new ParticipantQueue(this, participantId == Principal.OPERATOR.participantId(), limits));
     }
 
     /** Passes each participant's id and queue to {@code action}. */

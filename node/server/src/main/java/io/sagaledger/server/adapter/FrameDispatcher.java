@@ -6,6 +6,8 @@ import io.sagaledger.server.console.LatencyCollector;
 import io.sagaledger.server.placement.NodePlacement;
 import io.sagaledger.server.thread.Actor;
 import io.sagaledger.server.thread.NodeThreads;
+import io.sagaledger.server.usage.RequestReporter;
+import io.sagaledger.server.usage.RequestWindow;
 import io.sagaledger.storage.NodeStorage;
 import io.sagaledger.transport.FrameReceiver;
 import io.sagaledger.transport.Lane;
@@ -23,6 +25,7 @@ public final class FrameDispatcher implements FrameReceiver {
     private final NodeStorage storage;
     private final LatencyCollector latencies;
     private final AdmissionController admission;
+    private final RequestWindow requestWindow;
     /** Client requests share the actors' queues, but take none of the frames' memory. */
     private final Map<Actor<?>, AtomicLong> queuedBytesByActor = new ConcurrentHashMap<>();
 
@@ -30,11 +33,16 @@ public final class FrameDispatcher implements FrameReceiver {
     private final LongAdder droppedFrameCount = new LongAdder();
 
     public FrameDispatcher(
-            NodeThreads threads, NodeStorage storage, LatencyCollector latencies, AdmissionController admission) {
+            NodeThreads threads,
+            NodeStorage storage,
+            LatencyCollector latencies,
+            AdmissionController admission,
+            RequestWindow requestWindow) {
         this.threads = threads;
         this.storage = storage;
         this.latencies = latencies;
         this.admission = admission;
+        this.requestWindow = requestWindow;
     }
 
     @Override
@@ -52,6 +60,8 @@ public final class FrameDispatcher implements FrameReceiver {
             case CONSOLE -> {
                 if (worker == LoadReporter.REPORT_WORKER) {
                     admission.recordReport(sourceNode, payload, System.nanoTime());
+                } else if (worker == RequestReporter.REPORT_WORKER) {
+                    requestWindow.queueReport(payload);
                 } else {
                     latencies.onFrame(sourceNode, payload);
                 }

@@ -3,7 +3,6 @@ package io.sagaledger.server.health;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.cluster.GetAudit;
-import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.server.dispatch.RequestDispatcher;
 import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
@@ -26,7 +25,7 @@ public final class BackgroundAudit {
     }
 
     public void startAudit() {
-        if (health.getReplicaStatuses().stream().anyMatch(this::ownsControlShard)) {
+        if (ownsControlShard()) {
             var _ = requests.executeRequest(new GetAudit(false)).thenAccept(this::checkResponse);
         }
     }
@@ -39,8 +38,10 @@ public final class BackgroundAudit {
         return mismatchCount.sum();
     }
 
-    private boolean ownsControlShard(ShardStatus status) {
-        return status.shard() == controlShard && status.ownerSite() == NodeIds.getSite(status.node());
+    public boolean ownsControlShard() {
+        return health.getReplicaStatuses().stream()
+                .anyMatch(status ->
+                        status.shard() == controlShard && status.ownerSite() == NodeIds.getSite(status.node()));
     }
 
     void checkResponse(Response response) {

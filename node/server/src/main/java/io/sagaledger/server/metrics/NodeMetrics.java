@@ -11,6 +11,8 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.prometheus.metrics.model.snapshots.Unit;
 import io.sagaledger.consensus.Health;
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.gateway.operation.ParticipantQueue;
+import io.sagaledger.model.Response;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.replica.NodeCapacity;
 import io.sagaledger.replica.ShardStatus;
@@ -20,6 +22,7 @@ import io.sagaledger.server.backup.continuous.ContinuousBackup;
 import io.sagaledger.server.health.BackgroundAudit;
 import io.sagaledger.server.health.HealthMonitor;
 import io.sagaledger.server.health.RecoveryMonitor;
+import io.sagaledger.server.usage.ParticipantMetrics;
 import io.sagaledger.storage.StorageMetrics;
 import io.sagaledger.transport.PeerTransport;
 import java.io.File;
@@ -259,6 +262,30 @@ public final class NodeMetrics {
         return approvals.getPostCountsByParticipant().entrySet().stream()
                 .collect(Collectors.toMap(
                         entry -> Labels.of("participant", entry.getKey()), entry -> value.apply(entry.getValue())));
+    }
+
+    public void registerParticipants(ParticipantMetrics participants) {
+        addLabelledCounter(
+                "participant_requests",
+                "Responses and batch results of this node",
+                () -> labelByParticipant(participants.collectQueueCounters(ParticipantQueue::getResultCount)));
+        addLabelledCounter(
+                "participant_refusals",
+                "Responses and batch results of this node with status 429",
+                () -> labelByParticipant(participants.collectQueueCounters(ParticipantQueue::getRefusalCount)));
+        addLabelledGauge(
+                "participant_accounts",
+                "Accounts in the cluster",
+                () -> labelByParticipant(participants.collectCounts(Response.Usage.Counts::accounts)));
+        addLabelledGauge(
+                "participant_open_sagas",
+                "Open sagas in the cluster",
+                () -> labelByParticipant(participants.collectCounts(Response.Usage.Counts::openSagas)));
+    }
+
+    private static Map<Labels, Number> labelByParticipant(Map<String, Long> valuesByName) {
+        return valuesByName.entrySet().stream()
+                .collect(Collectors.toMap(entry -> Labels.of("participant", entry.getKey()), Map.Entry::getValue));
     }
 
     public void registerAudit(BackgroundAudit audit) {

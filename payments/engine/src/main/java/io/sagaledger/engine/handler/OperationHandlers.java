@@ -15,6 +15,7 @@ import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.model.operation.account.GetPositions;
+import io.sagaledger.model.operation.account.GetUsage;
 import io.sagaledger.model.operation.account.ListAccounts;
 import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.account.UpdateAccount;
@@ -91,6 +92,7 @@ public final class OperationHandlers {
         var refunds = new RefundQueries(state);
         var losses = new LossOperations(state);
         var cuts = new CutQueries(state, authorizer);
+        var reports = new ParticipantReports(state);
         var settings = new SettingsOperations(state);
 
         addHandler(CreateTransfer.SPEC, starter::startTransfer);
@@ -125,7 +127,8 @@ public final class OperationHandlers {
         addHandler(EndLossBooking.SPEC, losses::endBooking);
 
         addHandler(GetAccounts.SPEC, cuts::captureAccounts);
-        addHandler(GetPositions.SPEC, new ParticipantReports(state)::capturePositions);
+        addHandler(GetPositions.SPEC, reports::capturePositions);
+        addHandler(GetUsage.SPEC, reports::captureUsage);
         addHandler(GetAudit.SPEC, cuts::captureAudit);
         addHandler(GetAccruedFees.SPEC, cuts::captureAccruedFees);
         addHandler(FencedWrite.SPEC, fencedWrites::applyWrite);

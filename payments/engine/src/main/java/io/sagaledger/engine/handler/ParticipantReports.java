@@ -1,5 +1,7 @@
 package io.sagaledger.engine.handler;
 
+import com.carrotsearch.hppc.IntLongHashMap;
+import com.carrotsearch.hppc.LongArrayList;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.BranchCapture;
 import io.sagaledger.model.CurrencyCodes;
@@ -8,8 +10,10 @@ import io.sagaledger.model.PositionTable;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.account.GetPositions;
+import io.sagaledger.model.operation.account.GetUsage;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.MachineResponse;
+import io.sagaledger.replica.machine.Principal;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +62,35 @@ public record ParticipantReports(MachineState state) {
                 timeMillis,
                 last.participantId(),
                 new ParticipantRows(last.rows().namesById(), rows));
+    }
+
+    /** A saga lives on its payer's shard, so only a participant with accounts here has any. */
+    ApplyResult captureUsage(Caller caller, GetUsage query) {
+        LongArrayList values = new LongArrayList();
+        state.ledger.forEachAccountCount((participantId, accountCount) -> values.add(
+                participantId, accountCount, state.sagas.getSagaCounts().get(participantId)));
+        return new ApplyResult.Ready(new Response.Usage(
+                addNames(state.settings.getSettings().participants().values(), values.toArray())));
+    }
+
+    /** The result has a row for the operator and for every participant. */
+    public static Response combineUsage(List<MachineResponse> parts) {
+        Map<Integer, String> namesById =
+                ((Response.Usage) parts.getLast()).rows().namesById();
+        IntLongHashMap accountCounts = new IntLongHashMap(namesById.size());
+        IntLongHashMap sagaCounts = new IntLongHashMap(namesById.size());
+        for (MachineResponse part : parts) {
+            long[] values = ((Response.Usage) part).rows().values();
+            for (int offset = 0; offset < values.length; offset += Response.Usage.COLUMN_COUNT) {
+                accountCounts.addTo((int) values[offset], values[offset + 1]);
+                sagaCounts.addTo((int) values[offset], values[offset + 2]);
+            }
+        }
+        LongArrayList sums = new LongArrayList();
+        Stream.concat(Stream.of(Principal.OPERATOR.participantId()), namesById.keySet().stream())
+                .mapToInt(Integer::intValue)
+                .forEach(id -> sums.add(id, accountCounts.get(id), sagaCounts.get(id)));
+        return new Response.Usage(new ParticipantRows(namesById, sums.toArray()));
     }
 
     private ParticipantRows addNames(Collection<Settings.Participant> participants, long[] values) {

@@ -7,6 +7,7 @@ import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.model.operation.account.GetPositions;
+import io.sagaledger.model.operation.account.GetUsage;
 import io.sagaledger.model.operation.account.ListAccounts;
 import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.account.UpdateAccount;
@@ -101,6 +102,7 @@ public final class Operations {
             GetAccounts.SPEC,
             ListAccounts.SPEC,
             GetPositions.SPEC,
+            GetUsage.SPEC,
             GetAudit.SPEC,
             GetStatus.SPEC,
             FindRefundPayer.SPEC,

@@ -47,6 +47,7 @@ final class ResponseChecker {
                     Response.SettingsExcerpt _,
                     Response.AccruedFees _,
                     Response.Positions _,
+                    Response.Usage _,
                     Response.ReleasedHolds _,
                     Response.AuditRecords _,
                     Response.LossPage _,
