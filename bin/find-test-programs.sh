@@ -26,3 +26,11 @@ fi
 for library_directory in "$programs_directory"/usr/lib/*-linux-gnu; do
   [ ! -d "$library_directory" ] || export LD_LIBRARY_PATH=${LD_LIBRARY_PATH:+$LD_LIBRARY_PATH:}$library_directory
 done
+
+# Debian has no S3-compatible server, so SeaweedFS comes from conda-forge.
+export PATH=$PATH:$programs_directory/seaweedfs/bin
+if ! command -v weed >/dev/null; then
+  conda_client=$(command -v micromamba || command -v mamba || command -v conda) &&
+    "$conda_client" create --yes --quiet --prefix "$programs_directory/seaweedfs" --override-channels --channel conda-forge seaweedfs ||
+    echo "Cannot install seaweedfs, which the tests of the S3 archive need. Install micromamba, or put weed on the PATH." >&2
+fi

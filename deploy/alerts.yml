@@ -137,6 +137,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} cannot serve every shard"
+      - alert: SagaledgerArchiveLagging
+        expr: max by (job) (sagaledger_archive_lag_seconds) > 600
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Sealed history has waited over 15 minutes for the archive, so the disks are growing; the nodes' logs name the cause"
+      - alert: SagaledgerArchiveFailing
+        expr: rate(sagaledger_archive_failures_total[5m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps failing to read or write archived history; its log names the object"
       - alert: SagaledgerDiskSlow
         expr: rate(sagaledger_wal_sync_seconds_total[5m]) / rate(sagaledger_wal_syncs_total[5m]) > 0.02
         for: 5m

@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.sagaledger</groupId>
+      <artifactId>sagaledger-archive</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.sagaledger</groupId>
       <artifactId>sagaledger-replica</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -369,3 +369,17 @@ tests:
         eval_time: 15m
         exp_samples: []
       - {expr: *ApprovalPostsFailing, eval_time: 16m, exp_samples: [{labels: '{participant="small"}', value: 1}]}
+  - name: the archive fails from minute 10 on
+    interval: 1m
+    input_series:
+      - {series: 'sagaledger_archive_lag_seconds{instance="a"}', values: 2x10 60+60x30}
+      - {series: 'sagaledger_archive_failures_total{instance="a"}', values: 0 1x9 60+60x30}
+    promql_expr_test:
+      - expr: &ArchiveLagging count without (alertname, alertstate, severity, job) (ALERTS{alertname="SagaledgerArchiveLagging", alertstate="firing"})
+        eval_time: 24m
+        exp_samples: []
+      - {expr: *ArchiveLagging, eval_time: 27m, exp_samples: [{labels: '{}', value: 1}]}
+      - expr: &ArchiveFailing count without (alertname, alertstate, severity, job) (ALERTS{alertname="SagaledgerArchiveFailing", alertstate="firing"})
+        eval_time: 24m
+        exp_samples: []
+      - {expr: *ArchiveFailing, eval_time: 27m, exp_samples: [{labels: '{instance="a"}', value: 1}]}

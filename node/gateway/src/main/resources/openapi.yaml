@@ -1923,6 +1923,7 @@ components:
             - quota_exceeded
             - capacity_exceeded
             - internal_error
+            - archive_unavailable
             - no_quorum
             - not_ready
             - outcome_unknown

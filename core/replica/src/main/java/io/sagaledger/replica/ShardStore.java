@@ -1,8 +1,10 @@
 package io.sagaledger.replica;
 
 import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.Snapshot;
 import io.sagaledger.consensus.LogPosition;
+import io.sagaledger.replica.machine.ArchivePolicy;
 import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.HistoryWriter;
 import java.util.function.Consumer;
@@ -39,8 +41,29 @@ public interface ShardStore extends HistoryWriter {
     /** Returns whether background writes are so far behind that the shard must admit no new work. */
     boolean isBacklogged();
 
-    /** Runs {@code task} in the background on at least the records appended so far. Runs {@code onFailure} if it meets damaged data. */
-    <T> void readHistory(Function<HistoryReader, T> task, Consumer<T> onResult, Runnable onFailure);
+    /**
+     * Runs {@code task} in the background on at least the records appended so far. A task that needs the archive is interrupted by an exception and run again on another thread.
+     *
+     * @param onFailure runs if it meets damaged local data
+     * @param onArchiveFailure gets the reason if it cannot read the archive
+     */
+    <T> void readHistory(
+            Function<HistoryReader, T> task,
+            Consumer<T> onResult,
+            Runnable onFailure,
+            Consumer<String> onArchiveFailure);
+
+    default <T> void readHistory(Function<HistoryReader, T> task, Consumer<T> onResult, Runnable onFailure) {
+        readHistory(task, onResult, onFailure, _ -> onFailure.run());
+    }
+
+    void setArchivePolicy(ArchivePolicy policy);
+
+    /** Starts the archive's background work, if any is due. The owner of {@code epoch} passes {@code log}, which proposes an update. */
+    void maintainArchive(long nowMillis, long epoch, @Nullable Consumer<ByteWriter> log);
+
+    /** Applies a committed update of {@link #maintainArchive}. */
+    void applyArchiveUpdate(ByteReader update);
 
     /** Makes the history so far and {@code snapshot} durable. The caller starts one checkpoint or installation at a time. */
     void writeCheckpoint(LogPosition position, Snapshot snapshot, Runnable onDurable);

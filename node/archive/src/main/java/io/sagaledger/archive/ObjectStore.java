@@ -29,6 +29,7 @@ public interface ObjectStore extends Closeable {
             URI uri = URI.create(url);
             return switch (uri.getScheme()) {
                 case "file" -> new DirectoryObjectStore(Path.of(uri));
+                case "s3" -> new S3ObjectStore(S3Settings.parse(uri, System.getenv()));
                 case null, default -> throw new IllegalArgumentException("the scheme must be file or s3");
             };
         } catch (IllegalArgumentException error) {

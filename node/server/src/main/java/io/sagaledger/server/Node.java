@@ -29,6 +29,7 @@ import io.sagaledger.replica.WriteLoad;
 import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.server.adapter.FrameDispatcher;
 import io.sagaledger.server.adapter.LogClock;
+import io.sagaledger.server.adapter.NodeArchivePorts;
 import io.sagaledger.server.adapter.QueuedConsensusCommands;
 import io.sagaledger.server.adapter.QueuedConsensusListener;
 import io.sagaledger.server.adapter.QueuedStorageListener;
@@ -120,6 +121,7 @@ public final class Node implements AutoCloseable {
     private final DiskSpace diskSpace;
     private final NodeCapacity capacity;
     private final NodeThreads threads;
+    private final NodeArchivePorts archivePorts;
     private final PeerTransport transport;
     private final Membership membership;
     private final NodeDescriptions descriptions;
@@ -149,6 +151,7 @@ public final class Node implements AutoCloseable {
         Consumer<Throwable> recordError = divergenceMarkers::recordError;
         onFatalError = recordError.andThen(featureLevel::recordError).andThen(fatalErrorHandler);
         topology = config.cluster().createInitialTopology();
+        archivePorts = new NodeArchivePorts(config);
         long maxHeapBytes = Runtime.getRuntime().maxMemory();
         replicaCount = Math.ceilDiv(topology.sharding().getGroupCount(), topology.initialNodesPerSite());
         memory = MemoryPlan.createFromJvmLimits(replicaCount);
@@ -250,6 +253,7 @@ public final class Node implements AutoCloseable {
             if (openedStorage != null) {
                 openedStorage.close();
             }
+            archivePorts.close();
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         } catch (InterruptedException _) {
@@ -282,7 +286,8 @@ public final class Node implements AutoCloseable {
                 watchdog.addPool("storage-read", Health.STORAGE_STALLED, threads.storageReads),
                 System::nanoTime,
                 createSender(Lane.STORAGE),
-                new QueuedStorageListener(threads.consensus, onFatalError));
+                new QueuedStorageListener(threads.consensus, onFatalError),
+                archivePorts.createPorts());
         openedStorage = NodeStorage.open(
                 new StorageConfig(
                         clusterId,
@@ -368,6 +373,7 @@ public final class Node implements AutoCloseable {
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, () -> updateMemoryLimits(storage, frames));
         metrics.registerCapacity(capacity);
         metrics.registerStorage(storage::getMetrics);
+        metrics.registerArchive(storage::getArchiveMetrics);
         metrics.registerVolume(config.dataDirectory().toFile());
         metrics.registerPeerTraffic(transport, frames);
     }

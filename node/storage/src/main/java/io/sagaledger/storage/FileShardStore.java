@@ -1,16 +1,24 @@
 package io.sagaledger.storage;
 
+import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.Snapshot;
 import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.replica.ShardExport;
 import io.sagaledger.replica.ShardStore;
+import io.sagaledger.replica.machine.ArchivePolicy;
 import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.HistoryRecord;
+import io.sagaledger.storage.archive.ArchiveReads;
+import io.sagaledger.storage.archive.ArchiveView;
+import io.sagaledger.storage.archive.Archiver;
+import io.sagaledger.storage.archive.NodeArchive;
 import io.sagaledger.storage.backup.ShardExporter;
 import io.sagaledger.storage.checkpoint.Checkpoint;
 import io.sagaledger.storage.checkpoint.CheckpointFiles;
 import io.sagaledger.storage.checkpoint.CheckpointMetadata;
+import io.sagaledger.storage.history.ArchiveCatalog;
+import io.sagaledger.storage.history.ArchiveException;
 import io.sagaledger.storage.history.DamagedPageException;
 import io.sagaledger.storage.history.HistoryExpiry;
 import io.sagaledger.storage.history.HistoryLog;
@@ -34,6 +42,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Joins the history, key index and checkpoint of one replica, and orders their writes. */
@@ -51,6 +60,8 @@ final class FileShardStore implements ShardStore, Closeable {
     private final SnapshotInstaller installer;
     private final ShardExporter exporter;
     private final Scrubber scrubber;
+    private final Archiver archiver;
+    private final ArchiveReads archiveReads;
     private long firstKeyOffset;
 
     /** Opens the files and discards everything after the checkpoint, which the replica applies again from the log. */
@@ -59,7 +70,9 @@ final class FileShardStore implements ShardStore, Closeable {
             CheckpointFiles checkpoints,
             ShardPeers peers,
             SummaryBudget summaryBudget,
-            StorageCounters counters)
+            StorageCounters counters,
+            NodeArchive archive,
+            Supplier<int[]> members)
             throws IOException {
         this.context = context;
         this.checkpoints = checkpoints;
@@ -71,8 +84,10 @@ final class FileShardStore implements ShardStore, Closeable {
         history.advanceTime(metadata.position().timeMillis());
         repair = new HistoryRepair(context, history, peers, counters.repairedRangeCount(), this::resumeIndexing);
         expiry = new HistoryExpiry(history, this::resumeIndexing);
-        index = new KeyIndex(context, runFiles, history, summaryBudget, repair::reportDamage);
-        installer = new SnapshotInstaller(context, peers, checkpoints, runFiles);
+        archiver = new Archiver(context, archive, history, expiry, members, repair::reportDamage);
+        archiveReads = new ArchiveReads(context, archive);
+        index = new KeyIndex(context, runFiles, history, this::createIndexedView, summaryBudget, repair::reportDamage);
+        installer = new SnapshotInstaller(context, peers, checkpoints, runFiles, archiver);
         exporter = new ShardExporter(getSource());
         scrubber = new Scrubber(getSource());
         // A discarded run must not reappear after a crash, once history has grown over its range again.
@@ -91,6 +106,16 @@ final class FileShardStore implements ShardStore, Closeable {
 
     private void resumeIndexing() {
         index.startMaintenance();
+    }
+
+    /** Uses the durable catalog, so that a restart finds every run that its checkpoint needs. */
+    private HistoryView createIndexedView() {
+        return archiver.createView(checkpoints.getMetadata().history().catalog(), true)
+                .extendIndexedHistory(history.createView());
+    }
+
+    Archiver getArchiver() {
+        return archiver;
     }
 
     ShardSource getSource() {
@@ -113,6 +138,8 @@ final class FileShardStore implements ShardStore, Closeable {
         context.postToWorker(() -> {
             expiry.advanceSecond();
             index.advanceSecond();
+            archiver.advanceSecond();
+            archiveReads.advanceSecond();
         });
     }
 
@@ -148,7 +175,10 @@ final class FileShardStore implements ShardStore, Closeable {
 
     @Override
     public List<HistoryRecord> findRecentRecords(long keyHash) {
-        return createReader(history.createMemoryView(), index.prepareRecentView())
+        return createReader(
+                        history.createMemoryView(),
+                        index.prepareRecentView(),
+                        archiver.createView(ArchiveCatalog.EMPTY, false))
                 .findRecentRecords(keyHash);
     }
 
@@ -161,7 +191,10 @@ final class FileShardStore implements ShardStore, Closeable {
     public void advanceTime(long timeMillis, long keyCutoffMillis, long historyCutoffMillis) {
         history.advanceTime(timeMillis);
         expiry.setCutoff(historyCutoffMillis);
-        firstKeyOffset = history.createLocalView().findFirstOffsetAt(keyCutoffMillis);
+        archiver.setCutoffs(keyCutoffMillis, historyCutoffMillis);
+        firstKeyOffset = archiver.createView(history.getCatalog(), false)
+                .extendIndexedHistory(history.createLocalView())
+                .findFirstOffsetAt(keyCutoffMillis);
         index.setFirstKeyOffset(firstKeyOffset);
     }
 
@@ -171,21 +204,55 @@ final class FileShardStore implements ShardStore, Closeable {
     }
 
     @Override
-    public <T> void readHistory(Function<HistoryReader, T> task, Consumer<T> onResult, Runnable onFailure) {
-        ViewReader reader = createReader(history.createView(), index.prepareView());
-        context.submitRead(() -> runRead(task, reader, onResult, onFailure));
+    public <T> void readHistory(
+            Function<HistoryReader, T> task,
+            Consumer<T> onResult,
+            Runnable onFailure,
+            Consumer<String> onArchiveFailure) {
+        ViewReader localReader = createReader(false);
+        context.submitRead(() -> {
+            try {
+                return runRead(task, localReader, onResult, onFailure);
+            } catch (ArchiveView.BlockingRequiredException _) {
+                return () -> {
+                    ViewReader reader = createReader(true);
+                    archiveReads.submitRead(() -> runRead(task, reader, onResult, onFailure), onArchiveFailure);
+                };
+            }
+        });
     }
 
-    private ViewReader createReader(HistoryView view, IndexView indexView) {
+    @Override
+    public void setArchivePolicy(ArchivePolicy policy) {
+        archiver.setPolicy(policy);
+    }
+
+    @Override
+    public void maintainArchive(long nowMillis, long epoch, @Nullable Consumer<ByteWriter> log) {
+        archiver.maintainArchive(nowMillis, epoch, log);
+    }
+
+    @Override
+    public void applyArchiveUpdate(ByteReader update) {
+        archiver.applyUpdate(update);
+    }
+
+    private ViewReader createReader(boolean awaitsArchive) {
+        return createReader(
+                history.createView(), index.prepareView(), archiver.createView(history.getCatalog(), awaitsArchive));
+    }
+
+    private ViewReader createReader(HistoryView view, IndexView indexView, ArchiveView archive) {
         return new ViewReader(
                 view,
                 indexView,
+                archive,
                 context.keyHashPredictor(),
                 firstKeyOffset,
                 Pages.getStartOffset(expiry.findFirstUnexpiredPage()));
     }
 
-    /** Returns the callback for the worker. A read changes nothing, so none of its failures stops the node. */
+    /** Returns the callback for the worker, and leaves the exceptions of the archive to the caller. A read changes nothing, so none of its failures stops the node. */
     private <T> Runnable runRead(
             Function<HistoryReader, T> task, ViewReader reader, Consumer<T> onResult, Runnable onFailure) {
         try {
@@ -194,6 +261,8 @@ final class FileShardStore implements ShardStore, Closeable {
                 reader.getLowestScannedOffset().ifPresent(expiry::recordScan);
                 onResult.accept(result);
             };
+        } catch (ArchiveView.BlockingRequiredException | ArchiveException error) {
+            throw error;
         } catch (RuntimeException error) {
             return () -> {
                 handleReadError(error);
@@ -245,9 +314,9 @@ final class FileShardStore implements ShardStore, Closeable {
     public void createExport(
             LogPosition position, Snapshot snapshot, Consumer<ShardExport> onCreated, Runnable onFailure) {
         history.submitCompletePages();
-        // Expired pages are left out, because a checkpoint in progress may be about to drop them.
+        // Expired and released pages are left out, because a checkpoint in progress may be about to drop them.
         exporter.createExport(
-                position, history.captureState(expiry.findFirstUnexpiredPage()), snapshot, onCreated, onFailure);
+                position, history.captureState(expiry.findFirstKeptPage()), snapshot, onCreated, onFailure);
     }
 
     @Override

@@ -5,6 +5,8 @@ import io.sagaledger.consensus.FencedReplica;
 import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.consensus.WalWriter;
 import io.sagaledger.replica.ShardStore;
+import io.sagaledger.storage.archive.ArchiveMetrics;
+import io.sagaledger.storage.archive.NodeArchive;
 import io.sagaledger.storage.checkpoint.CheckpointFiles;
 import io.sagaledger.storage.file.ChecksummedFile;
 import io.sagaledger.storage.file.DescriptorCache;
@@ -56,6 +58,7 @@ public final class NodeStorage implements Closeable {
     private final TaskScope scope;
     private final TaskQueues queues;
     private final WriteAheadLog wal;
+    private final NodeArchive archive;
     private final SnapshotCopyService snapshotCopies;
     private final SummaryBudget summaryBudget;
     private final DescriptorCache descriptors;
@@ -69,7 +72,9 @@ public final class NodeStorage implements Closeable {
         this.ports = ports;
         this.lock = lock;
         scope = TaskScope.createRoot(ports.listener()::onFatalError);
-        queues = TaskQueues.create(ports.writeExecutor(), ports.readExecutor());
+        queues = TaskQueues.create(
+                ports.writeExecutor(), ports.readExecutor(), ports.archive().readExecutor());
+        archive = new NodeArchive(config.clusterId(), config.node(), ports.archive(), ports.monotonicNanos());
         summaryBudget = new SummaryBudget(config.sizes().indexCacheBytes());
         descriptors = new DescriptorCache(config.sizes().cachedDescriptorCount());
         wal = new WriteAheadLog(config, ports, scope, counters);
@@ -158,7 +163,13 @@ public final class NodeStorage implements Closeable {
         try {
             CheckpointFiles checkpoints = new CheckpointFiles(context, lastCheckpointId::incrementAndGet);
             FileShardStore store = new FileShardStore(
-                    context, checkpoints, snapshotCopies.createPeers(context, members), summaryBudget, counters);
+                    context,
+                    checkpoints,
+                    snapshotCopies.createPeers(context, members),
+                    summaryBudget,
+                    counters,
+                    archive,
+                    members);
             store.startBackgroundWork();
             stores.put(shard, store);
             return store;
@@ -252,6 +263,11 @@ public final class NodeStorage implements Closeable {
             wal.updateDiskWitness();
             stores.values().forEach(store -> store.runTimers(nowNanos));
         }
+    }
+
+    public ArchiveMetrics getArchiveMetrics() {
+        return archive.getMetrics(
+                stores.values().stream().map(FileShardStore::getArchiver).toList());
     }
 
     public StorageMetrics getMetrics() {

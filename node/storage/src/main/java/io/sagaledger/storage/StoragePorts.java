@@ -1,6 +1,7 @@
 package io.sagaledger.storage;
 
 import io.sagaledger.consensus.FrameSender;
+import io.sagaledger.storage.archive.ArchivePorts;
 import io.sagaledger.storage.file.StorageFileSystem;
 import io.sagaledger.storage.file.Witness;
 import java.util.concurrent.Executor;
@@ -26,4 +27,29 @@ public record StoragePorts(
         Executor readExecutor,
         LongSupplier monotonicNanos,
         FrameSender sender,
-        StorageListener listener) {}
+        StorageListener listener,
+        ArchivePorts archive) {
+    /** Creates ports without an archive. */
+    public StoragePorts(
+            StorageFileSystem fileSystem,
+            Witness witness,
+            Witness diskWitness,
+            Executor walExecutor,
+            Executor writeExecutor,
+            Executor readExecutor,
+            LongSupplier monotonicNanos,
+            FrameSender sender,
+            StorageListener listener) {
+        this(
+                fileSystem,
+                witness,
+                diskWitness,
+                walExecutor,
+                writeExecutor,
+                readExecutor,
+                monotonicNanos,
+                sender,
+                listener,
+                ArchivePorts.NONE);
+    }
+}

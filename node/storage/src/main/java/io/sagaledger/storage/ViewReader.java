@@ -3,14 +3,18 @@ package io.sagaledger.storage;
 import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.HistoryRecord;
 import io.sagaledger.replica.machine.KeyHashPredictor;
+import io.sagaledger.storage.archive.ArchiveView;
 import io.sagaledger.storage.block.OpenBlock;
 import io.sagaledger.storage.history.HistoryView;
 import io.sagaledger.storage.history.Pages;
 import io.sagaledger.storage.history.RecordCursor;
 import io.sagaledger.storage.index.IndexView;
+import io.sagaledger.storage.index.OffsetRange;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -20,6 +24,11 @@ import org.jspecify.annotations.Nullable;
 final class ViewReader implements HistoryReader {
     private final HistoryView history;
     private final IndexView index;
+    private final ArchiveView archive;
+
+    /** Only the archive indexes the frames before this offset. */
+    private final long firstIndexedOffset;
+
     private final RecordCursor cursor;
 
     private final long firstKeyOffset;
@@ -31,14 +40,17 @@ final class ViewReader implements HistoryReader {
      * @param firstUnexpiredOffset the start of the oldest segment that is not waiting for its deletion
      */
     ViewReader(
-            HistoryView history,
+            HistoryView localHistory,
             IndexView index,
+            ArchiveView archive,
             KeyHashPredictor keyHashPredictor,
             long firstKeyOffset,
             long firstUnexpiredOffset) {
-        this.firstKeyOffset = Math.max(history.getFirstOffset(), firstKeyOffset);
+        this.archive = archive;
+        this.firstIndexedOffset = archive.extendIndexedHistory(localHistory).getFirstOffset();
+        this.firstKeyOffset = Math.max(firstIndexedOffset, firstKeyOffset);
         this.firstUnexpiredOffset = firstUnexpiredOffset;
-        this.history = history;
+        this.history = archive.extendHistory(localHistory);
         this.index = index;
         this.cursor = new RecordCursor(history, keyHashPredictor);
     }
@@ -59,10 +71,10 @@ final class ViewReader implements HistoryReader {
     }
 
     @Override
-    public <T> @Nullable T findNewest(long keyHash, Function<HistoryRecord, @Nullable T> mapper) {
+    public <T> @Nullable T findNewest(long keyHash, long minTimeMillis, Function<HistoryRecord, @Nullable T> mapper) {
         List<T> results = new ArrayList<>(1);
-        long minOffset = history.getFirstOffset();
-        index.visitCandidateOffsets(keyHash, minOffset, offset -> {
+        long minOffset = Math.min(firstIndexedOffset, history.findFirstOffsetAt(minTimeMillis));
+        visitCandidateOffsets(keyHash, minOffset, offset -> {
             HistoryRecord record = readMatch(keyHash, minOffset, offset);
             T result = record == null ? null : mapper.apply(record);
             if (result != null) {
@@ -87,8 +99,22 @@ final class ViewReader implements HistoryReader {
 
     private List<HistoryRecord> listMatches(long keyHash, long minOffset) {
         List<HistoryRecord> records = new ArrayList<>(1);
-        index.visitCandidateOffsets(keyHash, minOffset, createCollector(keyHash, minOffset, records));
+        visitCandidateOffsets(keyHash, minOffset, createCollector(keyHash, minOffset, records));
         return records;
+    }
+
+    /** Like {@link IndexView#visitCandidateOffsets}, and continues in the archive. */
+    private void visitCandidateOffsets(long keyHash, long minOffset, LongPredicate visitor) {
+        if (minOffset >= firstIndexedOffset) {
+            index.visitCandidateOffsets(keyHash, minOffset, visitor);
+            return;
+        }
+        Set<Long> visitedOffsets = new HashSet<>();
+        LongPredicate distinctVisitor = offset -> !visitedOffsets.add(offset) || visitor.test(offset);
+        if (index.visitCandidateOffsets(
+                keyHash, firstIndexedOffset, offset -> offset < firstIndexedOffset || distinctVisitor.test(offset))) {
+            archive.visitCandidateOffsets(keyHash, new OffsetRange(minOffset, firstIndexedOffset), distinctVisitor);
+        }
     }
 
     private LongPredicate createCollector(long keyHash, long minOffset, List<HistoryRecord> records) {
@@ -133,6 +159,16 @@ final class ViewReader implements HistoryReader {
     @Override
     public int computeChecksumBefore(long offset) {
         return cursor.computeChecksumBefore(offset);
+    }
+
+    @Override
+    public long getFirstOffset() {
+        return history.getFirstOffset();
+    }
+
+    @Override
+    public long findMinOffset(long timeMillis) {
+        return Pages.getStartOffset(history.findMinPage(timeMillis));
     }
 
     @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.consensus.DiskState;
 import io.sagaledger.replica.ShardStore;
+import io.sagaledger.storage.archive.ArchivePorts;
 import io.sagaledger.storage.file.Witness;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -29,6 +30,11 @@ final class TestNode implements Witness, StorageListener {
     long syncedPosition;
     Throwable fatalError;
     Witness diskWitness = Witness.NONE;
+
+    ArchivePorts.StoreProvider archiveStores = ArchivePorts.NONE.stores();
+
+    /** Whether tasks that use the archive never end. */
+    boolean archiveHangs;
 
     private Mark mark;
 
@@ -75,6 +81,11 @@ final class TestNode implements Witness, StorageListener {
 
     StoragePorts createPorts() {
         Executor executor = cluster::scheduleTask;
+        Executor archiveExecutor = task -> {
+            if (!archiveHangs) {
+                cluster.scheduleTask(task);
+            }
+        };
         return new StoragePorts(
                 disk,
                 this,
@@ -84,7 +95,9 @@ final class TestNode implements Witness, StorageListener {
                 executor,
                 () -> cluster.nowNanos,
                 (destination, frame) -> cluster.sendFrame(id, destination, frame),
-                this);
+                this,
+                new ArchivePorts(
+                        url -> archiveStores.getStore(url), archiveExecutor, archiveExecutor, Runnable::run, null));
     }
 
     /** Returns false if the node stopped before {@code condition} held. */

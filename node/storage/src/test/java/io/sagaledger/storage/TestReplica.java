@@ -140,6 +140,11 @@ final class TestReplica {
         for (int entry = firstEntry; entry < offsets.size(); entry++) {
             assertThat(node.store.mightContain(getKeyHash(entry))).isTrue();
         }
+        return areRecordsReadable(firstEntry);
+    }
+
+    /** Like {@link #isHistoryReadable}, for records whose keys may have expired. */
+    boolean areRecordsReadable(int firstEntry) {
         return readHistory(reader -> {
                     for (int entry = firstEntry; entry < offsets.size(); entry++) {
                         List<HistoryRecord> found = reader.findByKeyHash(getKeyHash(entry));
@@ -158,6 +163,12 @@ final class TestReplica {
                     return true;
                 })
                 .isPresent();
+    }
+
+    void verifyRecords() {
+        assertThat(areRecordsReadable(0))
+                .as("records readable; warnings=%s", node.warnings)
+                .isTrue();
     }
 
     void verifyHistory() {

@@ -32,6 +32,7 @@ import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.ArchivePolicy;
 import io.sagaledger.replica.machine.ChannelReconciler;
 import io.sagaledger.replica.machine.CutRequest;
 import io.sagaledger.replica.machine.EndpointCall;
@@ -43,6 +44,7 @@ import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -291,6 +293,13 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     @Override
     public long getHistoryCutoffMillis() {
         return state.getRetention().getHistoryCutoffMillis(context.getTimeMillis());
+    }
+
+    @Override
+    public ArchivePolicy getArchivePolicy() {
+        return new ArchivePolicy(
+                state.getRetention().archiveUrl(),
+                TimeUnit.HOURS.toMillis(state.getRetention().localHistoryHours()));
     }
 
     @Override

@@ -130,4 +130,9 @@ final class MemoryHistory implements HistoryWriter, HistoryReader {
             }
         }
     }
+
+    @Override
+    public long getFirstOffset() {
+        return firstOffset;
+    }
 }

@@ -24,6 +24,8 @@ public enum ErrorCode implements Coded {
     /** The attempt has no effect, ever. */
     NO_QUORUM(14, 503),
     OUTCOME_UNKNOWN(15, 504),
+    /** The attempt has no effect, ever. It needs archived history that cannot be read. Clients would take a 503 for a failure of the node. */
+    ARCHIVE_UNAVAILABLE(30, 424),
     /** The attempt has no effect, ever. The participant has reached a quota that the operator set. */
     QUOTA_EXCEEDED(16, 429),
     /** The attempt has no effect, ever. A node's heap or disk has no room for what it would add. */

@@ -112,6 +112,7 @@ public final class BenchCommand implements Callable<Integer> {
         return TargetCluster.startTemporary(
                 new ClusterOptions(options.nodesPerSite, options.shardCount, options.network, 0, options.tls),
                 options.computeNodeHeapMebibytes(),
+                options.localHistorySeconds,
                 options.getFaults(scenario));
     }
 }

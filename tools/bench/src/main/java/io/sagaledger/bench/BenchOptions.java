@@ -62,7 +62,8 @@ final class BenchOptions {
             "--burst-factor",
             "--burst-period-ms",
             "--payer-skew");
-    private static final List<String> LOCAL_CLUSTER_OPTIONS = List.of("--nodes-per-site", "--shards", "--tls");
+    private static final List<String> LOCAL_CLUSTER_OPTIONS =
+            List.of("--nodes-per-site", "--shards", "--tls", "--local-history-s");
 
     @Option(names = "--workload", paramLabel = "NAME", description = "One of ${COMPLETION-CANDIDATES}.")
     @Nullable
@@ -74,6 +75,20 @@ final class BenchOptions {
             description = "Replays trace.csv, faults.json and expected.json instead of a workload.")
     @Nullable
     Path traceDirectory;
+
+    @Option(
+            names = "--archive-url",
+            paramLabel = "URL",
+            description = "Sets the cluster's archive_url before the run. The objects remain afterwards.")
+    @Nullable
+    String archiveUrl;
+
+    @Option(
+            names = "--local-history-s",
+            paramLabel = "S",
+            description = "How long archived history stays on the nodes (default: local_history_hours).")
+    @Nullable
+    Integer localHistorySeconds;
 
     @Option(
             names = "--merge",

@@ -82,6 +82,9 @@ final class Benchmark {
                                 violationLog::addViolation));
                 EventFollower events = options.followEvents ? new EventFollower(access, health, violationLog) : null) {
             admin.checkReachable();
+            if (options.archiveUrl != null) {
+                admin.setArchiveUrl(options.archiveUrl);
+            }
             var environment = new Scenario.Environment(access, admin, workers, violationLog, new MissCauses());
             Scenario.Driver driver = scenario.createDriver(environment, faults);
             createAccounts(workers, driver);

@@ -83,6 +83,11 @@ public final class LocalCluster implements AutoCloseable {
         Files.writeString(getConfigFile(), "peer_proxy_within_site: false\n", StandardOpenOption.APPEND);
     }
 
+    /** Makes archived history leave the nodes that start later after {@code seconds}. The configuration must have no {@code tuning}. */
+    public void setLocalHistorySeconds(int seconds) throws IOException {
+        Files.writeString(getConfigFile(), "tuning:\n  local_history_s: " + seconds + "\n", StandardOpenOption.APPEND);
+    }
+
     /** Overrides JVM options of the nodes that this object starts from now on. */
     public void addNodeJavaOptions(List<String> javaOptions) {
         launcher.addJavaOptions(javaOptions);

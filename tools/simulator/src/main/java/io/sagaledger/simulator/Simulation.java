@@ -6,6 +6,7 @@ import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.simulator.cluster.ClusterConfig;
 import io.sagaledger.simulator.cluster.SimulatedCluster;
 import io.sagaledger.simulator.cluster.SimulatedNode;
+import io.sagaledger.simulator.fault.ArchiveOutages;
 import io.sagaledger.simulator.fault.FaultInjector;
 import io.sagaledger.simulator.fault.ForcedRecoveryPhase;
 import io.sagaledger.simulator.fault.RollingUpgrade;
@@ -39,11 +40,13 @@ public final class Simulation {
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final Trace trace;
+    private final RecordingClient client;
     private final RandomWorkload workload;
     private final LivenessProbe probe;
     private final HistoryChecker historyChecker;
     private final RollingUpgrade upgrade;
     private final boolean upgrades;
+    private final SplittableRandom archiveRandom;
 
     private Simulation(long seed, @Nullable Consumer<String> traceOutput) {
         this.seed = seed;
@@ -52,12 +55,13 @@ public final class Simulation {
         cluster = new SimulatedCluster(config, random.split(), traceOutput);
         scheduler = cluster.getScheduler();
         trace = cluster.getTrace();
-        RecordingClient client = new RecordingClient(cluster);
+        client = new RecordingClient(cluster);
         workload = new RandomWorkload(cluster, client, random.split());
         probe = new LivenessProbe(cluster.getTopology().sharding(), client);
         historyChecker = new HistoryChecker(cluster, client);
         SplittableRandom upgradeRandom = new SplittableRandom(~seed);
         upgrades = upgradeRandom.nextInt(RUNS_PER_UPGRADE) == 0;
+        archiveRandom = new SplittableRandom(Long.reverse(seed));
         upgrade = new RollingUpgrade(cluster, client, upgradeRandom);
     }
 
@@ -92,6 +96,9 @@ public final class Simulation {
     private void runStartupPhase() {
         trace.recordEvent(TraceEvent.PHASE_STARTED, "startup", config);
         cluster.awaitServing();
+        if (archiveRandom.nextBoolean()) {
+            ArchiveOutages.enableArchive(cluster, client);
+        }
         probe.createAccounts(cluster.getNodes().getFirst());
         workload.startClients();
         boolean productive = scheduler.runUntil(
@@ -103,11 +110,13 @@ public final class Simulation {
     private void runFaultPhase(FaultInjector faults) {
         trace.recordEvent(TraceEvent.PHASE_STARTED, "faults");
         faults.startFaults();
+        ArchiveOutages.startOutages(cluster, archiveRandom);
         if (upgrades) {
             upgrade.startUpgrade();
         }
         scheduler.runFor(Randoms.generateLogUniform(random, MIN_FAULT_PHASE_NANOS, MAX_FAULT_PHASE_NANOS));
         faults.stopFaults();
+        ArchiveOutages.stopOutages(cluster);
         upgrade.stopUpgrade();
         cluster.getApprovalEndpoint().setFailureProbability(0);
     }

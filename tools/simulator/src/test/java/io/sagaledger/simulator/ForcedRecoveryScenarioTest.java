@@ -21,7 +21,6 @@ import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.GetRefundOriginal;
 import io.sagaledger.model.operation.transfer.GetRefundTotal;
-import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.history.HistoryChecker;
 import io.sagaledger.simulator.history.Operation;
 import java.util.List;
@@ -127,7 +126,7 @@ class ForcedRecoveryScenarioTest {
         LongStream.of(1, 2, 4)
                 .forEach(amount -> scenario.submitRequest("s1n1", scenario.createTransfer(rolledBack, intact, amount)));
         scenario.executeTransfer("s3n2", scenario.createTransfer(rolledBack, intact, 100));
-        forceRecoveryWithout(reconnect, "s3n1", "s4n1");
+        scenario.forceRecoveryWithout(reconnect, "s3n1", "s4n1");
 
         assertThat(readLosses().transfers()).extracting(Losses.Transfer::amount).containsExactly(100L);
         new HistoryChecker(scenario.cluster, scenario.client).awaitAllOutcomes(scenario.getNode("s3n2"));
@@ -257,20 +256,7 @@ class ForcedRecoveryScenarioTest {
     }
 
     private void forceRecovery(Runnable reconnect) {
-        forceRecoveryWithout(reconnect, "s1n1", "s2n1");
-    }
-
-    private void forceRecoveryWithout(Runnable reconnect, String... absentNodes) {
-        scenario.getNodes(absentNodes).forEach(SimulatedNode::crashProcess);
-        SimulatedNode wiped = scenario.getNode("s5n1");
-        wiped.wipeDisk();
-        scenario.cluster.allowLostEntries();
-        scenario.runFor(SECOND);
-        reconnect.run();
-        wiped.startProcess();
-        scenario.runFor(6 * SECOND);
-        assertThat(wiped.findProcess().listBlockedRecoveries()).hasSize(6);
-        wiped.findProcess().forceRecovery();
+        scenario.forceRecoveryWithout(reconnect, "s1n1", "s2n1");
     }
 
     private Losses readLosses() {

@@ -1,5 +1,6 @@
 package io.sagaledger.simulator;
 
+import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.consensus.NodeIds;
@@ -143,5 +144,18 @@ final class Scenario implements AutoCloseable {
         cluster.getApprovalEndpoint().setFailureProbability(0);
         healCluster();
         new HistoryChecker(cluster, client).checkHistory();
+    }
+
+    void forceRecoveryWithout(Runnable reconnect, String... absentNodes) {
+        getNodes(absentNodes).forEach(SimulatedNode::crashProcess);
+        SimulatedNode wiped = getNode("s5n1");
+        wiped.wipeDisk();
+        cluster.allowLostEntries();
+        runFor(SECOND);
+        reconnect.run();
+        wiped.startProcess();
+        runFor(6 * SECOND);
+        assertThat(wiped.findProcess().listBlockedRecoveries()).hasSize(6);
+        wiped.findProcess().forceRecovery();
     }
 }

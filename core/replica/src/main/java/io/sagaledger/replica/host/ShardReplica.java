@@ -390,6 +390,7 @@ final class ShardReplica implements ReplicaView {
         if (settings.version() != publishedSettingsVersion) {
             publishedSettingsVersion = settings.version();
             context.getEnvironment().onSettings(settings);
+            store.setArchivePolicy(getMachine().getArchivePolicy());
             // A longer retention must apply to the next key lookup, which can precede the next entry.
             advanceStoreTime(getState().getPosition().timeMillis());
         }
@@ -421,6 +422,10 @@ final class ShardReplica implements ReplicaView {
         capacity.onTick();
         reconciliation.onTick();
         ownership.onTick();
+        store.maintainArchive(
+                context.getClusterTimeMillis(),
+                status.term(),
+                ownership.hasLease() ? ownership::addArchiveUpdate : null);
     }
 
     WriteLoad measureWriteLoad() {
@@ -479,6 +484,11 @@ final class ShardReplica implements ReplicaView {
         @Override
         public void onRetryApplied(long requestId) {
             writes.onRetryApplied(requestId);
+        }
+
+        @Override
+        public void onArchiveUpdate(ByteReader update) {
+            store.applyArchiveUpdate(update);
         }
 
         @Override

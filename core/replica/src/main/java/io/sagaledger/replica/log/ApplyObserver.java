@@ -1,5 +1,6 @@
 package io.sagaledger.replica.log;
 
+import io.sagaledger.codec.ByteReader;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.MachineRequest;
 import org.jspecify.annotations.Nullable;
@@ -22,4 +23,6 @@ public interface ApplyObserver {
 
     /** Reports that the channels from and to {@code peerShard} continue with new sequences. */
     void onChannelsResumed(int peerShard);
+
+    default void onArchiveUpdate(ByteReader update) {}
 }

@@ -25,6 +25,8 @@ enum CommandType implements Coded {
     MESSAGE_BLOCK(22),
     /** A {@link WriteBlock}. */
     WRITE_BLOCK(23),
+    /** What {@link io.sagaledger.replica.ShardStore#applyArchiveUpdate} reads. */
+    ARCHIVE_UPDATE(26),
     /** One {@link io.sagaledger.replica.channel.ChannelControl}. */
     CHANNEL_CONTROL(30);
 

@@ -61,5 +61,8 @@ public final class CutScanner implements EntrySink {
     public void addChannelControl(ByteReader control) {}
 
     @Override
+    public void addArchiveUpdate(ByteReader update) {}
+
+    @Override
     public void flushCommands() {}
 }

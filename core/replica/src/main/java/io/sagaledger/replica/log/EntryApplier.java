@@ -187,6 +187,11 @@ public final class EntryApplier implements EntrySink {
     }
 
     @Override
+    public void addArchiveUpdate(ByteReader update) {
+        observer.onArchiveUpdate(update);
+    }
+
+    @Override
     public void flushCommands() {
         List<MachineMessage> messages = batch.messages;
         List<MachineRequest> writes = batch.writes;

@@ -89,6 +89,11 @@ public final class EntryBuilder {
         addCommand(CommandType.CHANNEL_CONTROL, otherCommands, control::writeTo);
     }
 
+    public void addArchiveUpdate(ByteWriter update) {
+        addCommand(
+                CommandType.ARCHIVE_UPDATE, otherCommands, body -> body.writeRaw(update.getArray(), 0, update.size()));
+    }
+
     public byte[] takePayload() {
         endMessageBlock();
         endWriteBlock();

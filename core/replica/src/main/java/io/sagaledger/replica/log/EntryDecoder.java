@@ -49,6 +49,10 @@ public final class EntryDecoder {
             case RETRY -> commands.addRetry(body.readByte(), body.readLong());
             case TIMERS -> commands.addTimers(body.readVarLong(), body.readVarInt());
             case CUT -> commands.addCut(body.readVarLong());
+            case ARCHIVE_UPDATE -> {
+                commands.addArchiveUpdate(body.duplicate());
+                body.skipBytes(body.getRemaining());
+            }
             case CHANNEL_CONTROL -> {
                 commands.addChannelControl(body.duplicate());
                 body.skipBytes(body.getRemaining());

@@ -1,5 +1,6 @@
 package io.sagaledger.replica.log;
 
+import io.sagaledger.codec.ByteReader;
 import io.sagaledger.replica.machine.CommandSink;
 import io.sagaledger.replica.machine.MachineMessage;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,8 @@ interface EntrySink extends CommandSink {
             long acknowledgedSequence,
             long cutNumber,
             @Nullable MachineMessage message);
+
+    void addArchiveUpdate(ByteReader update);
 
     /** Finishes with the messages so far, whose rows the decoder is about to reuse. */
     void flushCommands();

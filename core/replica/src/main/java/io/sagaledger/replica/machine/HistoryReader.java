@@ -31,6 +31,11 @@ public interface HistoryReader {
 
     /** Returns the first non-null result of {@code mapper} for the records of {@link #findByKeyHash(long)}, without reading older ones. */
     default <T> @Nullable T findNewest(long keyHash, Function<HistoryRecord, @Nullable T> mapper) {
+        return findNewest(keyHash, Long.MIN_VALUE, mapper);
+    }
+
+    /** Like {@link #findNewest(long, Function)}, but may omit archived records older than {@code minTimeMillis}, so a recent time needs no archive. */
+    default <T> @Nullable T findNewest(long keyHash, long minTimeMillis, Function<HistoryRecord, @Nullable T> mapper) {
         return findByKeyHash(keyHash).stream()
                 .map(mapper)
                 .filter(Objects::nonNull)
@@ -52,6 +57,14 @@ public interface HistoryReader {
      * deleted. It tells this history from one that reached the same offset with other records.
      */
     int computeChecksumBefore(long offset);
+
+    /** Returns the offset below which retention has dropped the records, which is 1 if it has dropped none. Reads nothing. */
+    long getFirstOffset();
+
+    /** Returns an offset from 1 before which all records, retained or not, are older than {@code timeMillis}. Reads nothing. */
+    default long findMinOffset(long timeMillis) {
+        return 1;
+    }
 
     /** Returns the offset after the last record. */
     long getEndOffset();

@@ -14,7 +14,9 @@ public record Refusal(Kind kind, String detail) {
         NO_QUORUM(2),
         OUTCOME_UNKNOWN(3),
         SHARD_NOT_FOUND(4),
-        CONFLICT(5);
+        CONFLICT(5),
+        /** The request needs archived history that cannot be read. */
+        ARCHIVE_UNAVAILABLE(9);
 
         private static final CodeTable<Kind> CODES = CodeTable.of(Kind.class);
 

@@ -96,6 +96,9 @@ public interface ReplicatedStateMachine {
     /** Returns the log time before which history may be deleted, or {@link Long#MIN_VALUE}. */
     long getHistoryCutoffMillis();
 
+    /** Changes only with {@link #getSettings}. */
+    ArchivePolicy getArchivePolicy();
+
     /** Returns, in constant time, a running hash of every state change since level 2 was activated. A snapshot preserves it. */
     long getStateHash();
 

@@ -45,10 +45,16 @@ final class KeyDeduplicator {
             case KeyUsage.Known known -> onKeyChecked(forwarded, keyHash, known == KeyUsage.Known.USED);
             case KeyUsage.Unknown unknown ->
                 ports.store()
-                        .readHistory(unknown.isUsed()::test, used -> onKeyChecked(forwarded, keyHash, used), () -> {
-                            reservedHashes.remove(keyHash);
-                            ports.refuseWrite(forwarded, ForwardRefusal.UNAVAILABLE);
-                        });
+                        .readHistory(
+                                unknown.isUsed()::test,
+                                used -> onKeyChecked(forwarded, keyHash, used),
+                                () -> {
+                                    reservedHashes.remove(keyHash);
+                                    ports.refuseWrite(forwarded, ForwardRefusal.UNAVAILABLE);
+                                },
+                                // The local index matched the key. The origin reads its record again, and reports the
+                                // failure.
+                                _ -> onKeyChecked(forwarded, keyHash, true));
         }
     }
 

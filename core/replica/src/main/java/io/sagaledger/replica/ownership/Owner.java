@@ -1,5 +1,6 @@
 package io.sagaledger.replica.ownership;
 
+import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.consensus.NodeIds;
@@ -183,6 +184,11 @@ final class Owner implements CallOwner {
 
     void addChannelControl(ChannelControl control) {
         entry.addChannelControl(control);
+        proposeIfFull();
+    }
+
+    void addArchiveUpdate(ByteWriter update) {
+        entry.addArchiveUpdate(update);
         proposeIfFull();
     }
 

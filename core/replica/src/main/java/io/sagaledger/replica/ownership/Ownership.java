@@ -1,5 +1,6 @@
 package io.sagaledger.replica.ownership;
 
+import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.GroupStatus;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.replica.admission.ForwardFence;
@@ -61,6 +62,12 @@ public final class Ownership {
     public void addChannelControl(ChannelControl control) {
         if (owner != null) {
             owner.addChannelControl(control);
+        }
+    }
+
+    public void addArchiveUpdate(ByteWriter update) {
+        if (owner != null) {
+            owner.addArchiveUpdate(update);
         }
     }
 

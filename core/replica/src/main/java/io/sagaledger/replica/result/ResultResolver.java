@@ -5,6 +5,7 @@ import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.ReconciledGenerations;
+import io.sagaledger.replica.machine.Refusal;
 import io.sagaledger.replica.routing.Reply;
 import io.sagaledger.replica.worker.IdMap;
 import java.util.function.Consumer;
@@ -46,7 +47,11 @@ public final class ResultResolver {
                 resolveResult(pending.read().apply(generations.get()), isWrite, callback, onResubmit);
             case ApplyResult.BulkRead bulk -> queueBulkRead(bulk, callback);
             case ApplyResult.Deferred deferred ->
-                readHistory(deferred.task(), next -> resolveResult(next, isWrite, callback, onResubmit), callback);
+                readHistory(
+                        deferred.task(),
+                        next -> resolveResult(next, isWrite, callback, onResubmit),
+                        callback,
+                        reason -> Reply.createRefusal(Refusal.Kind.ARCHIVE_UNAVAILABLE, reason));
         }
     }
 
@@ -65,12 +70,21 @@ public final class ResultResolver {
 
     /** Calls exactly one of {@code onResult} and {@code onFailure}, even if the replica closes. */
     public <T> void readHistory(Function<HistoryReader, T> task, Consumer<T> onResult, Consumer<Reply> onFailure) {
+        readHistory(task, onResult, onFailure, _ -> Reply.Failed.INTERRUPTED);
+    }
+
+    private <T> void readHistory(
+            Function<HistoryReader, T> task,
+            Consumer<T> onResult,
+            Consumer<Reply> onFailure,
+            Function<String, Reply> archiveFailureMapper) {
         long readId = ++lastReadId;
         openReads.add(readId, onFailure);
         store.readHistory(
                 task,
                 result -> finishRead(readId, () -> onResult.accept(result)),
-                () -> finishRead(readId, () -> onFailure.accept(Reply.Failed.INTERRUPTED)));
+                () -> finishRead(readId, () -> onFailure.accept(Reply.Failed.INTERRUPTED)),
+                reason -> finishRead(readId, () -> onFailure.accept(archiveFailureMapper.apply(reason))));
     }
 
     /** Fails the open reads, because a closed store runs no callback. */

@@ -241,6 +241,9 @@ public final class ConfigLoader {
                         tuning.getInt("entry_interval_us", 0, MAX_INTERVAL_MICROS, defaultEntryIntervalMicros)),
                 tuning.getPositiveInt("checkpoint_log_bytes", HostConfig.DEFAULT_CHECKPOINT_LOG_BYTES),
                 tuning.getPositiveInt("max_in_flight_sagas_per_shard", HostConfig.DEFAULT_MAX_IN_FLIGHT_COUNT),
-                TimeUnit.SECONDS.toNanos(tuning.getPositiveInt("audit_interval_s", DEFAULT_AUDIT_INTERVAL_SECONDS)));
+                TimeUnit.SECONDS.toNanos(tuning.getPositiveInt("audit_interval_s", DEFAULT_AUDIT_INTERVAL_SECONDS)),
+                tuning.hasKey("local_history_s")
+                        ? TimeUnit.SECONDS.toMillis(tuning.getInt("local_history_s", 1, Integer.MAX_VALUE))
+                        : null);
     }
 }

@@ -24,6 +24,7 @@ import io.sagaledger.server.health.HealthMonitor;
 import io.sagaledger.server.health.RecoveryMonitor;
 import io.sagaledger.server.usage.ParticipantMetrics;
 import io.sagaledger.storage.StorageMetrics;
+import io.sagaledger.storage.archive.ArchiveMetrics;
 import io.sagaledger.transport.PeerTransport;
 import java.io.File;
 import java.util.Arrays;
@@ -142,6 +143,25 @@ public final class NodeMetrics {
                 "fenced_decisions",
                 "Decisions rejected for a stale epoch",
                 status -> SagaStatistics.of(status).fencedDecisions());
+    }
+
+    public void registerArchive(Supplier<ArchiveMetrics> archive) {
+        addGauge(
+                "archive_lag_seconds",
+                "Age of the oldest sealed history segment that is not archived",
+                () -> Unit.millisToSeconds(archive.get().lagMillis()));
+        addGauge(
+                "archived_history_bytes",
+                "History of the local replicas that the archive holds",
+                () -> archive.get().archivedBytes());
+        addCounter(
+                "archive_uploaded_bytes",
+                "Bytes of history and key indexes uploaded and verified",
+                () -> archive.get().uploadedBytes());
+        addCounter(
+                "archive_failures",
+                "Failed uploads, checks, deletions and reads of archived history",
+                () -> archive.get().failureCount());
     }
 
     public void registerStorage(Supplier<StorageMetrics> storage) {

@@ -3,6 +3,7 @@ package io.sagaledger.storage.checkpoint;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.LogPosition;
+import io.sagaledger.storage.history.ArchiveCatalog;
 import io.sagaledger.storage.history.HistoryState;
 
 /**
@@ -15,8 +16,13 @@ public record CheckpointMetadata(LogPosition position, HistoryState history, lon
         LogPosition position = new LogPosition(reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
         HistoryState history = HistoryState.readFrom(reader);
         long stateBytes = reader.readVarLong();
-        return new CheckpointMetadata(
-                position, reader.hasRemaining() ? history.withOpenBlock(reader.readBytes()) : history, stateBytes);
+        if (reader.hasRemaining()) {
+            history = history.withOpenBlock(reader.readBytes());
+        }
+        if (reader.hasRemaining()) {
+            history = history.withCatalog(ArchiveCatalog.readFrom(reader));
+        }
+        return new CheckpointMetadata(position, history, stateBytes);
     }
 
     public void writeTo(ByteWriter writer) {
@@ -25,8 +31,12 @@ public record CheckpointMetadata(LogPosition position, HistoryState history, lon
         writer.writeVarLong(position.timeMillis());
         history.writeTo(writer);
         writer.writeVarLong(stateBytes);
-        if (history.openBlock().length > 0) {
+        boolean hasCatalog = history.catalog().version() > 0;
+        if (history.openBlock().length > 0 || hasCatalog) {
             writer.writeBytes(history.openBlock());
+        }
+        if (hasCatalog) {
+            history.catalog().writeTo(writer);
         }
     }
 }

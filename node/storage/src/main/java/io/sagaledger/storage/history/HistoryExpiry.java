@@ -1,7 +1,7 @@
 package io.sagaledger.storage.history;
 
 /**
- * Deletes the segments before the history cutoff: a checkpoint omits them, and their files go once it is durable and no scan
+ * Deletes the local segments that are before the history cutoff or released to the archive: a checkpoint omits them, and their files go once it is durable and no scan
  * needs them. Belongs to the worker thread.
  */
 public final class HistoryExpiry {
@@ -16,6 +16,9 @@ public final class HistoryExpiry {
     /** The first page of the latest durable checkpoint. */
     private long durableFirstPage;
 
+    /** The page before which this replica may rely on the archive. */
+    private long archivedPage;
+
     public HistoryExpiry(HistoryLog history, Runnable onDropped) {
         this.history = history;
         this.leases = new ScanLeases(history.getFiles());
@@ -26,14 +29,28 @@ public final class HistoryExpiry {
         cutoffMillis = historyCutoffMillis;
     }
 
+    public void setArchivedPage(long page) {
+        archivedPage = page;
+    }
+
+    /** Returns the first page, local or archived, that is not waiting for its deletion. */
     public long findFirstUnexpiredPage() {
-        return Math.max(checkpointFirstPage, history.createLocalView().findFirstPageAt(cutoffMillis));
+        ArchiveBounds bounds = history.getCatalog().bounds();
+        long firstKeptPage = findFirstKeptPage();
+        return firstKeptPage <= bounds.releasedPage() ? bounds.firstPage() : firstKeptPage;
+    }
+
+    /** Returns the first page that a new checkpoint includes. */
+    public long findFirstKeptPage() {
+        return Math.max(
+                Math.max(checkpointFirstPage, archivedPage),
+                history.createLocalView().findFirstPageAt(cutoffMillis));
     }
 
     /** Returns the first page that the checkpoint includes. With {@code keepsExpired} it omits no further pages. */
     public long beginCheckpoint(boolean keepsExpired) {
         if (!keepsExpired) {
-            checkpointFirstPage = findFirstUnexpiredPage();
+            checkpointFirstPage = findFirstKeptPage();
         }
         return checkpointFirstPage;
     }
@@ -61,7 +78,11 @@ public final class HistoryExpiry {
     }
 
     private void dropExpiredPages() {
-        long firstKeptPage = leases.findFirstKeptPage(history.createLocalView(), durableFirstPage);
+        ArchiveBounds bounds = history.getCatalog().bounds();
+        // A scan continues in the archive if that has all the pages.
+        boolean archived = bounds.firstPage() <= history.getFirstPage() && durableFirstPage <= bounds.releasedPage();
+        long firstKeptPage =
+                archived ? durableFirstPage : leases.findFirstKeptPage(history.createLocalView(), durableFirstPage);
         if (firstKeptPage > history.getFirstPage()) {
             history.dropPagesBefore(firstKeptPage);
             onDropped.run();

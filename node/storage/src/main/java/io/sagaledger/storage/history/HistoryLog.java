@@ -44,6 +44,10 @@ public final class HistoryLog {
     private long currentPage;
     private int payloadIndex;
     private long timeMillis;
+    private ArchiveCatalog catalog;
+
+    /** 0 if only its size seals a segment. */
+    private long sealIntervalMillis;
 
     public HistoryLog(ShardContext context, SegmentFiles files, HistoryState state) {
         this.context = context;
@@ -71,6 +75,7 @@ public final class HistoryLog {
         buffers = List.of(buffer);
         openBlock = OpenBlock.fromByteArray(state.openBlock());
         segmentEnds = List.copyOf(state.segmentEnds());
+        catalog = state.catalog();
     }
 
     public SegmentFiles getFiles() {
@@ -114,7 +119,46 @@ public final class HistoryLog {
         return createLocalView().dropPagesBefore(buffers.getFirst().firstPage());
     }
 
+    public ArchiveCatalog getCatalog() {
+        return catalog;
+    }
+
+    public void setCatalog(ArchiveCatalog newCatalog) {
+        catalog = newCatalog;
+    }
+
+    public void setSealInterval(long intervalMillis) {
+        sealIntervalMillis = intervalMillis;
+    }
+
+    /** Returns whether an entry at {@code logTimeMillis} would seal a segment. */
+    public boolean isSealDue(long logTimeMillis) {
+        return sealIntervalMillis > 0
+                && getSealPeriod(logTimeMillis) > getSealPeriod(timeMillis)
+                && currentPage
+                        > (segmentEnds.isEmpty()
+                                ? firstPage
+                                : segmentEnds.getLast().endPage());
+    }
+
+    /** The salt is equal on a shard's replicas, and staggers the uploads of different shards. */
+    private long getSealPeriod(long logTimeMillis) {
+        return (logTimeMillis + Math.floorMod(context.directory().getSalt(), sealIntervalMillis)) / sealIntervalMillis;
+    }
+
+    private void addSegmentEnd() {
+        segmentEnds = Stream.concat(
+                        segmentEnds.stream(), Stream.of(new HistoryState.SegmentEnd(currentPage, timeMillis)))
+                .toList();
+    }
+
     public void advanceTime(long logTimeMillis) {
+        if (isSealDue(logTimeMillis)) {
+            long endPage = currentPage;
+            addSegmentEnd();
+            submitCompletePages();
+            context.submitTask(context.queues().history(), () -> files.startFile(endPage));
+        }
         timeMillis = Math.max(timeMillis, logTimeMillis);
     }
 
@@ -196,9 +240,7 @@ public final class HistoryLog {
         currentPage++;
         payloadIndex = 0;
         if (files.getSegmentStart(currentPage) == currentPage) {
-            segmentEnds = Stream.concat(
-                            segmentEnds.stream(), Stream.of(new HistoryState.SegmentEnd(currentPage, timeMillis)))
-                    .toList();
+            addSegmentEnd();
         }
         if (currentPage == buffer.getEndPage()) {
             submitCompletePages();
@@ -234,7 +276,12 @@ public final class HistoryLog {
         int pageStart = buffer.getPageStart(currentPage);
         byte[] tailPage = Arrays.copyOfRange(buffer.bytes(), pageStart, pageStart + Pages.PAGE_BYTES);
         return new HistoryState(
-                        firstPage, getStreamEndOffset(), tailPage, segmentEnds, openBlock.toByteArray(ENCODER.get()))
+                        firstPage,
+                        getStreamEndOffset(),
+                        tailPage,
+                        segmentEnds,
+                        openBlock.toByteArray(ENCODER.get()),
+                        catalog)
                 .dropPagesBefore(firstIncludedPage);
     }
 
@@ -242,9 +289,7 @@ public final class HistoryLog {
     public void dropPagesBefore(long page) {
         if (page > firstPage) {
             firstPage = page;
-            segmentEnds = segmentEnds.stream()
-                    .filter(segmentEnd -> segmentEnd.endPage() > page)
-                    .toList();
+            segmentEnds = HistoryState.dropSegmentEndsBefore(segmentEnds, page);
             context.submitAfterReads(context.queues().history(), () -> files.deleteSegmentsBefore(page));
         }
     }

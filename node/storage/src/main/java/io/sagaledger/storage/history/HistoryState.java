@@ -12,26 +12,33 @@ import java.util.List;
  *
  * @param firstPage the oldest retained page
  * @param tailPage the incomplete page at {@code streamEndOffset}. Keeping it here means that no segment page is written twice.
- * @param segmentEnds the retained complete segments, oldest first
+ * @param segmentEnds the last dropped segment and the retained sealed ones, oldest first
  * @param openBlock the records after the pages, in the form of {@link OpenBlock#toByteArray}
  */
 public record HistoryState(
-        long firstPage, long streamEndOffset, byte[] tailPage, List<SegmentEnd> segmentEnds, byte[] openBlock) {
+        long firstPage,
+        long streamEndOffset,
+        byte[] tailPage,
+        List<SegmentEnd> segmentEnds,
+        byte[] openBlock,
+        ArchiveCatalog catalog) {
     /** States that no record before {@code endPage} has a log time after {@code timeMillis}. */
     public record SegmentEnd(long endPage, long timeMillis) {}
 
     public static HistoryState createEmpty() {
-        return new HistoryState(0, Pages.FIRST_RECORD_OFFSET, new byte[Pages.PAGE_BYTES], List.of(), new byte[0]);
+        return new HistoryState(
+                0, Pages.FIRST_RECORD_OFFSET, new byte[Pages.PAGE_BYTES], List.of(), new byte[0], ArchiveCatalog.EMPTY);
     }
 
-    /** Reads what {@link #writeTo} wrote, which lacks the open block. */
+    /** Reads what {@link #writeTo} wrote, which lacks the open block and the catalog. */
     public static HistoryState readFrom(ByteReader reader) {
         HistoryState state = new HistoryState(
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readBytes(),
                 reader.readList(element -> new SegmentEnd(element.readVarLong(), element.readVarLong())),
-                new byte[0]);
+                new byte[0],
+                ArchiveCatalog.EMPTY);
         if (state.firstPage < 0
                 || state.streamEndOffset < Pages.FIRST_RECORD_OFFSET
                 || state.firstPage > state.getEndPage()
@@ -53,7 +60,11 @@ public record HistoryState(
     }
 
     public HistoryState withOpenBlock(byte[] block) {
-        return new HistoryState(firstPage, streamEndOffset, tailPage, segmentEnds, block);
+        return new HistoryState(firstPage, streamEndOffset, tailPage, segmentEnds, block, catalog);
+    }
+
+    public HistoryState withCatalog(ArchiveCatalog newCatalog) {
+        return new HistoryState(firstPage, streamEndOffset, tailPage, segmentEnds, openBlock, newCatalog);
     }
 
     /** Returns the offset after the last record. */
@@ -68,9 +79,21 @@ public record HistoryState(
     }
 
     public HistoryState dropPagesBefore(long page) {
-        List<SegmentEnd> retained =
-                segmentEnds.stream().filter(end -> end.endPage() > page).toList();
-        return new HistoryState(Math.max(firstPage, page), streamEndOffset, tailPage, retained, openBlock);
+
+        return new HistoryState(
+                Math.max(firstPage, page),
+                streamEndOffset,
+                tailPage,
+                dropSegmentEndsBefore(segmentEnds, page),
+                openBlock,
+                catalog);
+    }
+
+    /** Keeps the last element at or before {@code page}, which bounds the time of the dropped records. */
+    static List<SegmentEnd> dropSegmentEndsBefore(List<SegmentEnd> segmentEnds, long page) {
+        long droppedCount =
+                segmentEnds.stream().filter(end -> end.endPage() <= page).count();
+        return segmentEnds.stream().skip(Math.max(0, droppedCount - 1)).toList();
     }
 
     public HistoryView createView(SegmentFiles files) {

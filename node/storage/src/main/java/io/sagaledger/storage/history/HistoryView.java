@@ -2,15 +2,34 @@ package io.sagaledger.storage.history;
 
 import io.sagaledger.storage.block.BlockRecords;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The history at one moment, readable from any thread. Pages that are not in {@code buffers} are in {@code files}, and {@code openRecords} follow the pages. */
+/** The history at one moment, readable from any thread. Pages that are not in {@code buffers} are in {@code files} or, before {@code firstLocalPage}, in {@code archive}. {@code openRecords} follow the pages. */
 public record HistoryView(
         SegmentFiles files,
         long firstPage,
         long endOffset,
         List<HistoryState.SegmentEnd> segmentEnds,
         List<PageBuffer> buffers,
-        BlockRecords openRecords) {
+        BlockRecords openRecords,
+        long firstLocalPage,
+        @Nullable ArchivedPages archive) {
+    /** Creates a view of local pages alone. */
+    HistoryView(
+            SegmentFiles files,
+            long firstPage,
+            long endOffset,
+            List<HistoryState.SegmentEnd> segmentEnds,
+            List<PageBuffer> buffers,
+            BlockRecords openRecords) {
+        this(files, firstPage, endOffset, segmentEnds, buffers, openRecords, firstPage, null);
+    }
+
+    public HistoryView prependPages(long firstArchivedPage, ArchivedPages source) {
+        return new HistoryView(
+                files, firstArchivedPage, endOffset, segmentEnds, buffers, openRecords, firstLocalPage, source);
+    }
+
     /** Returns the offset after the last frame in the pages, which is that of the open block. */
     public long getStreamEndOffset() {
         return endOffset - openRecords.size();
@@ -31,6 +50,22 @@ public record HistoryView(
     }
 
     long findFirstPageAt(long timeMillis) {
+        return Math.max(firstPage, findMinPage(timeMillis));
+    }
+
+    /** Returns the end of the sealed segment that has {@code page}, or null. */
+    public HistoryState.@Nullable SegmentEnd findSegmentEndAfter(long page) {
+        HistoryState.SegmentEnd found = null;
+        for (int index = segmentEnds.size() - 1;
+                index >= 0 && segmentEnds.get(index).endPage() > page;
+                index--) {
+            found = segmentEnds.get(index);
+        }
+        return found;
+    }
+
+    /** Returns a page, possibly a dropped one, before which all frames are older than {@code timeMillis}. */
+    public long findMinPage(long timeMillis) {
         int olderCount = 0;
         int limit = segmentEnds.size();
         while (olderCount < limit) {
@@ -41,8 +76,6 @@ public record HistoryView(
                 limit = middle;
             }
         }
-        return olderCount == 0
-                ? firstPage
-                : Math.max(firstPage, segmentEnds.get(olderCount - 1).endPage());
+        return olderCount == 0 ? 0 : segmentEnds.get(olderCount - 1).endPage();
     }
 }

@@ -1,5 +1,7 @@
 package io.sagaledger.storage.history;
 
+import java.util.Objects;
+
 /**
  * Loads the pages of a view for one reader. A point read costs one read. While accesses stay close together the window
  * grows in their direction: forward for scans, backward for the entry chain of a busy account.
@@ -12,6 +14,10 @@ final class PageLoader {
 
     /** Beyond this distance between accesses, copying the pages in between costs more than another system call. */
     private static final int MAX_SEQUENTIAL_GAP_PAGES = 4;
+
+    // A request to the archive takes as long as transferring about 1 MiB.
+    private static final int MAX_ARCHIVE_WINDOW_PAGES = 1024;
+    private static final int MAX_ARCHIVE_GAP_PAGES = 256;
 
     private final HistoryView view;
     private PageBuffer window = new PageBuffer(Integer.MIN_VALUE, new byte[0]);
@@ -36,22 +42,36 @@ final class PageLoader {
             moveWindow(page);
         }
         PageBuffer buffer = window.containsPage(page) ? window : previousWindow;
-        view.files().verifyPage(buffer, page);
+        if (!isArchived(page)) {
+            view.files().verifyPage(buffer, page);
+        }
         return buffer;
+    }
+
+    private boolean isArchived(long page) {
+        return view.archive() != null && page < view.firstLocalPage();
     }
 
     private void moveWindow(long page) {
         PageBuffer nearest = getGapPages(window, page) <= getGapPages(previousWindow, page) ? window : previousWindow;
         boolean backward = page < nearest.firstPage();
         long gapPages = getGapPages(nearest, page);
-        windowPages =
-                gapPages <= MAX_SEQUENTIAL_GAP_PAGES ? Math.min(2 * windowPages, MAX_WINDOW_PAGES) : MIN_WINDOW_PAGES;
+        boolean archived = isArchived(page);
+        windowPages = gapPages <= (archived ? MAX_ARCHIVE_GAP_PAGES : MAX_SEQUENTIAL_GAP_PAGES)
+                ? Math.min(2 * windowPages, archived ? MAX_ARCHIVE_WINDOW_PAGES : MAX_WINDOW_PAGES)
+                : MIN_WINDOW_PAGES;
         // A backward window also includes the following pages, into which the frame may extend. No window spans two
         // files.
         long firstPage = page - 1 - (backward ? windowPages - MIN_WINDOW_PAGES : 0);
-        long endPage = Math.min(firstPage + windowPages, view.files().getSegmentEnd(page));
-        firstPage = Math.max(firstPage, view.files().getSegmentStart(page));
         previousWindow = window;
+        if (archived) {
+            window = Objects.requireNonNull(view.archive())
+                    .readPages(page, firstPage, Math.min(firstPage + windowPages, view.firstLocalPage()));
+            return;
+        }
+        long endPage = Math.min(firstPage + windowPages, view.files().getSegmentEnd(page));
+        firstPage = Math.max(
+                firstPage, Math.max(view.files().getSegmentStart(page), Math.min(page, view.firstLocalPage())));
         window = view.files().readPages(firstPage, (int) (endPage - firstPage));
     }
 

@@ -12,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -19,7 +20,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 
-/** The complete history pages of a shard, in files of a fixed page count. Any thread reads; only the history queue writes. */
+/** The complete history pages of a shard, in files that end at multiples of a page count, or earlier if they are sealed by age. Any thread reads; only the history queue writes. */
 public final class SegmentFiles {
     /** The groups are the first page and the page capacity. */
     private static final Pattern FILE_NAME = Pattern.compile("history-([0-9]{1,18})-([1-9][0-9]{0,8})");
@@ -63,7 +64,7 @@ public final class SegmentFiles {
         SegmentFiles segments = new SegmentFiles(directory, descriptors, pagesPerSegment, sizes.syncIntervalBytes());
         for (Matcher name : names) {
             long firstPage = Long.parseLong(name.group(1));
-            if (firstPage >= state.getEndPage() || firstPage + pagesPerSegment <= state.firstPage()) {
+            if (firstPage > state.getEndPage() || firstPage + pagesPerSegment <= state.firstPage()) {
                 directory.deleteFile(name.group());
             } else {
                 StorageFile file = directory.openCachedFile(name.group(), descriptors);
@@ -71,6 +72,7 @@ public final class SegmentFiles {
                 segments.filesByFirstPage.put(firstPage, file);
             }
         }
+        segments.deleteSegmentsBefore(state.firstPage());
         return segments;
     }
 
@@ -79,10 +81,10 @@ public final class SegmentFiles {
         List<Long> missingPages = new ArrayList<>();
         for (long page = state.firstPage();
                 page < state.getEndPage() && missingPages.size() < MAX_MISSING_SEGMENTS;
-                page = getSegmentEnd(page)) {
-            StorageFile file = filesByFirstPage.get(getSegmentStart(page));
-            long presentEndPage = getSegmentStart(page) + (file == null ? 0 : file.getSize() / Pages.PAGE_BYTES);
-            if (presentEndPage < Math.min(getSegmentEnd(page), state.getEndPage())) {
+                page = getFileEnd(page)) {
+            StorageFile file = filesByFirstPage.get(getFileStart(page));
+            long presentEndPage = getFileStart(page) + (file == null ? 0 : file.getSize() / Pages.PAGE_BYTES);
+            if (presentEndPage < Math.min(getFileEnd(page), state.getEndPage())) {
                 missingPages.add(Math.max(page, presentEndPage));
             }
         }
@@ -99,6 +101,24 @@ public final class SegmentFiles {
 
     public long getSegmentEnd(long page) {
         return getSegmentStart(page) + pagesPerSegment;
+    }
+
+    private long getFileStart(long page) {
+        return Math.max(getSegmentStart(page), Objects.requireNonNullElse(filesByFirstPage.floorKey(page), 0L));
+    }
+
+    private long getFileEnd(long page) {
+        return Math.min(
+                getSegmentEnd(page), Objects.requireNonNullElse(filesByFirstPage.higherKey(page), Long.MAX_VALUE));
+    }
+
+    /** Puts the pages from {@code firstPage} in a new file, unless a snapshot copy has already written some of them. */
+    void startFile(long firstPage) throws IOException {
+        long fileStart = getFileStart(firstPage);
+        StorageFile file = filesByFirstPage.get(fileStart);
+        if (file != null && file.getSize() <= (firstPage - fileStart) * Pages.PAGE_BYTES) {
+            getOrCreateFile(firstPage);
+        }
     }
 
     /** Returns verified pages, or throws {@link DamagedPageException}. */
@@ -127,8 +147,8 @@ public final class SegmentFiles {
     /** Reads pages without verifying them. A page that cannot be read fails {@link #verifyPage}. */
     PageBuffer readPages(long firstPage, int pageCount) {
         PageBuffer buffer = new PageBuffer(firstPage, new byte[pageCount * Pages.PAGE_BYTES]);
-        for (long page = firstPage; page < buffer.getEndPage(); page = getSegmentEnd(page)) {
-            StorageFile file = filesByFirstPage.get(getSegmentStart(page));
+        for (long page = firstPage; page < buffer.getEndPage(); page = getFileEnd(page)) {
+            StorageFile file = filesByFirstPage.get(getFileStart(page));
             if (file != null) {
                 file.tryReadFully(
                         getFilePosition(page),
@@ -159,14 +179,14 @@ public final class SegmentFiles {
     public void writePages(long firstPage, byte[] source, int offset, int pageCount) throws IOException {
         long endPage = firstPage + pageCount;
         int sourceOffset = offset;
-        for (long page = firstPage; page < endPage; page = getSegmentEnd(page)) {
-            StorageFile file = getOrCreateFile(getSegmentStart(page));
+        for (long page = firstPage; page < endPage; page = getFileEnd(page)) {
+            StorageFile file = getOrCreateFile(getFileStart(page));
             int length = getBytesInSegment(page, endPage);
             try {
                 file.write(getFilePosition(page), source, sourceOffset, length);
             } catch (NoSuchFileException _) {
                 // It was deleted while it had no descriptor. Its other pages are repaired when they are read.
-                createFile(getSegmentStart(page));
+                createFile(getFileStart(page));
                 file.write(getFilePosition(page), source, sourceOffset, length);
             }
             unsyncedFiles.add(file);
@@ -182,7 +202,7 @@ public final class SegmentFiles {
     }
 
     private void evictPages(long firstPage) {
-        StorageFile file = firstPage < 0 ? null : filesByFirstPage.get(getSegmentStart(firstPage));
+        StorageFile file = firstPage < 0 ? null : filesByFirstPage.get(getFileStart(firstPage));
         if (file != null) {
             file.evictFromCache(getFilePosition(firstPage), (long) PAGES_PER_EVICTION * Pages.PAGE_BYTES);
         }
@@ -201,7 +221,7 @@ public final class SegmentFiles {
     }
 
     void deleteSegmentsBefore(long page) throws IOException {
-        NavigableMap<Long, StorageFile> expired = filesByFirstPage.headMap(getSegmentStart(page));
+        NavigableMap<Long, StorageFile> expired = filesByFirstPage.headMap(getFileStart(page));
         while (!expired.isEmpty()) {
             Map.Entry<Long, StorageFile> segment = expired.pollFirstEntry();
             unsyncedFiles.remove(segment.getValue());
@@ -230,10 +250,10 @@ public final class SegmentFiles {
     }
 
     private long getFilePosition(long page) {
-        return (page % pagesPerSegment) * Pages.PAGE_BYTES;
+        return (page - getFileStart(page)) * Pages.PAGE_BYTES;
     }
 
     private int getBytesInSegment(long page, long endPage) {
-        return (int) (Math.min(endPage, getSegmentEnd(page)) - page) * Pages.PAGE_BYTES;
+        return (int) (Math.min(endPage, getFileEnd(page)) - page) * Pages.PAGE_BYTES;
     }
 }

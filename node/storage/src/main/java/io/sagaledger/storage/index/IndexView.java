@@ -80,18 +80,23 @@ public final class IndexView {
      * Passes to {@code visitor}, highest first and until it returns false, the offsets from {@code minOffset} of all records
      * with {@code keyHash}. It can also pass offsets of other keys and offsets outside the caller's history view.
      *
+     * @return false if {@code visitor} did
      * @throws IndexUnavailableException if an offset could be missing
      */
-    public void visitCandidateOffsets(long keyHash, long minOffset, LongPredicate visitor) {
+    public boolean visitCandidateOffsets(long keyHash, long minOffset, LongPredicate visitor) {
         if (unindexedEndOffset > minOffset) {
             throw new IndexUnavailableException("a damaged history range is not indexed yet", null);
         }
         long fingerprint = Fingerprints.computeFingerprint(keyHash);
         for (KeySource source : sources) {
-            if (!visitSource(source, fingerprint, visitor) || source.getStartOffset() <= minOffset) {
-                return;
+            if (!visitSource(source, fingerprint, visitor)) {
+                return false;
+            }
+            if (source.getStartOffset() <= minOffset) {
+                break;
             }
         }
+        return true;
     }
 
     /** Like {@link #visitCandidateOffsets}, for the newest table alone. */

@@ -1,5 +1,6 @@
 package io.sagaledger.storage.index;
 
+import io.sagaledger.storage.history.ArchiveException;
 import io.sagaledger.storage.history.DamagedPageException;
 import io.sagaledger.storage.history.HistoryLog;
 import io.sagaledger.storage.history.HistoryView;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /**
  * Maps key hashes to history offsets, and schedules the writes, merges and rebuilds of runs. Every retained offset belongs to
@@ -33,6 +35,7 @@ public final class KeyIndex {
     private final ShardContext context;
     private final RunFiles files;
     private final HistoryLog history;
+    private final Supplier<HistoryView> indexedHistory;
     private final LongConsumer onDamagedPage;
     private final SummaryCache summaries;
 
@@ -57,20 +60,29 @@ public final class KeyIndex {
     /** Whether a merge or rebuild is in progress. Only one may be, because it replaces its input runs. */
     private boolean replacingRuns;
 
-    /** Opens the runs and indexes the history that they do not cover. Blocks. */
+    /** Whether a rebuild failed to read the archive. */
+    private boolean retryDue;
+
+    /** Opens the runs and indexes what they do not cover of {@code indexedHistory}, which can start in the archive. Blocks. */
     public KeyIndex(
-            ShardContext context, RunFiles files, HistoryLog history, SummaryBudget budget, LongConsumer onDamagedPage)
+            ShardContext context,
+            RunFiles files,
+            HistoryLog history,
+            Supplier<HistoryView> indexedHistory,
+            SummaryBudget budget,
+            LongConsumer onDamagedPage)
             throws IOException {
         this.context = context;
         this.files = files;
         this.history = history;
+        this.indexedHistory = indexedHistory;
         this.onDamagedPage = onDamagedPage;
         summaries = new SummaryCache(context, budget, () -> {
             publishView();
             startMaintenance();
         });
         startTable();
-        HistoryView historyView = history.createView();
+        HistoryView historyView = indexedHistory.get();
         long gapStart = historyView.getFirstOffset();
         for (Run run : files.openRuns(new OffsetRange(gapStart, historyView.endOffset()))) {
             long gapEnd = run.getRange().start();
@@ -85,7 +97,7 @@ public final class KeyIndex {
     private void indexRange(HistoryView historyView, OffsetRange range) throws IOException {
         try {
             runs.addAll(files.buildRuns(historyView, range));
-        } catch (DamagedPageException _) {
+        } catch (DamagedPageException | ArchiveException _) {
             unindexedRanges.add(range);
         }
     }
@@ -125,6 +137,10 @@ public final class KeyIndex {
 
     /** Releases unused summaries, and loads those for which the budget had no room. Call it once per second. */
     public void advanceSecond() {
+        if (retryDue) {
+            retryDue = false;
+            startMaintenance();
+        }
         if (summaries.isScarce()) {
             writeFullTables(activeTable.getStartOffset());
         }
@@ -203,10 +219,10 @@ public final class KeyIndex {
 
     /** Deletes the runs of dropped history and starts a rebuild or merge if one is due. Call it after retention, repairs and failed lookups. */
     public void startMaintenance() {
-        if (replacingRuns) {
+        if (replacingRuns || retryDue) {
             return;
         }
-        HistoryView historyView = history.createView();
+        HistoryView historyView = indexedHistory.get();
         dropExpiredRuns(historyView.getFirstOffset());
         Optional<Run> damagedRun = runs.stream().filter(Run::isDamaged).findFirst();
         if (!unindexedRanges.isEmpty()) {
@@ -227,12 +243,13 @@ public final class KeyIndex {
     }
 
     private void rebuildRange(HistoryView historyView, OffsetRange range, List<Run> damagedRuns) {
-        startReplacement(context.queues().bulk(), () -> files.buildRuns(historyView, range), rebuiltRuns -> {
-            context.reportWarning(
-                    "rebuilt the key index from offset=%d to offset=%d".formatted(range.start(), range.end()));
-            unindexedRanges.remove(range);
-            replaceRuns(damagedRuns, rebuiltRuns);
-        });
+        startReplacement(
+                files.selectBuildQueue(historyView, range), () -> files.buildRuns(historyView, range), rebuiltRuns -> {
+                    context.reportWarning(
+                            "rebuilt the key index from offset=%d to offset=%d".formatted(range.start(), range.end()));
+                    unindexedRanges.remove(range);
+                    replaceRuns(damagedRuns, rebuiltRuns);
+                });
     }
 
     private void startMerge(long firstOffset) {
@@ -261,6 +278,9 @@ public final class KeyIndex {
             } catch (DamagedPageException damage) {
                 // Maintenance resumes when the page is repaired.
                 finishReplacement(() -> onDamagedPage.accept(damage.getPage()));
+            } catch (ArchiveException error) {
+                context.reportWarning("cannot rebuild the key index: " + error.getMessage());
+                finishReplacement(() -> retryDue = true);
             }
         });
     }

@@ -31,7 +31,7 @@ final class MergePolicy {
 
     /** Returns the first run and its contiguous unsealed successors, up to the one with which they fill a sealed run. */
     private static List<Run> getMergeablePrefix(List<Run> runs, long sealedRunKeyCount) {
-        int limit = Math.min(runs.size(), RunWriter.MAX_INPUT_COUNT);
+        int limit = Math.min(runs.size(), MergedEntries.MAX_INPUT_COUNT);
         long keyCount = runs.getFirst().getKeyCount();
         int runCount = 1;
         while (runCount < limit && keyCount < sealedRunKeyCount) {

@@ -4,8 +4,10 @@ import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.storage.file.ChunkWriter;
 import io.sagaledger.storage.file.Directory;
 import io.sagaledger.storage.file.StorageFile;
+import io.sagaledger.storage.history.ArchiveException;
 import io.sagaledger.storage.history.DamagedPageException;
 import io.sagaledger.storage.history.HistoryView;
+import io.sagaledger.storage.history.Pages;
 import io.sagaledger.storage.history.RecordCursor;
 import io.sagaledger.storage.task.ShardContext;
 import java.io.IOException;
@@ -13,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -117,7 +120,15 @@ public final class RunFiles {
                 inputs.stream().map(input -> input.createCursor(firstOffset)).toList());
     }
 
-    /** Indexes the retained records of {@code range}. Leaves no run behind if it throws {@link DamagedPageException}. */
+    /** Returns the queue for {@link #buildRuns}. No local work may wait behind the archive. */
+    public Executor selectBuildQueue(HistoryView history, OffsetRange range) {
+        boolean readsArchive = history.archive() != null && Pages.getPage(range.start()) <= history.firstLocalPage();
+        return readsArchive
+                ? context.queues().archiveBuilds()
+                : context.queues().bulk();
+    }
+
+    /** Indexes the retained records of {@code range}. Leaves no run behind if it cannot read a page. */
     public List<Run> buildRuns(HistoryView history, OffsetRange range) throws IOException {
         List<Run> runs = new ArrayList<>();
         try {
@@ -129,7 +140,7 @@ public final class RunFiles {
                 startOffset = runs.getLast().getRange().end();
             }
             return runs;
-        } catch (DamagedPageException damage) {
+        } catch (DamagedPageException | ArchiveException damage) {
             deleteRuns(runs);
             throw damage;
         }

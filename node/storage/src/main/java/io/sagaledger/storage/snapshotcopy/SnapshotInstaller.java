@@ -3,10 +3,12 @@ package io.sagaledger.storage.snapshotcopy;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.ShardStore;
+import io.sagaledger.storage.archive.Archiver;
 import io.sagaledger.storage.checkpoint.Checkpoint;
 import io.sagaledger.storage.checkpoint.CheckpointFiles;
 import io.sagaledger.storage.checkpoint.CheckpointMetadata;
 import io.sagaledger.storage.file.StorageFile;
+import io.sagaledger.storage.history.ArchiveException;
 import io.sagaledger.storage.history.DamagedPageException;
 import io.sagaledger.storage.history.HistoryState;
 import io.sagaledger.storage.history.HistoryView;
@@ -45,13 +47,16 @@ public final class SnapshotInstaller {
     private final ShardPeers peers;
     private final CheckpointFiles checkpoints;
     private final RunFiles runFiles;
+    private final Archiver archiver;
 
     // The pages that failed installations copied. History is identical on all replicas, so a retry continues after
     // them.
     private long copiedStartPage;
     private long copiedEndPage;
 
-    public SnapshotInstaller(ShardContext context, ShardPeers peers, CheckpointFiles checkpoints, RunFiles runFiles) {
+    public SnapshotInstaller(
+            ShardContext context, ShardPeers peers, CheckpointFiles checkpoints, RunFiles runFiles, Archiver archiver) {
+        this.archiver = archiver;
         this.context = context;
         this.peers = peers;
         this.checkpoints = checkpoints;
@@ -146,7 +151,7 @@ public final class SnapshotInstaller {
                 copiedEndPage = reachedPosition / Pages.PAGE_BYTES;
                 if (succeeded) {
                     segments.syncPages();
-                    context.submitTask(context.queues().bulk(), () -> commitInstallation(checkpoint));
+                    submitCommit(checkpoint);
                 } else {
                     abortInstallation(checkpoint);
                 }
@@ -154,14 +159,23 @@ public final class SnapshotInstaller {
             peers.copyPages(peers.listPeersFrom(sourceNode), copiedEndPage, history.getEndPage(), segments, completion);
         }
 
-        private void commitInstallation(Checkpoint checkpoint) throws IOException {
-            HistoryView history = checkpoint.metadata().history().createView(segments);
+        private void submitCommit(Checkpoint checkpoint) {
+            HistoryState state = checkpoint.metadata().history();
+            HistoryView history =
+                    archiver.createView(state.catalog(), true).extendIndexedHistory(state.createView(segments));
             OffsetRange addedRange = new OffsetRange(parameters.localHistory().endOffset(), history.endOffset());
+            context.submitTask(
+                    runFiles.selectBuildQueue(history, addedRange),
+                    () -> commitInstallation(checkpoint, history, addedRange));
+        }
+
+        private void commitInstallation(Checkpoint checkpoint, HistoryView history, OffsetRange addedRange)
+                throws IOException {
             Result<T> result;
             try {
                 T state = checkpoint.restoreState(parameters.restorer());
                 result = new Result<>(state, checkpoint.metadata(), runFiles.buildRuns(history, addedRange));
-            } catch (MalformedDataException | DamagedPageException damage) {
+            } catch (MalformedDataException | DamagedPageException | ArchiveException damage) {
                 context.reportWarning("discarding a copied snapshot: " + damage.getMessage());
                 copiedEndPage = copiedStartPage;
                 abortInstallation(checkpoint);

@@ -12,16 +12,24 @@ import java.util.concurrent.Executor;
  * @param bulk work that can take seconds: large merges, index rebuilds and restoring snapshots
  * @param uploads reads for peers
  * @param reads reads for clients
+ * @param archiveBuilds the work of {@code bulk} that reads the archive
  */
 public record TaskQueues(
-        Executor history, Executor checkpoints, Executor index, Executor bulk, Executor uploads, Executor reads) {
-    public static TaskQueues create(Executor writeExecutor, Executor readExecutor) {
+        Executor history,
+        Executor checkpoints,
+        Executor index,
+        Executor bulk,
+        Executor uploads,
+        Executor reads,
+        Executor archiveBuilds) {
+    public static TaskQueues create(Executor writeExecutor, Executor readExecutor, Executor archiveExecutor) {
         return new TaskQueues(
                 new SerialExecutor(writeExecutor),
                 new SerialExecutor(writeExecutor),
                 new SerialExecutor(writeExecutor),
                 new SerialExecutor(writeExecutor),
                 new SerialExecutor(readExecutor),
-                readExecutor);
+                readExecutor,
+                new SerialExecutor(archiveExecutor));
     }
 }

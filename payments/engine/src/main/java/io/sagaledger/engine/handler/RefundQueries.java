@@ -1,5 +1,6 @@
 package io.sagaledger.engine.handler;
 
+import io.sagaledger.engine.history.CreditWindow;
 import io.sagaledger.engine.history.EntryRecord;
 import io.sagaledger.engine.history.RefundTotalRecord;
 import io.sagaledger.engine.reconciliation.RefundOriginals;
@@ -11,12 +12,12 @@ import io.sagaledger.model.operation.transfer.FindRefundPayer;
 import io.sagaledger.model.operation.transfer.GetRefundTotal;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.HistoryReader;
+import io.sagaledger.replica.machine.ReconciledGenerations;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the refund counter of a transfer from memory or from the history. It changes no replicated state. */
 final class RefundQueries {
-    private static final long FIRST_RECORD_OFFSET = 1;
 
     private final MachineState state;
 
@@ -28,16 +29,26 @@ final class RefundQueries {
         return new ApplyResult.GenerationRead(
                 generations -> request.reconciledGeneration() < generations.getGeneration(state.context.getShard())
                         ? new ApplyResult.Ready(RefundOriginals.RECONCILIATION_IN_PROGRESS)
-                        : readTotal(request));
+                        : readTotal(request, findMinTotalMillis(request, generations)));
     }
 
-    private ApplyResult readTotal(GetRefundTotal request) {
+    /** A total follows the original's credit, whose time is reliable unless a recovery of either shard can have repeated it. */
+    private long findMinTotalMillis(GetRefundTotal request, ReconciledGenerations generations) {
+        TransferId original = request.original();
+        long minMillis = request.creditedAtMillis() - CreditWindow.TIME_MARGIN_MILLIS;
+        boolean followsRecoveries = minMillis > generations.getGeneration(state.context.getShard())
+                && original.sequence()
+                        > generations.getGeneration(original.shard()) * MachineState.SEQUENCES_PER_MILLISECOND;
+        return followsRecoveries ? minMillis : Long.MIN_VALUE;
+    }
+
+    private ApplyResult readTotal(GetRefundTotal request, long minTotalMillis) {
         long version = state.refunds.getVersion();
         RefundTotalRecord inMemory = state.refunds.findTotal(request.original());
         if (inMemory != null) {
             return createTotal(inMemory, version);
         }
-        Function<HistoryReader, @Nullable RefundTotalRecord> lookup = createLookup(request.original());
+        Function<HistoryReader, @Nullable RefundTotalRecord> lookup = createLookup(request.original(), minTotalMillis);
         return new ApplyResult.Deferred(history -> {
             RefundTotalRecord stored = lookup.apply(history);
             if (stored != null) {
@@ -45,7 +56,7 @@ final class RefundQueries {
             }
             // A total follows the original's credit in this shard's history, and the operator may have had both
             // deleted.
-            boolean complete = history.readRecord(FIRST_RECORD_OFFSET) != null
+            boolean complete = history.getFirstOffset() <= history.findMinOffset(request.creditedAtMillis())
                     || EntryRecord.readFirstEntryMillis(history, 0) < request.creditedAtMillis();
             return new ApplyResult.Ready(
                     complete ? new Response.RefundTotal(0, 0, version) : Problems.TRANSFER_NOT_FOUND);
@@ -55,7 +66,7 @@ final class RefundQueries {
     ApplyResult findRefundPayer(Caller caller, FindRefundPayer request) {
         long version = state.refunds.getVersion();
         RefundTotalRecord inMemory = state.refunds.findTotal(request.original());
-        Function<HistoryReader, @Nullable RefundTotalRecord> lookup = createLookup(request.original());
+        Function<HistoryReader, @Nullable RefundTotalRecord> lookup = createLookup(request.original(), Long.MIN_VALUE);
         return inMemory != null
                 ? createTotal(inMemory, version)
                 : new ApplyResult.Deferred(history -> {
@@ -66,10 +77,10 @@ final class RefundQueries {
                 });
     }
 
-    private Function<HistoryReader, @Nullable RefundTotalRecord> createLookup(TransferId original) {
+    private Function<HistoryReader, @Nullable RefundTotalRecord> createLookup(TransferId original, long minTimeMillis) {
         long key = state.refunds.getKey(original);
         long keyHash = RefundTotalRecord.hashKey(state.context, key);
-        return history -> RefundTotalRecord.findNewest(history, keyHash, key);
+        return history -> RefundTotalRecord.findNewest(history, keyHash, key, minTimeMillis);
     }
 
     private static ApplyResult createTotal(RefundTotalRecord total, long version) {

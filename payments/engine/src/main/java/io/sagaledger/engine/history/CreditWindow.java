@@ -105,7 +105,7 @@ public final class CreditWindow {
 
     /** Bisects the history, whose entries are ordered by time. */
     static long findOffsetBefore(HistoryReader history, long timeMillis) {
-        long low = 0;
+        long low = history.findMinOffset(timeMillis);
         long high = history.getEndOffset();
         while (high - low > SEARCH_PRECISION_BYTES) {
             long middle = (low + high) >>> 1;

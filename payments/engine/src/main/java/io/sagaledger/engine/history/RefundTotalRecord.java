@@ -21,8 +21,9 @@ public record RefundTotalRecord(long key, long payer, long amount) {
         return context.hashKey(-key, "");
     }
 
-    public static @Nullable RefundTotalRecord findNewest(HistoryReader history, long keyHash, long key) {
-        return history.findNewest(keyHash, record -> {
+    public static @Nullable RefundTotalRecord findNewest(
+            HistoryReader history, long keyHash, long key, long minTimeMillis) {
+        return history.findNewest(keyHash, minTimeMillis, record -> {
             ByteReader reader = record.content();
             return !record.hasRow() && reader.readByte() == TYPE_CODE && reader.readVarLong() == key
                     ? new RefundTotalRecord(key, reader.readVarLong(), reader.readVarLong())

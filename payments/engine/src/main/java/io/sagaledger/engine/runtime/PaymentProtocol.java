@@ -99,6 +99,7 @@ public final class PaymentProtocol implements MachineProtocol {
             // Only a transfer id lets a client name a shard.
             case SHARD_NOT_FOUND -> ErrorCode.TRANSFER_NOT_FOUND;
             case CONFLICT -> ErrorCode.CONFLICT;
+            case ARCHIVE_UNAVAILABLE -> ErrorCode.ARCHIVE_UNAVAILABLE;
         };
         return new Response.Problem(code, refusal.detail());
     }

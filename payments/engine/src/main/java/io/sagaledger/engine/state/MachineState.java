@@ -55,7 +55,7 @@ public final class MachineState {
     private static final int FORMAT_VERSION = 3;
 
     /** Exceeds the average rate of one shard. A sequence times the number of shards still fits a long. */
-    private static final long SEQUENCES_PER_MILLISECOND = 512;
+    public static final long SEQUENCES_PER_MILLISECOND = 512;
 
     public final MachineContext context;
     public final Ledger ledger = new Ledger();

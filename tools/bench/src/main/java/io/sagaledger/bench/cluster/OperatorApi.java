@@ -74,6 +74,10 @@ public final class OperatorApi implements AutoCloseable {
         callAnyNode("PUT", "/v1/fees/" + currency, Map.of("fixed", fixed, "basis_points", basisPoints));
     }
 
+    public void setArchiveUrl(String url) throws IOException, InterruptedException {
+        callAnyNode("PUT", "/v1/retention", Map.of("archive_url", url));
+    }
+
     public Audit getDeepAudit(String currency) throws IOException, InterruptedException {
         JsonNode audit = callAnyNode("GET", "/v1/audit?deep=true", null);
         JsonNode totals = audit.path("currencies").path(currency);

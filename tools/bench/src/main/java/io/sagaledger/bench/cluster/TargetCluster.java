@@ -28,7 +28,8 @@ public final class TargetCluster implements AutoCloseable {
     }
 
     /** Starts a local cluster, which {@link #close()} removes. */
-    public static TargetCluster startTemporary(ClusterOptions options, long nodeHeapMebibytes, List<Fault> faults)
+    public static TargetCluster startTemporary(
+            ClusterOptions options, long nodeHeapMebibytes, @Nullable Integer localHistorySeconds, List<Fault> faults)
             throws IOException, InterruptedException {
         LocalCluster cluster = LocalCluster.createTemporary(options);
         if (nodeHeapMebibytes > 0) {
@@ -36,6 +37,9 @@ public final class TargetCluster implements AutoCloseable {
         }
         if (faults.stream().noneMatch(Fault::partitionsSingleNode)) {
             cluster.bypassProxyWithinSites();
+        }
+        if (localHistorySeconds != null) {
+            cluster.setLocalHistorySeconds(localHistorySeconds);
         }
         cluster.startNodes();
         return new TargetCluster(cluster.readClusterFile(), cluster, true);

@@ -1,5 +1,6 @@
 package io.sagaledger.simulator.cluster;
 
+import io.sagaledger.archive.MemoryObjectStore;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.simulator.network.SimulatedNetwork;
 import io.sagaledger.simulator.runtime.Scheduler;
@@ -18,7 +19,8 @@ record ClusterContext(
         SimulatedNetwork network,
         List<SimulatedNode> nodes,
         ReplicationChecker checker,
-        ApprovalEndpoint approvalEndpoint) {
+        ApprovalEndpoint approvalEndpoint,
+        MemoryObjectStore archive) {
     static final String CLUSTER_ID = "simulation";
 
     List<Integer> listShards(SimulatedNode node) {

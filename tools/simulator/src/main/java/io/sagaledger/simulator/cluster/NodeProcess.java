@@ -37,6 +37,7 @@ import io.sagaledger.storage.StorageConfig;
 import io.sagaledger.storage.StorageListener;
 import io.sagaledger.storage.StoragePorts;
 import io.sagaledger.storage.StorageSizes;
+import io.sagaledger.storage.archive.ArchivePorts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -48,6 +49,7 @@ import java.util.function.Function;
 
 /** One run of a node: the production storage, consensus and shard workers, connected by simulated threads. */
 public final class NodeProcess {
+    private static final long LOCAL_HISTORY_MILLIS = 500;
     private static final long STORAGE_TICK_NANOS = 50 * MILLISECOND;
     private static final long KEY_HASH_SEED = 0x5EED;
 
@@ -217,7 +219,13 @@ public final class NodeProcess {
                         destination,
                         frame,
                         peer -> peer.tasks.scheduleTask(0, () -> peer.storage.onFrame(node.getId(), frame))),
-                new StorageEvents());
+                new StorageEvents(),
+                new ArchivePorts(
+                        _ -> context.archive(),
+                        writeThreads.createExecutor(delayNanos),
+                        readThreads.createExecutor(delayNanos),
+                        Runnable::run,
+                        LOCAL_HISTORY_MILLIS));
         return NodeStorage.open(config, ports);
     }
 

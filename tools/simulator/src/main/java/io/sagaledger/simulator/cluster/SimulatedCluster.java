@@ -3,6 +3,7 @@ package io.sagaledger.simulator.cluster;
 import static io.sagaledger.simulator.runtime.Nanos.MILLISECOND;
 import static io.sagaledger.simulator.runtime.Nanos.SECOND;
 
+import io.sagaledger.archive.MemoryObjectStore;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.simulator.network.Link;
@@ -54,7 +55,8 @@ public final class SimulatedCluster {
                 network,
                 nodes,
                 checker,
-                new ApprovalEndpoint(random.split(), trace));
+                new ApprovalEndpoint(random.split(), trace),
+                new MemoryObjectStore());
         for (int id = 0; id < config.getNodeCount(); id++) {
             nodes.add(new SimulatedNode(context, id, random.split()));
         }
@@ -63,6 +65,10 @@ public final class SimulatedCluster {
 
     public Scheduler getScheduler() {
         return context.scheduler();
+    }
+
+    public MemoryObjectStore getArchive() {
+        return context.archive();
     }
 
     public Trace getTrace() {

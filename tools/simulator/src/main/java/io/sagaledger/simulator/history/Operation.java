@@ -77,6 +77,7 @@ public final class Operation {
         return hasError(ErrorCode.OVERLOADED)
                 || hasError(ErrorCode.CAPACITY_EXCEEDED)
                 || hasError(ErrorCode.QUOTA_EXCEEDED)
+                || hasError(ErrorCode.ARCHIVE_UNAVAILABLE)
                 || hasError(ErrorCode.NO_QUORUM);
     }
 

@@ -1,7 +1,6 @@
 package io.sagaledger.simulator.history;
 
 import io.sagaledger.model.AccountEntry;
-import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferState;
@@ -31,7 +30,7 @@ final class ResponseChecker {
             case null -> {}
             case Response.Problem problem ->
                 Invariant.VALID_RESPONSE.checkCondition(
-                        isPossibleError(operation, problem.code()), "unexpected error in %s", operation);
+                        isPossibleError(operation, problem), "unexpected error in %s", operation);
             case Response.Transfer transfer -> {
                 checkTransfer(operation, transfer);
                 checkAnswersRequest(operation, transfer);
@@ -61,10 +60,12 @@ final class ResponseChecker {
         }
     }
 
-    private boolean isPossibleError(Operation operation, ErrorCode code) {
+    private boolean isPossibleError(Operation operation, Response.Problem problem) {
         Request request = operation.getRequest();
-        return switch (code) {
+        return switch (problem.code()) {
             case OVERLOADED, NO_QUORUM -> true;
+            // The simulated archive has outages, but loses no object.
+            case ARCHIVE_UNAVAILABLE -> !problem.detail().matches(".* is (missing|damaged)|.* has expired .*");
             case CAPACITY_EXCEEDED, QUOTA_EXCEEDED -> request.getWorkClass() == WorkClass.NEW_WRITE;
             case OUTCOME_UNKNOWN -> operation.isWrite();
             case UNAUTHORIZED, FORBIDDEN -> !operation.getPrincipal().isOperator();

@@ -1,0 +1,95 @@
+package io.sagaledger.archive;
+
+import java.io.File;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A SeaweedFS process that listens only on the loopback address, and creates a bucket at its first upload. */
+final class S3Server implements AutoCloseable {
+    static final Map<String, String> ENVIRONMENT =
+            Map.of("AWS_ACCESS_KEY_ID", "test-key", "AWS_SECRET_ACCESS_KEY", "test-secret");
+
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(90);
+
+    private final Process process;
+    private final Map<String, Integer> ports = new HashMap<>();
+
+    S3Server(Path directory) throws IOException, InterruptedException {
+        List<String> command = new ArrayList<>(List.of(
+                "weed",
+                "-logtostderr",
+                "server",
+                "-s3",
+                "-ip=127.0.0.1",
+                "-ip.bind=127.0.0.1",
+                "-dir=" + directory,
+                "-master.peers=none",
+                "-master.telemetry=false",
+                "-master.volumeSizeLimitMB=64",
+                "-s3.port.iceberg=0",
+                "-volume.minFreeSpace=0",
+                "-filer.localSocket=filer.sock",
+                "-s3.localSocket=s3.sock"));
+        List<ServerSocket> sockets = new ArrayList<>();
+        for (String service : List.of("master", "volume", "filer", "s3")) {
+            for (String option : List.of(service + ".port", service + ".port.grpc")) {
+                sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+                ports.put(option, sockets.getLast().getLocalPort());
+                command.add("-" + option + "=" + ports.get(option));
+            }
+        }
+        for (ServerSocket socket : sockets) {
+            socket.close();
+        }
+        Path log = directory.resolve("server.log");
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .directory(directory.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(log.toFile());
+        builder.environment().putAll(ENVIRONMENT);
+        process = builder.start();
+        waitUntilWritable(log);
+    }
+
+    static boolean isInstalled() {
+        return Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
+                .anyMatch(directory -> Files.isExecutable(Path.of(directory, "weed")));
+    }
+
+    ObjectStore openStore(String prefix, Map<String, String> environment) {
+        return new S3ObjectStore(S3Settings.parse(
+                URI.create("s3://ledger/%s?endpoint=http://127.0.0.1:%d".formatted(prefix, ports.get("s3.port"))),
+                environment));
+    }
+
+    private void waitUntilWritable(Path log) throws IOException, InterruptedException {
+        long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
+        while (true) {
+            try (ObjectStore store = openStore("", ENVIRONMENT)) {
+                store.putObject("probe", new byte[1]);
+                return;
+            } catch (IOException error) {
+                if (!process.isAlive() || System.nanoTime() > deadlineNanos) {
+                    close();
+                    throw new IOException("weed did not start: " + Files.readString(log), error);
+                }
+                Thread.sleep(100);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        process.destroyForcibly().onExit().join();
+    }
+}

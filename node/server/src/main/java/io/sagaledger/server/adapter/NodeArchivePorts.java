@@ -1,0 +1,72 @@
+package io.sagaledger.server.adapter;
+
+import io.sagaledger.archive.ObjectStore;
+import io.sagaledger.server.config.NodeConfig;
+import io.sagaledger.storage.archive.ArchivePorts;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** The threads and object stores of a node's tiered history. The watchdog ignores them, because an archive's outage is no fault of the node. */
+public final class NodeArchivePorts implements ArchivePorts.StoreProvider, Closeable {
+    private static final int READ_THREAD_COUNT = 32;
+    private static final int REQUEST_THREAD_COUNT = 128;
+    private static final long IDLE_TIMEOUT_SECONDS = 60;
+
+    private final NodeConfig config;
+    private final Map<String, ObjectStore> storesByUrl = new HashMap<>();
+    private final ExecutorService uploads = createPool("archive-upload-", 1);
+    private final ExecutorService reads = createPool("archive-read-", READ_THREAD_COUNT);
+    private final ExecutorService requests = createPool("archive-request-", REQUEST_THREAD_COUNT);
+
+    public NodeArchivePorts(NodeConfig config) {
+        this.config = config;
+    }
+
+    public ArchivePorts createPorts() {
+        return new ArchivePorts(this, uploads, reads, requests, config.tuning().localHistoryMillis());
+    }
+
+    @Override
+    public synchronized ObjectStore getStore(String url) throws IOException {
+        ObjectStore store = storesByUrl.get(url);
+        if (store == null) {
+            store = config.archive().openStore(url);
+            storesByUrl.put(url, store);
+        }
+        return store;
+    }
+
+    @Override
+    public boolean isWritable(String url) {
+        return config.archive().isWritable(url);
+    }
+
+    private static ExecutorService createPool(String namePrefix, int threadCount) {
+        var pool = new ThreadPoolExecutor(
+                threadCount,
+                threadCount,
+                IDLE_TIMEOUT_SECONDS,
+                TimeUnit.SECONDS,
+                new LinkedBlockingQueue<>(),
+                Thread.ofPlatform().daemon().name(namePrefix, 1).factory(),
+                new ThreadPoolExecutor.DiscardPolicy());
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
+    }
+
+    /** Waits for no task, because an archive can block one indefinitely. */
+    @Override
+    public synchronized void close() throws IOException {
+        List.of(uploads, reads, requests).forEach(ExecutorService::shutdown);
+        for (ObjectStore store : storesByUrl.values()) {
+            store.close();
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package io.sagaledger.storage.archive;
+
+import io.sagaledger.archive.ObjectStore;
+import java.io.IOException;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What tiered history needs from its node. An archive can block the threads of these executors indefinitely, so they run nothing else.
+ *
+ * @param uploadExecutor runs uploads, merges, checks and deletions; one thread
+ * @param readExecutor runs the reads that need the archive
+ * @param requestExecutor runs the simultaneous requests of one read, which waits for them. It may run them inline.
+ * @param localHistoryMillis replaces the replicated period of local history, unless it is null
+ */
+public record ArchivePorts(
+        StoreProvider stores,
+        Executor uploadExecutor,
+        Executor readExecutor,
+        Executor requestExecutor,
+        @Nullable Long localHistoryMillis) {
+    /** Owns the stores that it returns. Thread-safe. */
+    @FunctionalInterface
+    public interface StoreProvider {
+        ObjectStore getStore(String url) throws IOException;
+
+        default boolean isWritable(String url) {
+            return true;
+        }
+    }
+
+    /** For storage that never gets an archive policy. */
+    public static final ArchivePorts NONE = new ArchivePorts(
+            url -> {
+                throw new IOException("this process cannot open url=" + url);
+            },
+            Runnable::run,
+            Runnable::run,
+            Runnable::run,
+            null);
+}

@@ -1,0 +1,94 @@
+package io.sagaledger.storage.archive;
+
+import io.sagaledger.storage.history.ArchiveCatalog;
+import io.sagaledger.storage.history.ArchiveException;
+import io.sagaledger.storage.history.ArchivedPages;
+import io.sagaledger.storage.history.ArchivedRange;
+import io.sagaledger.storage.history.HistoryView;
+import io.sagaledger.storage.history.PageBuffer;
+import io.sagaledger.storage.history.Pages;
+import io.sagaledger.storage.index.OffsetRange;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.LongPredicate;
+
+/** A shard's archived history at one moment. Thread-safe. */
+public final class ArchiveView implements ArchivedPages {
+    /** Ends a read that needs the archive on a thread that must not wait for it. */
+    public static final class BlockingRequiredException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        private BlockingRequiredException() {
+            super(null, null, false, false);
+        }
+    }
+
+    private final ShardObjects objects;
+    private final ArchiveCatalog catalog;
+    private final boolean mayBlock;
+
+    ArchiveView(ShardObjects objects, ArchiveCatalog catalog, boolean mayBlock) {
+        this.objects = objects;
+        this.catalog = catalog;
+        this.mayBlock = mayBlock;
+    }
+
+    /** Returns {@code local} preceded by all archived history. */
+    public HistoryView extendHistory(HistoryView local) {
+        return extendFrom(catalog.bounds().firstPage(), local);
+    }
+
+    /** Returns the history that the local key index must cover. */
+    public HistoryView extendIndexedHistory(HistoryView local) {
+        return extendFrom(catalog.bounds().firstIndexedPage(), local);
+    }
+
+    /** A replica that lacks unreleased pages has deleted them as expired, so all earlier pages have expired too. */
+    private HistoryView extendFrom(long firstPage, HistoryView local) {
+        return firstPage < local.firstPage()
+                        && local.firstPage() <= catalog.bounds().releasedPage()
+                ? local.prependPages(firstPage, this)
+                : local;
+    }
+
+    @Override
+    public PageBuffer readPages(long page, long firstPage, long endPage) {
+        checkMayBlock();
+        ArchivedRange segment = objects.findSegment(catalog, page);
+        long startPage = Math.max(firstPage, segment.firstPage());
+        return objects.readPages(segment, startPage, (int) (Math.min(endPage, segment.endPage()) - startPage));
+    }
+
+    /**
+     * Passes to {@code visitor}, until it returns false, the offsets of all records with {@code keyHash} whose frames overlap
+     * {@code range}, highest first. It can also pass other offsets, and repeat some.
+     */
+    public void visitCandidateOffsets(long keyHash, OffsetRange range, LongPredicate visitor) {
+        checkMayBlock();
+        List<CompletableFuture<List<Long>>> lookups = catalog.roots().reversed().stream()
+                .filter(root -> Pages.getStartOffset(root.firstPage()) < range.end()
+                        && root.endPage() >= Pages.getPage(range.start()))
+                .map(root -> CompletableFuture.supplyAsync(
+                        () -> objects.openIndex(root).findOffsets(keyHash),
+                        objects.archive().getPorts().requestExecutor()))
+                .toList();
+        try {
+            for (CompletableFuture<List<Long>> lookup : lookups) {
+                if (!lookup.join().stream().allMatch(visitor::test)) {
+                    return;
+                }
+            }
+        } catch (CompletionException wrapper) {
+            throw wrapper.getCause() instanceof ArchiveException cause ? cause : wrapper;
+        } finally {
+            lookups.forEach(lookup -> lookup.cancel(false));
+        }
+    }
+
+    private void checkMayBlock() {
+        if (!mayBlock) {
+            throw new BlockingRequiredException();
+        }
+    }
+}

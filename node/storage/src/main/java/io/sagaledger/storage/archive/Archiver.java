@@ -1,0 +1,229 @@
+package io.sagaledger.storage.archive;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.replica.machine.ArchivePolicy;
+import io.sagaledger.storage.history.ArchiveCatalog;
+import io.sagaledger.storage.history.ArchiveLocation;
+import io.sagaledger.storage.history.ArchivedRange;
+import io.sagaledger.storage.history.DamagedPageException;
+import io.sagaledger.storage.history.HistoryExpiry;
+import io.sagaledger.storage.history.HistoryLog;
+import io.sagaledger.storage.history.HistoryState;
+import io.sagaledger.storage.history.Pages;
+import io.sagaledger.storage.task.IoTask;
+import io.sagaledger.storage.task.ShardContext;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Schedules one replica's background work on the archive, one task at a time. Belongs to the worker thread. */
+public final class Archiver {
+    private static final long MIN_SEAL_INTERVAL_MILLIS = 1_000;
+    private static final long MAX_SEAL_INTERVAL_MILLIS = 3_600_000;
+    private static final int SEALS_PER_LOCAL_PERIOD = 4;
+    private static final int MAX_CHECKED_SEGMENTS_PER_TASK = 64;
+
+    private final ShardContext context;
+    private final NodeArchive archive;
+    private final HistoryLog history;
+    private final HistoryExpiry expiry;
+    private final Supplier<int[]> members;
+    private final LongConsumer onDamagedPage;
+    private volatile @Nullable String readUrl;
+    private @Nullable String uploadUrl;
+    private long localHistoryMillis;
+    private long keyCutoffMillis = Long.MIN_VALUE;
+    private long historyCutoffMillis = Long.MIN_VALUE;
+    private boolean taskDue;
+    private boolean taskRunning;
+
+    // The update that was last passed to the log. It is applied, unless its epoch ends first.
+    private long proposedEpoch;
+    private long proposedVersion;
+
+    // Only the running task uses these: the pages before which this node has checked segments, and deleted objects.
+    private long checkedPage;
+    private long deletedPage;
+
+    private volatile long lagMillis;
+    private volatile long archivedBytes;
+
+    public Archiver(
+            ShardContext context,
+            NodeArchive archive,
+            HistoryLog history,
+            HistoryExpiry expiry,
+            Supplier<int[]> members,
+            LongConsumer onDamagedPage) {
+        this.context = context;
+        this.archive = archive;
+        this.history = history;
+        this.expiry = expiry;
+        this.members = members;
+        this.onDamagedPage = onDamagedPage;
+    }
+
+    public void setPolicy(ArchivePolicy policy) {
+        readUrl = policy.url();
+        uploadUrl = policy.url() != null && archive.getPorts().stores().isWritable(policy.url()) ? policy.url() : null;
+        localHistoryMillis =
+                Objects.requireNonNullElse(archive.getPorts().localHistoryMillis(), policy.localHistoryMillis());
+        history.setSealInterval(
+                uploadUrl == null
+                        ? 0
+                        : Math.clamp(
+                                localHistoryMillis / SEALS_PER_LOCAL_PERIOD,
+                                MIN_SEAL_INTERVAL_MILLIS,
+                                MAX_SEAL_INTERVAL_MILLIS));
+    }
+
+    public void setCutoffs(long newKeyCutoffMillis, long newHistoryCutoffMillis) {
+        keyCutoffMillis = newKeyCutoffMillis;
+        historyCutoffMillis = newHistoryCutoffMillis;
+    }
+
+    /** Thread-safe. */
+    public ArchiveView createView(ArchiveCatalog catalog, boolean mayBlock) {
+        return new ArchiveView(createObjects(catalog), catalog, mayBlock);
+    }
+
+    /** A store opens before it gets its policy, and then uses the latest location. */
+    private ShardObjects createObjects(ArchiveCatalog catalog) {
+        String url = readUrl;
+        return new ShardObjects(
+                archive,
+                context.shard(),
+                url != null || catalog.locations().isEmpty()
+                        ? url
+                        : catalog.locations().getLast().url());
+    }
+
+    /** Call it once per second. */
+    public void advanceSecond() {
+        taskDue = true;
+    }
+
+    /** Implements {@link io.sagaledger.replica.ShardStore#applyArchiveUpdate}. */
+    public void applyUpdate(ByteReader update) {
+        ArchiveCatalog catalog = ArchiveCatalog.readFrom(update);
+        // An update can outlast its owner's epoch and reach the log after that of another owner.
+        if (catalog.version() == history.getCatalog().version() + 1) {
+            taskDue |= !catalog.equals(history.getCatalog().incrementVersion());
+            history.setCatalog(catalog);
+        }
+    }
+
+    /** Implements {@link io.sagaledger.replica.ShardStore#maintainArchive}. */
+    public void maintainArchive(long nowMillis, long epoch, @Nullable Consumer<ByteWriter> log) {
+        ArchiveCatalog catalog = history.getCatalog();
+        String url = uploadUrl;
+        if (!taskDue) {
+            return;
+        }
+        HistoryState.SegmentEnd oldestSeal = history.createLocalView()
+                .findSegmentEndAfter(
+                        Math.max(history.getFirstPage(), catalog.bounds().endPage()));
+        lagMillis = url == null || oldestSeal == null ? 0 : Math.max(0, nowMillis - oldestSeal.timeMillis());
+        archivedBytes = (catalog.bounds().endPage() - catalog.bounds().firstPage()) * Pages.PAGE_BYTES;
+        if (taskRunning) {
+            return;
+        }
+        taskDue = false;
+        if (url == null && catalog.version() == 0) {
+            return;
+        }
+        boolean awaitsWrite = oldestSeal != null && oldestSeal.endPage() > history.getWrittenEndPage();
+        if (awaitsWrite) {
+            history.submitCompletePages();
+        }
+        boolean awaitsLog = epoch == proposedEpoch && catalog.version() < proposedVersion;
+        startTask(nowMillis, epoch, awaitsWrite || awaitsLog ? null : log);
+    }
+
+    private void startTask(long nowMillis, long epoch, @Nullable Consumer<ByteWriter> log) {
+        ArchiveCatalog catalog = history.getCatalog();
+        String url = uploadUrl;
+        long firstLocalPage = history.getFirstPage();
+        var cutoffs = new CatalogUpdate.Cutoffs(keyCutoffMillis, nowMillis - localHistoryMillis, historyCutoffMillis);
+        CatalogUpdate update = log == null
+                ? null
+                : new CatalogUpdate(context, createObjects(catalog), catalog, history.createView(), cutoffs, members);
+        taskRunning = true;
+        context.submitTask(archive.getPorts().uploadExecutor(), () -> {
+            if (url != null) {
+                runStep(() -> archive.writeMarker(url));
+            }
+            runStep(() -> checkReleasedSegments(catalog, firstLocalPage));
+            if (update != null) {
+                deleteExpiredObjects(catalog);
+            }
+            ArchiveCatalog updated = update == null ? catalog : update.computeCatalog(url, epoch, this::runStep);
+            context.postToWorker(() -> {
+                taskRunning = false;
+                expiry.setArchivedPage(checkedPage);
+                // An update without a change advances the log time of an idle shard, which seals its segment.
+                if (log != null && (!updated.equals(catalog) || history.isSealDue(nowMillis))) {
+                    proposeCatalog(updated.incrementVersion(), epoch, log);
+                }
+            });
+        });
+    }
+
+    private void proposeCatalog(ArchiveCatalog catalog, long epoch, Consumer<ByteWriter> log) {
+        proposedEpoch = epoch;
+        proposedVersion = catalog.version();
+        ByteWriter update = new ByteWriter();
+        catalog.writeTo(update);
+        log.accept(update);
+    }
+
+    /** A node keeps its copy of a segment until it has read from the archived one itself. */
+    private void checkReleasedSegments(ArchiveCatalog catalog, long firstLocalPage) {
+        ShardObjects source = createObjects(catalog);
+        checkedPage =
+                Math.max(checkedPage, Math.max(firstLocalPage, catalog.bounds().firstPage()));
+        for (int count = 0;
+                count < MAX_CHECKED_SEGMENTS_PER_TASK
+                        && checkedPage < catalog.bounds().releasedPage();
+                count++) {
+            ArchivedRange segment = source.checkSegment(catalog, checkedPage);
+            checkedPage = Math.min(segment.endPage(), catalog.bounds().releasedPage());
+        }
+    }
+
+    /** Deletes only under this cluster's prefix, including uploads that were never logged. A former store is not retried before the next expiry. */
+    private void deleteExpiredObjects(ArchiveCatalog catalog) {
+        long firstPage = catalog.bounds().firstPage();
+        if (firstPage > deletedPage) {
+            for (ArchiveLocation location : catalog.locations()) {
+                runStep(() -> {
+                    createObjects(catalog).deleteObjectsBefore(location.url(), firstPage);
+                    deletedPage = location.equals(catalog.locations().getLast()) ? firstPage : deletedPage;
+                });
+            }
+        }
+    }
+
+    /** No failure of the archive or of its client library stops the node. */
+    private void runStep(IoTask step) {
+        try {
+            step.run();
+        } catch (DamagedPageException damage) {
+            context.postToWorker(() -> onDamagedPage.accept(damage.getPage()));
+        } catch (IOException | RuntimeException error) {
+            archive.reportFailure(context, error);
+        }
+    }
+
+    long getLagMillis() {
+        return lagMillis;
+    }
+
+    long getArchivedBytes() {
+        return archivedBytes;
+    }
+}

@@ -1,0 +1,201 @@
+package io.sagaledger.storage.archive;
+
+import io.sagaledger.archive.ObjectNotFoundException;
+import io.sagaledger.archive.ObjectStore;
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.storage.NodeStorage;
+import io.sagaledger.storage.file.Checksums;
+import io.sagaledger.storage.file.Directory;
+import io.sagaledger.storage.history.ArchiveCatalog;
+import io.sagaledger.storage.history.ArchiveException;
+import io.sagaledger.storage.history.ArchivedRange;
+import io.sagaledger.storage.history.PageBuffer;
+import io.sagaledger.storage.history.Pages;
+import io.sagaledger.storage.index.BucketIndex;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Names, reads, verifies and deletes the archived objects of one shard. Thread-safe. Reads block, and throw {@link ArchiveException}.
+ *
+ * @param currentUrl is tried before the URL to which an object was written, so that the operator can move an archive
+ */
+record ShardObjects(
+        NodeArchive archive, int shard, @Nullable String currentUrl) {
+    private static final int KEYS_PER_LISTING = 1000;
+    private static final int PAGES_PER_READ = 1024;
+
+    /** Keys sort by the end page that follows this prefix, which is their order of expiry. */
+    String formatPrefix(String clusterId) {
+        return clusterId + "/history/" + shard + "/";
+    }
+
+    String formatPrefix(String clusterId, long endPage) {
+        return formatPrefix(clusterId) + String.format(Locale.ROOT, "%015d", endPage);
+    }
+
+    String formatPagesKey(ArchivedRange segment) {
+        return formatKey(segment, "pages");
+    }
+
+    String formatIndexKey(ArchivedRange range, int part) {
+        return formatKey(range, "index-" + part);
+    }
+
+    String formatChildrenKey(ArchivedRange parent) {
+        return formatKey(parent, "children");
+    }
+
+    private String formatKey(ArchivedRange range, String extension) {
+        return formatPrefix(range.location().clusterId(), range.endPage()) + "-" + range.firstPage() + "-"
+                + range.tier() + "-" + range.epoch() + "-" + range.version() + "." + extension;
+    }
+
+    /** Returns the element of {@code ranges} to which {@code page} belongs. */
+    static ArchivedRange selectRange(List<ArchivedRange> ranges, long page) {
+        return ranges.reversed().stream()
+                .filter(range -> range.firstPage() <= page)
+                .findFirst()
+                .orElseThrow(() -> new ArchiveException(
+                        "history page=%d has expired from the archive".formatted(page), false, null));
+    }
+
+    ArchivedRange findSegment(ArchiveCatalog catalog, long page) {
+        ArchivedRange range = selectRange(catalog.roots(), page);
+        while (range.tier() > 0) {
+            range = selectRange(getChildren(range), page);
+        }
+        return range;
+    }
+
+    private List<ArchivedRange> getChildren(ArchivedRange parent) {
+        String key = formatChildrenKey(parent);
+        List<ArchivedRange> children = archive.findCachedChildren(key);
+        if (children == null) {
+            children = readChildren(parent);
+        }
+        archive.cacheChildren(key, children);
+        return children;
+    }
+
+    private List<ArchivedRange> readChildren(ArchivedRange parent) {
+        String key = formatChildrenKey(parent);
+        byte[] content = readVerified(
+                parent,
+                key,
+                store -> store.readObject(key),
+                bytes -> Checksums.hasValidTrailer(Checksums.deriveSalt(key), bytes, 0, bytes.length));
+        return new ByteReader(content).readList(ArchivedRange::readFrom);
+    }
+
+    PageBuffer readPages(ArchivedRange segment, long firstPage, int pageCount) {
+        // Pages keep the checksums of the cluster that wrote them.
+        long salt = Directory.computeSalt(
+                        NodeStorage.getShardPath(shard), segment.location().clusterId())
+                + segment.firstPage();
+        return new PageBuffer(
+                firstPage,
+                readUnits(
+                        segment,
+                        formatPagesKey(segment),
+                        salt,
+                        Pages.PAGE_BYTES,
+                        firstPage - segment.firstPage(),
+                        pageCount));
+    }
+
+    void verifyPages(ArchivedRange segment) {
+        for (long page = segment.firstPage(); page < segment.endPage(); page += PAGES_PER_READ) {
+            readPages(segment, page, countPagesToRead(segment, page));
+        }
+    }
+
+    static int countPagesToRead(ArchivedRange segment, long page) {
+        return (int) Math.min(PAGES_PER_READ, segment.endPage() - page);
+    }
+
+    BucketIndex openIndex(ArchivedRange range) {
+        return new BucketIndex(
+                range, (part, firstBlock, blockCount) -> readIndexBlocks(range, part, firstBlock, blockCount));
+    }
+
+    private byte[] readIndexBlocks(ArchivedRange range, int part, int firstBlock, int blockCount) {
+        String key = formatIndexKey(range, part);
+        return readUnits(range, key, Checksums.deriveSalt(key), BucketIndex.BLOCK_BYTES, firstBlock, blockCount);
+    }
+
+    /** Throws unless this node can read the end of the segment of {@code page}, its ancestors, and a sample of its root's index. Returns the segment. */
+    ArchivedRange checkSegment(ArchiveCatalog catalog, long page) {
+        ArchivedRange range = selectRange(catalog.roots(), page);
+        openIndex(range).findOffsets(page);
+        while (range.tier() > 0) {
+            range = selectRange(readChildren(range), page);
+        }
+        readPages(range, range.endPage() - 1, 1);
+        return range;
+    }
+
+    /** Reads from an object whose unit {@code n} ends with a checksum under {@code salt + n}. */
+    private byte[] readUnits(ArchivedRange range, String key, long salt, int unitBytes, long firstUnit, int unitCount) {
+        int length = unitCount * unitBytes;
+        return readVerified(
+                range,
+                key,
+                store -> store.readRange(key, firstUnit * unitBytes, length),
+                bytes -> bytes.length == length
+                        && IntStream.range(0, unitCount)
+                                .allMatch(unit -> Checksums.hasValidTrailer(
+                                        salt + firstUnit + unit, bytes, unit * unitBytes, unitBytes)));
+    }
+
+    @FunctionalInterface
+    private interface ObjectRead {
+        byte[] readFrom(ObjectStore store) throws IOException;
+    }
+
+    private byte[] readVerified(ArchivedRange range, String key, ObjectRead read, Predicate<byte[]> isValid) {
+        String originalUrl = range.location().url();
+        if (currentUrl != null && !currentUrl.equals(originalUrl)) {
+            try {
+                return readFromStore(currentUrl, key, read, isValid);
+            } catch (ArchiveException _) {
+                // The object has not been copied there.
+            }
+        }
+        return readFromStore(originalUrl, key, read, isValid);
+    }
+
+    private byte[] readFromStore(String url, String key, ObjectRead read, Predicate<byte[]> isValid) {
+        try {
+            byte[] bytes = read.readFrom(archive.getPorts().stores().getStore(url));
+            if (!isValid.test(bytes)) {
+                throw new ArchiveException("archive object %s is damaged".formatted(key), true, null);
+            }
+            return bytes;
+        } catch (ObjectNotFoundException cause) {
+            throw new ArchiveException("archive object %s is missing".formatted(key), true, cause);
+        } catch (IOException cause) {
+            throw new ArchiveException("archive object %s cannot be read".formatted(key), false, cause);
+        }
+    }
+
+    /** Deletes this cluster's objects that end at or before {@code page}. */
+    void deleteObjectsBefore(String url, long page) throws IOException {
+        ObjectStore store = archive.getPorts().stores().getStore(url);
+        String endKey = formatPrefix(archive.getClusterId(), page + 1);
+        List<String> keys;
+        do {
+            keys = store.listObjects(formatPrefix(archive.getClusterId()), "", KEYS_PER_LISTING).stream()
+                    .map(ObjectStore.ObjectSummary::key)
+                    .filter(key -> key.compareTo(endKey) < 0)
+                    .toList();
+            for (String key : keys) {
+                store.deleteObject(key);
+            }
+        } while (keys.size() == KEYS_PER_LISTING);
+    }
+}

@@ -1,0 +1,270 @@
+package io.sagaledger.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.replica.machine.HistoryRecord;
+import java.io.IOException;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TieredHistoryTest {
+    private static final int SEGMENT_BYTES = StorageSizes.SMALL.historySegmentBytes();
+
+    private ArchivingShard shard = new ArchivingShard(1);
+
+    TieredHistoryTest() throws IOException {}
+
+    private void archiveEntries() throws IOException {
+        shard.runSeconds(30, 40);
+        shard.runSeconds(15, 0);
+        assertLocalHistoryIsDropped();
+    }
+
+    private void assertLocalHistoryIsDropped() throws IOException {
+        for (int node = 0; node < shard.replicas.size(); node++) {
+            assertThat(shard.countFileBytes(node, "history-")).isZero();
+        }
+    }
+
+    @Test
+    void readsByKeyOffsetAndScanAcrossTheBoundary() throws IOException {
+        shard.runSeconds(100, 40);
+
+        assertThat(shard.countFileBytes(0, "history-")).isBetween(1L, 25L * SEGMENT_BYTES);
+        assertThat(shard.cluster.nodes.getFirst().storage.getMetrics().retainedKeyCount())
+                .isLessThan(1_200);
+        assertThat(shard.listKeys(".children")).anyMatch(key -> key.matches(".*/\\d+-\\d+-2-.*"));
+        shard.replicas.getLast().verifyRecords();
+        assertThat(shard.readOrGetReason(reader -> reader.scanIndexed(0, 5_000).records().stream()
+                        .map(HistoryRecord::keyHash)
+                        .toList()))
+                .isEqualTo(LongStream.range(0, 4_000)
+                        .map(TestReplica::getKeyHash)
+                        .boxed()
+                        .toList());
+        assertThat(shard.cluster.nodes.getLast().warnings).isEmpty();
+    }
+
+    @Test
+    void readsOneIndexPerRootRatherThanPerSegment() throws IOException {
+        shard.runSeconds(100, 40);
+        assertThat(shard.listKeys(".pages")).hasSizeGreaterThan(700);
+
+        long requestCount = shard.store.getRequestCount();
+        assertThat(shard.countRecords(1)).isEqualTo(1);
+        assertThat(shard.store.getRequestCount() - requestCount).isLessThan(40);
+    }
+
+    @Test
+    void keepsHistoryAndChecksKeysDuringAnOutage() throws IOException {
+        shard.keySeconds = 1_000;
+        archiveEntries();
+        shard.store.setOutage(() -> true);
+        long outageMillis = shard.timeMillis;
+        shard.runSeconds(20, 40);
+
+        assertThat(shard.readOrGetReason(reader -> reader.findByKeyHash(-5, 0).size()))
+                .isEqualTo(0);
+        assertThat(shard.readOrGetReason(
+                        reader -> reader.findNewest(TestReplica.getKeyHash(1_300), outageMillis, _ -> 1)))
+                .isEqualTo(1);
+        assertThat(shard.countRecords(1)).asString().endsWith(".pages cannot be read");
+        assertThat(shard.cluster.nodes.getLast().storage.getArchiveMetrics().lagMillis())
+                .isGreaterThan(15_000);
+
+        shard.store.setOutage(() -> false);
+        shard.runSeconds(15, 0);
+        assertLocalHistoryIsDropped();
+        shard.replicas.forEach(TestReplica::verifyRecords);
+        assertThat(shard.cluster.nodes.getLast().storage.getArchiveMetrics().lagMillis())
+                .isZero();
+    }
+
+    @Test
+    void needsNoArchiveToMissARecentRecord() throws IOException {
+        archiveEntries();
+        shard.store.setOutage(() -> true);
+
+        assertThat(shard.readOrGetReason(reader -> reader.findNewest(-5, shard.timeMillis, _ -> 1) == null))
+                .isEqualTo(true);
+        assertThat(shard.countRecords(-5)).asString().endsWith("cannot be read");
+    }
+
+    @Test
+    void endsAReadThatTheArchiveNeverAnswers() throws IOException {
+        archiveEntries();
+        shard.cluster.nodes.getFirst().archiveHangs = true;
+        shard.runSeconds(2, 40);
+
+        assertThat(shard.countRecords(1)).isEqualTo("the archive did not answer within 10 s");
+        assertThat(shard.readOrGetReason(reader -> reader.findNewest(TestReplica.getKeyHash(1_210), _ -> 1)))
+                .isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".pages", ".index-0", ".children"})
+    void namesADamagedOrMissingObject(String suffix) throws IOException {
+        archiveEntries();
+        shard.cluster.nodes.getFirst().restartProcess();
+        for (String key : shard.listKeys(suffix)) {
+            byte[] content = shard.store.readObject(key);
+            content[5]++;
+            shard.store.putObject(key, content);
+        }
+        assertThat(shard.countRecords(1))
+                .asString()
+                .startsWith("archive object test/history/3/")
+                .endsWith(suffix + " is damaged");
+
+        for (String key : shard.listKeys(suffix)) {
+            shard.store.putObject(key, new byte[0]);
+        }
+        assertThat(shard.countRecords(1)).asString().endsWith(suffix + " is damaged");
+
+        for (String key : shard.listKeys(suffix)) {
+            shard.store.deleteObject(key);
+        }
+        assertThat(shard.countRecords(1)).asString().endsWith(suffix + " is missing");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".pages", ".index-0", ".children"})
+    void uploadsAgainWhatIsLostBeforeItsRelease(String suffix) throws IOException {
+        shard.runSeconds(3, 80);
+        assertThat(shard.listKeys(suffix)).isNotEmpty();
+        for (String key : shard.listKeys(suffix)) {
+            shard.store.deleteObject(key);
+        }
+        archiveEntries();
+
+        shard.cluster.nodes.getFirst().restartProcess();
+        shard.replicas.forEach(TestReplica::verifyRecords);
+    }
+
+    @Test
+    void uploadsAgainASegmentThatIsDamagedBeforeItsRelease() throws IOException {
+        shard.runSeconds(3, 80);
+        String key = shard.listKeys(".pages").getFirst();
+        byte[] content = shard.store.readObject(key);
+        content[5]++;
+        shard.store.putObject(key, content);
+        archiveEntries();
+
+        shard.replicas.forEach(TestReplica::verifyRecords);
+    }
+
+    @Test
+    void keepsMergingAfterAnIndexIsLost() throws IOException {
+        archiveEntries();
+        for (String key : shard.listKeys(".index-0")) {
+            shard.store.deleteObject(key);
+        }
+        int parentCount = shard.listKeys(".children").size();
+        archiveEntries();
+
+        assertThat(shard.listKeys(".children")).hasSizeGreaterThan(parentCount + 5);
+        assertThat(shard.readOrGetReason(reader -> reader.findNewest(TestReplica.getKeyHash(1_500), _ -> 1)))
+                .isEqualTo(1);
+    }
+
+    @Test
+    void dropsNothingIfEachNodeHasItsOwnDirectory() throws IOException {
+        shard.cluster.nodes.forEach(node -> node.archiveStores = _ -> shard.getStore("disk-" + node.id));
+        shard.runSeconds(20, 40);
+
+        shard.stores.clear();
+        shard.replicas.forEach(TestReplica::verifyRecords);
+        assertThat(shard.cluster.nodes.getFirst().warnings)
+                .anyMatch(warning -> warning.contains("all nodes must share the archive"));
+    }
+
+    @Test
+    void keepsTheHistoryOfANodeThatCannotReadTheArchive() throws IOException {
+        shard.cluster.nodes.getLast().archiveStores = _ -> shard.getStore("other disk");
+        shard.runSeconds(20, 40);
+
+        assertThat(shard.countFileBytes(2, "history-")).isGreaterThan(2 * shard.countFileBytes(0, "history-"));
+        shard.replicas.forEach(TestReplica::verifyRecords);
+    }
+
+    @Test
+    void readsFromAFormerArchiveAndFromItsCopy() throws IOException {
+        shard.runSeconds(20, 40);
+        shard.setUrl("second");
+        archiveEntries();
+        shard.replicas.getFirst().verifyRecords();
+
+        for (String key : shard.listKeys("")) {
+            shard.getStore("second").putObject(key, shard.store.readObject(key));
+        }
+        shard.store.setOutage(() -> true);
+        shard.replicas.getLast().verifyRecords();
+
+        shard.setUrl(null);
+        shard.runSeconds(20, 40);
+        assertThat(shard.countFileBytes(0, "history-")).isGreaterThan(30L * SEGMENT_BYTES);
+        shard.replicas.getLast().verifyRecords();
+    }
+
+    @Test
+    void deletesExpiredObjectsOfItsOwnClusterOnly() throws IOException {
+        archiveEntries();
+        List<String> expiredKeys = shard.listKeys(".pages");
+        String foreignKey = expiredKeys.getFirst().replace("test/", "other/");
+        shard.store.putObject(foreignKey, new byte[1]);
+        shard.historySeconds = 25;
+        shard.runSeconds(20, 40);
+
+        assertThat(shard.listKeys(".pages")).isNotEmpty().doesNotContainAnyElementsOf(expiredKeys);
+        assertThat(shard.store.readObject(foreignKey)).hasSize(1);
+        assertThat(shard.countRecords(1)).isEqualTo(0);
+        assertThat(shard.readOrGetReason(reader -> reader.scanIndexed(1, 1) == null))
+                .isEqualTo(true);
+        assertThat(shard.replicas.getLast().areRecordsReadable(1_200)).isTrue();
+    }
+
+    @Test
+    void indexesArchivedUnexpiredKeysWhenItInstallsASnapshot() throws IOException {
+        shard.keySeconds = 1_000;
+        shard.runSeconds(30, 40);
+        TestReplica replica = shard.replicas.getLast();
+        replica.node.storage.deleteShard(TestNode.SHARD);
+        replica.node.openShard();
+        replica.loadCheckpoint();
+
+        shard.store.setOutage(() -> true);
+        assertThat(replica.installSnapshot(0)).isFalse();
+        shard.store.setOutage(() -> false);
+        assertThat(replica.installSnapshot(0)).isTrue();
+
+        replica.loadFilters();
+        assertThat(replica.isHistoryReadable(0)).isTrue();
+        assertThat(replica.readHistory(reader ->
+                        reader.findByKeyHash(TestReplica.getKeyHash(1), 0).size()))
+                .contains(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void losesNothingToRebootsTakeoversMovesAndFailingRequests(long seed) throws IOException {
+        shard = new ArchivingShard(seed);
+        Random random = shard.cluster.random;
+        shard.store.setOutage(() -> random.nextInt(200) == 0);
+        for (int round = 0; round < 20; round++) {
+            shard.runSeconds(1 + random.nextInt(6), random.nextInt(40));
+            shard.cluster.nodes.get(random.nextInt(3)).rebootHost();
+            shard.setUrl(random.nextInt(5) == 0 ? "second" : ArchivingShard.URL);
+            shard.owner = random.nextInt(3);
+            shard.epoch++;
+        }
+        shard.store.setOutage(() -> false);
+        shard.runSeconds(25, 0);
+
+        assertLocalHistoryIsDropped();
+        shard.replicas.forEach(TestReplica::verifyRecords);
+    }
+}
