@@ -122,6 +122,8 @@ paths:
       summary: List the entries of an account, newest first
       parameters:
         - $ref: '#/components/parameters/AccountId'
+        - $ref: '#/components/parameters/From'
+        - $ref: '#/components/parameters/To'
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: cursor, in: query, description: The next_cursor of the previous page., schema: {type: string}}
         - $ref: '#/components/parameters/Consistency'
@@ -145,6 +147,50 @@ paths:
         '200':
           description: One position per participant and currency with a completed payment.
           content: {application/json: {schema: {$ref: '#/components/schemas/Positions'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/export/transfers:
+    get:
+      operationId: exportTransfers
+      tags: [streams]
+      summary: Read the terminal transfers and opening entries of a shard
+      description: >-
+        Read every shard from 0 to shard_count - 1, and follow its next_cursor, at any site, until that is null. A page can
+        be empty although another follows.
+      parameters:
+        - $ref: '#/components/parameters/ExportShard'
+        - $ref: '#/components/parameters/From'
+        - $ref: '#/components/parameters/To'
+        - $ref: '#/components/parameters/ExportParticipant'
+        - {name: account, in: query, description: The payer or payee., schema: {$ref: '#/components/schemas/AccountId'}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+        - {name: cursor, in: query, description: The next_cursor of the previous page., schema: {type: string}}
+      responses:
+        '200':
+          description: One page, oldest first.
+          content: {application/json: {schema: {$ref: '#/components/schemas/ExportPage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/export/entries:
+    get:
+      operationId: exportEntries
+      tags: [streams]
+      summary: Read the entries of a shard
+      description: >-
+        Read every shard from 0 to shard_count - 1, and follow its next_cursor, at any site, until that is null. A page can
+        be empty although another follows.
+      parameters:
+        - $ref: '#/components/parameters/ExportShard'
+        - $ref: '#/components/parameters/From'
+        - $ref: '#/components/parameters/To'
+        - $ref: '#/components/parameters/ExportParticipant'
+        - {name: details, in: query, description: 'Looks up every counterparty, fee and reference.', schema: {type: boolean, default: false}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+        - {name: cursor, in: query, description: The next_cursor of the previous page., schema: {type: string}}
+      responses:
+        '200':
+          description: One page, oldest first.
+          content: {application/json: {schema: {$ref: '#/components/schemas/ExportPage'}}}
         default: {$ref: '#/components/responses/Problem'}
 
   /v1/transfers:
@@ -995,6 +1041,14 @@ components:
       description: An account shard, or the shard count for the control shard.
       schema: {type: integer, minimum: 0}
     AccountId: {name: id, in: path, required: true, schema: {$ref: '#/components/schemas/AccountId'}}
+    From: {name: from, in: query, description: The first time of the range., schema: {type: string, format: date-time}}
+    To: {name: to, in: query, description: The first time after the range., schema: {type: string, format: date-time}}
+    ExportShard: {name: shard, in: query, required: true, schema: {type: integer, minimum: 0}}
+    ExportParticipant:
+      name: participant
+      in: query
+      description: Limits the export to what this participant may see. A participant may name only itself.
+      schema: {$ref: '#/components/schemas/ParticipantName'}
     TransferId: {name: id, in: path, required: true, schema: {type: string}}
     ParticipantName: {name: name, in: path, required: true, schema: {$ref: '#/components/schemas/ParticipantName'}}
     AccountIds:
@@ -1267,7 +1321,7 @@ components:
       type: object
       description: Sequences start at 1 and have no gaps. The balance and held are the values after the entry.
       additionalProperties: false
-      required: [sequence, transfer_id, type, amount, balance, held, time]
+      required: [sequence, transfer_id, type, amount, balance, held, time, counterparty, fee, reference]
       properties:
         sequence: {type: integer, format: int64}
         transfer_id: {type: string, nullable: true}
@@ -1276,12 +1330,48 @@ components:
         balance: {$ref: '#/components/schemas/Balance'}
         held: {$ref: '#/components/schemas/Balance'}
         time: {type: string, format: date-time}
+        counterparty: {type: integer, format: int64, nullable: true, description: The other account of the transfer.}
+        fee:
+          type: integer
+          format: int64
+          nullable: true
+          description: The part of amount that is a fee. It is null, like counterparty and reference, if the transfer was not read.
+        reference: {type: string, nullable: true}
+    ExportedTransfer:
+      type: object
+      additionalProperties: false
+      required: [started_at, ended_at, transfer]
+      properties:
+        started_at: {type: string, format: date-time}
+        ended_at: {type: string, format: date-time, description: The time to which from and to apply.}
+        transfer: {$ref: '#/components/schemas/Transfer'}
+    ExportedEntry:
+      type: object
+      additionalProperties: false
+      required: [account, participant, currency, entry]
+      properties:
+        account: {$ref: '#/components/schemas/AccountId'}
+        participant: {type: string, nullable: true}
+        currency: {$ref: '#/components/schemas/Currency'}
+        entry: {$ref: '#/components/schemas/Entry'}
+    ExportPage:
+      type: object
+      additionalProperties: false
+      required: [transfers, entries, shard_count, remaining_bytes, truncated, next_cursor]
+      properties:
+        transfers: {type: array, items: {$ref: '#/components/schemas/ExportedTransfer'}}
+        entries: {type: array, items: {$ref: '#/components/schemas/ExportedEntry'}}
+        shard_count: {type: integer}
+        remaining_bytes: {type: integer, format: int64, description: The size of the shard's history that later pages read.}
+        truncated: {type: boolean, description: The start of the range may have been deleted. Only a first page reports it.}
+        next_cursor: {type: string, nullable: true}
     EntryPage:
       type: object
       additionalProperties: false
-      required: [entries, next_cursor]
+      required: [entries, truncated, next_cursor]
       properties:
         entries: {type: array, items: {$ref: '#/components/schemas/Entry'}}
+        truncated: {type: boolean, description: The page ends because older entries were deleted.}
         next_cursor: {type: string, nullable: true}
     AmountRequest:
       type: object
@@ -1468,6 +1558,8 @@ components:
             - list_entries
             - get_positions
             - get_usage
+            - export_transfers
+            - export_entries
             - create_transfer
             - create_hold
             - accept_transfer
@@ -1516,6 +1608,10 @@ components:
         status: {$ref: '#/components/schemas/AccountStatus'}
         if_match: {type: integer, format: int64}
         ids: {type: string, description: Account ids separated by commas.}
+        from: {type: string, format: date-time}
+        to: {type: string, format: date-time}
+        shard: {type: integer}
+        details: {type: boolean}
         limit: {type: integer}
         cursor: {type: string}
         approved: {type: boolean}
@@ -1554,6 +1650,7 @@ components:
         - $ref: '#/components/schemas/EntryPage'
         - $ref: '#/components/schemas/Positions'
         - $ref: '#/components/schemas/UsageList'
+        - $ref: '#/components/schemas/ExportPage'
         - $ref: '#/components/schemas/HoldPage'
         - $ref: '#/components/schemas/TransferGroup'
         - $ref: '#/components/schemas/LossPage'

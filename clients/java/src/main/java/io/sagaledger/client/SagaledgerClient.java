@@ -122,8 +122,26 @@ public final class SagaledgerClient implements AutoCloseable {
 
     /** Lists entries, newest first; {@code cursor} is null for the first page. */
     public CompletableFuture<EntryPage> listEntries(long account, int limit, @Nullable String cursor) {
+        return listEntries(account, TimeRange.ALL, limit, cursor);
+    }
+
+    /** Lists the entries of {@code range}, newest first. Every page needs the same {@code range}. */
+    public CompletableFuture<EntryPage> listEntries(long account, TimeRange range, int limit, @Nullable String cursor) {
         ObjectNode line = createLine("list_entries").put("id", account).put("limit", limit);
+        range.toParameters().forEach(line::put);
         return submitRead(cursor == null ? line : line.put("cursor", cursor), EntryPage.class);
+    }
+
+    /** Reads a page of terminal transfers and opening entries: all, or those of {@code account}. */
+    public CompletableFuture<ExportPage> exportTransfers(ExportQuery query, @Nullable Long account) {
+        return submitGet(
+                "/v1/export/transfers" + query.formatQuery() + (account == null ? "" : "&account=" + account),
+                ExportPage.class);
+    }
+
+    /** Reads a page of the entries of all accounts. {@code includeDetails} looks up each counterparty, fee and reference, which is slower. */
+    public CompletableFuture<ExportPage> exportEntries(ExportQuery query, boolean includeDetails) {
+        return submitGet("/v1/export/entries" + query.formatQuery() + "&details=" + includeDetails, ExportPage.class);
     }
 
     /** Completes when the transfer is terminal. */

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sagaledger.client.OpenApiDocument.ApiOperation;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -40,6 +41,7 @@ class OpenApiCoverageTest {
     private static final Pattern PATHS_WITHOUT_METHOD =
             Pattern.compile("/v1/batch|/v1/(backup|cluster).*|/(metrics|healthz|readyz|openapi.yaml)");
 
+    private static final TimeRange RANGE = new TimeRange(Instant.EPOCH, Instant.EPOCH);
     private static final Account.Limits LIMITS = new Account.Limits(1L, 2L);
     private static final NewTransfer TRANSFER =
             new NewTransfer("key", 1, 2, 3, 4L, "reference", "EUR", Map.of("name", "value"), false);
@@ -63,7 +65,11 @@ class OpenApiCoverageTest {
         addCalls("getUsage", SagaledgerClient::getUsage);
         addCalls("createDeposit", client -> client.deposit(1, "key", 2));
         addCalls("createWithdrawal", client -> client.withdraw(1, "key", 2));
-        addCalls("listEntries", client -> client.withLocalReads().listEntries(1, 2, "cursor"));
+        addCalls("listEntries", client -> client.withLocalReads().listEntries(1, RANGE, 2, "cursor"));
+        addCalls(
+                "exportTransfers",
+                client -> client.exportTransfers(new ExportQuery(0, RANGE, "bank", 2, "cursor"), 1L));
+        addCalls("exportEntries", client -> client.exportEntries(new ExportQuery(0, RANGE, "bank", 2, "cursor"), true));
         addCalls("createTransfer", client -> client.createTransfer(TRANSFER), client -> client.startTransfer(TRANSFER));
         addCalls(
                 "createHold",

@@ -191,9 +191,11 @@ class FakeBackend implements Backend {
             case ListEntries _ ->
                 new Response.EntryPage(
                         List.of(
-                                new AccountEntry(2, TRANSFER_ID, AccountEntry.Type.HOLD, 10, 90, 10, TIME_MILLIS),
+                                new AccountEntry(2, TRANSFER_ID, AccountEntry.Type.HOLD, 10, 90, 10, TIME_MILLIS)
+                                        .withDetails(new AccountEntry.Details(2, 1, "reference")),
                                 new AccountEntry(1, null, AccountEntry.Type.OPENING, 100, 100, 0, TIME_MILLIS)),
-                        42);
+                        42,
+                        false);
             case Request.ForAccount forAccount -> createAccount(forAccount.account());
             case GetAccounts(long[] ids) ->
                 new Response.Accounts(

@@ -17,7 +17,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the history and key index as they were when a read was submitted. Used by one task. */
@@ -177,11 +176,11 @@ final class ViewReader implements HistoryReader {
     }
 
     @Override
-    public void visitRecords(long minOffset, Predicate<HistoryRecord> visitor) {
+    public void visitRecords(long minOffset, HistoryReader.RecordVisitor visitor) {
         cursor.seekToPage(Pages.getPage(Math.max(minOffset - OpenBlock.MAX_RECORD_COUNT, history.getFirstOffset())));
         boolean continues = true;
         while (continues && cursor.moveToNext()) {
-            continues = visitor.test(cursor.readRecord());
+            continues = cursor.getOffset() < minOffset || visitor.visitRecord(cursor.getOffset(), cursor.readRecord());
         }
     }
 }

@@ -141,7 +141,7 @@ class RowHistoryTest {
             long minOffset = replica.offsets.get(entry);
             Optional<List<Long>> visited = replica.readHistory(reader -> {
                 List<HistoryRecord> records = new ArrayList<>();
-                reader.visitRecords(minOffset, records::add);
+                reader.visitRecords(minOffset, (_, record) -> records.add(record));
                 return records.stream()
                         .filter(HistoryRecord::indexed)
                         .map(HistoryRecord::keyHash)

@@ -8,10 +8,10 @@ import io.sagaledger.replica.machine.HistoryRecord;
 import io.sagaledger.replica.machine.HistoryWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 
 /** A history in memory. */
 final class MemoryHistory implements HistoryWriter, HistoryReader {
@@ -27,16 +27,24 @@ final class MemoryHistory implements HistoryWriter, HistoryReader {
     }
 
     private final TreeMap<Long, Stored> records = new TreeMap<>();
+    private final Map<Long, List<Long>> offsetsByKeyHash = new HashMap<>();
     private long firstOffset = 1;
     private long nextOffset = 1;
 
+    /** The reads by offset and by key hash, and the starts of visits. */
+    int seekCount;
+
+    int visitedRecordCount;
+
     void truncateRecords(long endOffset) {
         records.tailMap(endOffset).clear();
+        offsetsByKeyHash.values().forEach(offsets -> offsets.removeIf(offset -> offset >= endOffset));
         nextOffset = endOffset;
     }
 
     void dropAllRecords() {
         records.clear();
+        offsetsByKeyHash.clear();
         firstOffset = nextOffset;
     }
 
@@ -67,6 +75,7 @@ final class MemoryHistory implements HistoryWriter, HistoryReader {
 
     @Override
     public HistoryRecord readRecord(long offset) {
+        seekCount++;
         if (offset < firstOffset) {
             return null;
         }
@@ -78,8 +87,9 @@ final class MemoryHistory implements HistoryWriter, HistoryReader {
 
     @Override
     public List<HistoryRecord> findByKeyHash(long keyHash) {
-        return scanIndexed(0, Integer.MAX_VALUE).records().reversed().stream()
-                .filter(record -> record.keyHash() == keyHash)
+        seekCount++;
+        return offsetsByKeyHash.getOrDefault(keyHash, List.of()).reversed().stream()
+                .map(offset -> records.get(offset).toRecord())
                 .toList();
     }
 
@@ -113,6 +123,9 @@ final class MemoryHistory implements HistoryWriter, HistoryReader {
     private long storeRecord(Long keyHash, int rowType, long[] row, byte[] bytes) {
         long offset = nextOffset;
         records.put(offset, new Stored(keyHash, rowType, row, bytes));
+        if (keyHash != null) {
+            offsetsByKeyHash.computeIfAbsent(keyHash, _ -> new ArrayList<>()).add(offset);
+        }
         nextOffset += records.get(offset).getLength();
         return offset;
     }
@@ -123,9 +136,11 @@ final class MemoryHistory implements HistoryWriter, HistoryReader {
     }
 
     @Override
-    public void visitRecords(long minOffset, Predicate<HistoryRecord> visitor) {
-        for (Stored stored : records.tailMap(minOffset).values()) {
-            if (!visitor.test(stored.toRecord())) {
+    public void visitRecords(long minOffset, RecordVisitor visitor) {
+        seekCount++;
+        for (Map.Entry<Long, Stored> stored : records.tailMap(minOffset).entrySet()) {
+            visitedRecordCount++;
+            if (!visitor.visitRecord(stored.getKey(), stored.getValue().toRecord())) {
                 return;
             }
         }

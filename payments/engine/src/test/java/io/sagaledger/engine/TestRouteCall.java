@@ -21,9 +21,13 @@ final class TestRouteCall implements RouteCall {
     private final ArrayDeque<Runnable> submissions = new ArrayDeque<>();
     private View result;
 
-    TestRouteCall(TestCluster cluster, Principal caller, OperationSpec<?> spec, Map<Field, Object> values) {
+    TestRouteCall(TestCluster cluster, Principal caller) {
         this.cluster = cluster;
         this.caller = caller;
+    }
+
+    TestRouteCall(TestCluster cluster, Principal caller, OperationSpec<?> spec, Map<Field, Object> values) {
+        this(cluster, caller);
         spec.routes().getFirst().handler().executeRoute(createFields(values), this);
     }
 

@@ -1,10 +1,16 @@
 package io.sagaledger.model;
 
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.CodeTable;
 import io.sagaledger.codec.Coded;
 import org.jspecify.annotations.Nullable;
 
-/** One change of an account, with the balances after it. Only an opening entry has no transfer. */
+/**
+ * One change of an account, with the balances after it. Only an opening entry has no transfer.
+ *
+ * @param details null until the transfer has been read, and if that is deleted or lost
+ */
 public record AccountEntry(
         long sequence,
         @Nullable TransferId transferId,
@@ -12,7 +18,67 @@ public record AccountEntry(
         long amount,
         long balance,
         long held,
-        long timeMillis) {
+        long timeMillis,
+        @Nullable Details details) {
+    public AccountEntry(
+            long sequence,
+            @Nullable TransferId transferId,
+            Type type,
+            long amount,
+            long balance,
+            long held,
+            long timeMillis) {
+        this(sequence, transferId, type, amount, balance, held, timeMillis, transferId == null ? Details.NONE : null);
+    }
+
+    public AccountEntry withDetails(@Nullable Details newDetails) {
+        return new AccountEntry(sequence, transferId, type, amount, balance, held, timeMillis, newDetails);
+    }
+
+    public void writeTo(ByteWriter writer) {
+        writer.writeVarLong(sequence);
+        writer.writeNullable(transferId, TransferId::writeTo);
+        writer.writeCode(type);
+        writer.writeVarLong(amount);
+        writer.writeVarLong(balance);
+        writer.writeVarLong(held);
+        writer.writeVarLong(timeMillis);
+        writer.writeNullable(details, Details::writeTo);
+    }
+
+    public static AccountEntry readFrom(ByteReader reader) {
+        return new AccountEntry(
+                reader.readVarLong(),
+                reader.readNullable(TransferId::readFrom),
+                reader.readCode(Type.CODES),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readNullable(Details::readFrom));
+    }
+
+    /**
+     * The values that derive from the entry's transfer.
+     *
+     * @param counterparty the transfer's other account, or 0 if it has none
+     * @param fee the part of the entry's amount that is a fee
+     */
+    public record Details(
+            long counterparty, long fee, @Nullable String reference) {
+        static final Details NONE = new Details(0, 0, null);
+
+        void writeTo(ByteWriter writer) {
+            writer.writeVarLong(counterparty);
+            writer.writeVarLong(fee);
+            writer.writeNullableString(reference);
+        }
+
+        static Details readFrom(ByteReader reader) {
+            return new Details(reader.readVarLong(), reader.readVarLong(), reader.readNullableString());
+        }
+    }
+
     public enum Type implements Coded {
         OPENING(0),
         DEPOSIT(1),

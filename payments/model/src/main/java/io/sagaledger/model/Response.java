@@ -165,8 +165,50 @@ public sealed interface Response extends MachineResponse, View {
         }
     }
 
-    /** A page of entries; {@code nextCursor} is 0 after the oldest retained entry. */
-    record EntryPage(List<AccountEntry> entries, long nextCursor) implements Response {}
+    /** A page of entries. {@code nextCursor} is 0 on the last page, which is {@code truncated} if older entries of the range may have been deleted. */
+    record EntryPage(List<AccountEntry> entries, long nextCursor, boolean truncated) implements Response {}
+
+    /** Omits the transfers that were not found. */
+    record FoundTerms(List<TransferTerms> terms) implements Response {}
+
+    /**
+     * Consecutive records of one shard's history, as far as the participant {@code viewerId} may see them.
+     *
+     * @param scannedCount the number of records that the shard read for this page
+     * @param nextCursor null on the shard's last page
+     * @param truncated whether the start of the range may have been deleted
+     */
+    record ExportPage(
+            List<ExportedTransfer> transfers,
+            List<ExportedEntry> entries,
+            int viewerId,
+            int scannedCount,
+            @Nullable ExportCursor nextCursor,
+            boolean truncated)
+            implements Response {
+        public ExportPage withEntries(List<ExportedEntry> newEntries) {
+            return new ExportPage(transfers, newEntries, viewerId, scannedCount, nextCursor, truncated);
+        }
+
+        void writeFields(ByteWriter writer) {
+            writer.writeList(transfers, ExportedTransfer::writeTo);
+            writer.writeList(entries, ExportedEntry::writeTo);
+            writer.writeVarLong(viewerId);
+            writer.writeVarLong(scannedCount);
+            writer.writeNullable(nextCursor, ExportCursor::writeTo);
+            writer.writeBoolean(truncated);
+        }
+
+        static ExportPage readFields(ByteReader reader) {
+            return new ExportPage(
+                    reader.readList(ExportedTransfer::readFrom),
+                    reader.readList(ExportedEntry::readFrom),
+                    reader.readVarInt(),
+                    reader.readVarInt(),
+                    reader.readNullable(ExportCursor::readFrom),
+                    reader.readBoolean());
+        }
+    }
 
     /** {@code checksum} is {@link HistoryReader#computeChecksumBefore} of {@code nextOffset}. */
     record EventPage(List<Transfer> transfers, long nextOffset, int checksum) implements Response {

@@ -21,6 +21,8 @@ public final class ResponseCodec {
     private static final int ACCRUED_FEES = 12;
     private static final int REFUND_TOTAL = 14;
     private static final int RELEASED_HOLDS = 13;
+    private static final int FOUND_TERMS = 65;
+    private static final int EXPORT_PAGE = 66;
     private static final int LOSS_PAGE = 30;
     private static final int LOSS_BOOKING = 31;
     private static final int REFUND_ORIGINAL = 32;
@@ -46,6 +48,8 @@ public final class ResponseCodec {
             case Response.Account _ -> ACCOUNT;
             case Response.Problem _ -> PROBLEM;
             case Response.EntryPage _ -> ENTRY_PAGE;
+            case Response.FoundTerms _ -> FOUND_TERMS;
+            case Response.ExportPage _ -> EXPORT_PAGE;
             case Response.EventPage _ -> EVENT_PAGE;
             case Response.CurrentSettings _ -> CURRENT_SETTINGS;
             case Response.Accounts _ -> ACCOUNTS;
@@ -79,9 +83,12 @@ public final class ResponseCodec {
                 writer.writeNullableString(value.field());
             }
             case Response.EntryPage value -> {
-                writer.writeList(value.entries(), ResponseCodec::writeEntry);
+                writer.writeList(value.entries(), AccountEntry::writeTo);
                 writer.writeVarLong(value.nextCursor());
+                writer.writeBoolean(value.truncated());
             }
+            case Response.FoundTerms value -> writer.writeList(value.terms(), TransferTerms::writeTo);
+            case Response.ExportPage value -> value.writeFields(writer);
             case Response.EventPage value -> {
                 writer.writeList(value.transfers(), ResponseCodec::writeTransfer);
                 writer.writeVarLong(value.nextOffset());
@@ -156,7 +163,11 @@ public final class ResponseCodec {
             case PROBLEM ->
                 new Response.Problem(
                         reader.readCode(ErrorCode.CODES), reader.readString(), reader.readNullableString());
-            case ENTRY_PAGE -> new Response.EntryPage(reader.readList(ResponseCodec::readEntry), reader.readVarLong());
+            case ENTRY_PAGE ->
+                new Response.EntryPage(
+                        reader.readList(AccountEntry::readFrom), reader.readVarLong(), reader.readBoolean());
+            case FOUND_TERMS -> new Response.FoundTerms(reader.readList(TransferTerms::readFrom));
+            case EXPORT_PAGE -> Response.ExportPage.readFields(reader);
             case EVENT_PAGE ->
                 new Response.EventPage(
                         reader.readList(ResponseCodec::readTransfer), reader.readVarLong(), reader.readInt());
@@ -265,27 +276,6 @@ public final class ResponseCodec {
                 StepList.readFrom(reader),
                 TransferAttributes.readFrom(reader),
                 reader.readBoolean());
-    }
-
-    private static void writeEntry(AccountEntry entry, ByteWriter writer) {
-        writer.writeVarLong(entry.sequence());
-        writer.writeNullable(entry.transferId(), TransferId::writeTo);
-        writer.writeCode(entry.type());
-        writer.writeVarLong(entry.amount());
-        writer.writeVarLong(entry.balance());
-        writer.writeVarLong(entry.held());
-        writer.writeVarLong(entry.timeMillis());
-    }
-
-    private static AccountEntry readEntry(ByteReader reader) {
-        return new AccountEntry(
-                reader.readVarLong(),
-                reader.readNullable(TransferId::readFrom),
-                reader.readCode(AccountEntry.Type.CODES),
-                reader.readVarLong(),
-                reader.readVarLong(),
-                reader.readVarLong(),
-                reader.readVarLong());
     }
 
     private static void writeTotals(Response.Audit.Totals totals, ByteWriter writer) {

@@ -110,10 +110,13 @@ public final class AccountCommand {
     int listEntries(
             @Mixin ApiInvocation api,
             @Parameters(paramLabel = "ID") long id,
+            @Mixin TimeRangeOptions range,
             @Option(names = "--limit", paramLabel = "COUNT", defaultValue = "20") int limit,
             @Option(names = "--cursor", paramLabel = "CURSOR") @Nullable String cursor)
             throws IOException {
         return api.runOperation(
-                client -> client.listEntries(id, limit, cursor), ResultTables::formatEntries, _ -> true);
+                client -> client.listEntries(id, range.toRange(), limit, cursor),
+                ResultTables::formatEntries,
+                _ -> true);
     }
 }

@@ -58,7 +58,17 @@ public final class ResultTables {
     }
 
     static String formatEntries(EntryPage page) {
-        Table table = new Table("SEQUENCE", "TIME", "TYPE", "AMOUNT", "BALANCE", "HELD", "TRANSFER");
+        Table table = new Table(
+                "SEQUENCE",
+                "TIME",
+                "TYPE",
+                "AMOUNT",
+                "BALANCE",
+                "HELD",
+                "TRANSFER",
+                "COUNTERPARTY",
+                "FEE",
+                "REFERENCE");
         page.entries()
                 .forEach(entry -> table.addRow(
                         entry.sequence(),
@@ -67,8 +77,11 @@ public final class ResultTables {
                         entry.amount(),
                         entry.balance(),
                         entry.held(),
-                        entry.transferId()));
-        return formatPage(table, page.nextCursor());
+                        entry.transferId(),
+                        entry.counterparty(),
+                        entry.fee(),
+                        entry.reference()));
+        return formatPage(table, page.nextCursor()) + (page.truncated() ? "\nOlder entries were deleted." : "");
     }
 
     static String formatHolds(HoldPage page) {

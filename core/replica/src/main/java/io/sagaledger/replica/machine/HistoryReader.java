@@ -3,12 +3,17 @@ package io.sagaledger.replica.machine;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Blocking access to a shard's history, for use off the apply thread. */
 public interface HistoryReader {
     int UNKNOWN_CHECKSUM = 0;
+
+    @FunctionalInterface
+    interface RecordVisitor {
+        /** Returns whether to continue. */
+        boolean visitRecord(long offset, HistoryRecord record);
+    }
 
     /** The result of a scan, which continues at {@code nextOffset}. */
     record Scan(List<HistoryRecord> records, long nextOffset) {}
@@ -70,8 +75,7 @@ public interface HistoryReader {
     long getEndOffset();
 
     /**
-     * Passes the retained records to {@code visitor}, in order, until it returns false. {@code minOffset} need not be that of a record, and
-     * some records before it may be included.
+     * Passes the retained records to {@code visitor}, in order, until it returns false. {@code minOffset} need not be that of a record. The visitor must not use this reader.
      */
-    void visitRecords(long minOffset, Predicate<HistoryRecord> visitor);
+    void visitRecords(long minOffset, RecordVisitor visitor);
 }

@@ -6,6 +6,7 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.operation.audit.ListAuditLog;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
+import io.sagaledger.model.operation.history.ExportHistory;
 import io.sagaledger.model.operation.transfer.ListHolds;
 
 /** Estimates the most memory that an operation occupies from its start until its result is written. */
@@ -16,11 +17,14 @@ final class ResultSize {
     private static final long STEPS_BYTES = 640;
     /** A transfer whose key and reference are not known from the request. */
     private static final long STORED_TRANSFER_BYTES = 8 << 10;
-    /** An entry or an account in a list, as an object and as JSON. */
+    /** An account in a list, as an object and as JSON. */
     private static final long ELEMENT_BYTES = 512;
 
     /** A hold with the longest key and reference. A page is selected from up to two pages and one hold per shard. */
     private static final long HOLD_BYTES = 2_560;
+
+    /** An entry with its reference, or an exported transfer with its share of the texts of a page. */
+    private static final long ROW_BYTES = 1_024;
 
     private static final int MAX_ELEMENT_COUNT = 1_000;
     private static final int REPORT_ELEMENT_COUNT = 100;
@@ -43,7 +47,8 @@ final class ResultSize {
                                         STORED_TRANSFER_BYTES,
                                         MIN_BYTES + STEPS_BYTES + (long) ESCAPE_FACTOR * inputBytes)
                         : CreateTransferGroup.MAX_LEG_COUNT * HOLD_BYTES;
-            case ENTRY_PAGE -> ELEMENT_BYTES * FieldParsers.parsePageSize(fields, MAX_ELEMENT_COUNT);
+            case EXPORT_PAGE -> ROW_BYTES * ExportHistory.parseLimit(fields);
+            case ENTRY_PAGE -> ROW_BYTES * FieldParsers.parsePageSize(fields, MAX_ELEMENT_COUNT);
             case HOLD_PAGE ->
                 HOLD_BYTES
                         * (2L * FieldParsers.parsePageSize(fields, ListHolds.MAX_PAGE_SIZE) + fields.getShardCount());

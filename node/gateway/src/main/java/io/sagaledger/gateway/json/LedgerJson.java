@@ -61,7 +61,11 @@ public final class LedgerJson {
     private static final byte[] START_WITH_ACCOUNTS = encodeTemplate("{'accounts':[");
     private static final byte[] START_WITH_ENTRIES = encodeTemplate("{'entries':[");
     private static final byte[] START_WITH_HOLDS = encodeTemplate("{'holds':[");
-    private static final byte[] NEXT_CURSOR = encodeTemplate(",'next_cursor':");
+    static final byte[] NEXT_CURSOR = encodeTemplate(",'next_cursor':");
+    private static final byte[] COUNTERPARTY = encodeTemplate(",'counterparty':");
+    private static final byte[] NO_DETAILS = encodeTemplate(",'counterparty':null,'fee':null,'reference':null");
+    private static final byte[] TRUNCATED = encodeTemplate(",'truncated':true");
+    private static final byte[] NOT_TRUNCATED = encodeTemplate(",'truncated':false");
     private static final byte[] COMMA = encodeTemplate(",");
     private static final byte[] END_ARRAY = encodeTemplate("]");
 
@@ -82,7 +86,7 @@ public final class LedgerJson {
             .toArray(byte[][][]::new);
 
     @FunctionalInterface
-    private interface ElementWriter<T> {
+    interface ElementWriter<T> {
         void writeElement(JsonOutput output, T element) throws IOException;
     }
 
@@ -234,10 +238,15 @@ public final class LedgerJson {
 
     public static void writeEntries(JsonOutput output, Response.EntryPage page) throws IOException {
         writeArray(output, START_WITH_ENTRIES, page.entries(), LedgerJson::writeEntry);
+        writeTruncated(output, page.truncated());
         finishPage(output, page.nextCursor());
     }
 
-    private static void writeEntry(JsonOutput output, AccountEntry entry) {
+    static void writeTruncated(JsonOutput output, boolean truncated) {
+        output.writeTemplate(truncated ? TRUNCATED : NOT_TRUNCATED);
+    }
+
+    static void writeEntry(JsonOutput output, AccountEntry entry) throws IOException {
         output.writeNumber(START_WITH_SEQUENCE, entry.sequence());
         output.writeTransferId(TRANSFER_ID, entry.transferId());
         output.writeTemplate(ENTRY_TYPES[entry.type().ordinal()]);
@@ -245,6 +254,14 @@ public final class LedgerJson {
         output.writeNumber(BALANCE, entry.balance());
         output.writeNumber(HELD, entry.held());
         output.writeTime(TIME, entry.timeMillis());
+        AccountEntry.Details details = entry.details();
+        if (details == null) {
+            output.writeTemplate(NO_DETAILS);
+        } else {
+            writeAccountId(output, COUNTERPARTY, details.counterparty());
+            output.writeNumber(FEE, details.fee());
+            output.writeString(REFERENCE, details.reference());
+        }
         output.writeTemplate(END_OBJECT);
     }
 
@@ -261,7 +278,7 @@ public final class LedgerJson {
     }
 
     /** {@code prefix} ends with the opening bracket. */
-    private static <T> void writeArray(JsonOutput output, byte[] prefix, List<T> elements, ElementWriter<T> writer)
+    static <T> void writeArray(JsonOutput output, byte[] prefix, List<T> elements, ElementWriter<T> writer)
             throws IOException {
         output.writeTemplate(prefix);
         for (int index = 0; index < elements.size(); index++) {

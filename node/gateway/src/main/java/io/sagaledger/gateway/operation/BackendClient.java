@@ -7,21 +7,28 @@ import io.sagaledger.gateway.http.FlushQueue;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
+import io.sagaledger.model.operation.history.ExportHistory;
 import io.sagaledger.replica.machine.Principal;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Submits the requests of one event loop, and flushes them when that event loop has processed its input. */
 public final class BackendClient implements RequestSubmitter {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
+    /** Skipping a record in a scan costs this many times less than returning it. */
+    private static final int SCANNED_RECORDS_PER_RESULT = 16;
+
     private final RequestChannel channel;
     private final ParticipantQueues queues;
     private final FlushQueue.Flush channelFlush;
+    private final EventExecutor eventLoop;
 
     public BackendClient(Backend backend, ParticipantQueues queues, EventExecutor eventLoop, FlushQueue flushQueue) {
         this.queues = queues;
+        this.eventLoop = eventLoop;
         this.channel = backend.openChannel(eventLoop);
         this.channelFlush = flushQueue.createFlush(channel::flushRequests);
     }
@@ -31,6 +38,16 @@ public final class BackendClient implements RequestSubmitter {
         if (request instanceof CreateTransferGroup group) {
             queues.getQueue(principal).chargeLegs(group.legs().size());
         }
+        long delayNanos =
+                request instanceof ExportHistory ? queues.getQueue(principal).reserveReplayPage() : 0;
+        if (delayNanos == 0) {
+            submitNow(principal, request, callback);
+        } else {
+            var _ = eventLoop.schedule(() -> submitNow(principal, request, callback), delayNanos, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void submitNow(Principal principal, Request request, Consumer<Response> callback) {
         channel.submitRequest(
                 principal, request, request.getWorkClass().isWrite() ? callback : chargeRead(principal, callback));
         channelFlush.scheduleFlush();
@@ -55,6 +72,11 @@ public final class BackendClient implements RequestSubmitter {
     private static int countRecords(Response response) {
         return switch (response) {
             case Response.EntryPage page -> page.entries().size();
+            case Response.FoundTerms found -> found.terms().size();
+            case Response.ExportPage page ->
+                Math.max(
+                        page.transfers().size() + page.entries().size(),
+                        page.scannedCount() / SCANNED_RECORDS_PER_RESULT);
             case Response.EventPage page -> page.transfers().size();
             case Response.HoldPage page -> page.holds().size();
             case Response.AuditRecords page -> page.records().size();

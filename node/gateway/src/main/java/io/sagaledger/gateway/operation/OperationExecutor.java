@@ -4,6 +4,7 @@ import io.sagaledger.gateway.Backend;
 import io.sagaledger.gateway.http.Exchange;
 import io.sagaledger.gateway.json.ApiException;
 import io.sagaledger.gateway.json.EncodedProblem;
+import io.sagaledger.gateway.json.ExportJson;
 import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.gateway.json.LedgerJson;
 import io.sagaledger.gateway.json.OperatorJson;
@@ -72,6 +73,9 @@ public final class OperationExecutor {
             case Response.Account account -> (output, _) -> LedgerJson.writeAccount(output, account);
             case Response.Problem problem -> problem.equals(Backend.OVERLOADED) ? OVERLOADED : ApiException.of(problem);
             case Response.EntryPage page -> (output, _) -> LedgerJson.writeEntries(output, page);
+            case Response.ExportPage page ->
+                (output, _) ->
+                        ExportJson.writePage(output, page, gateway.config().shardCount());
             case Response.HoldPage page ->
                 (output, includeSteps) -> LedgerJson.writeHolds(output, page, viewer, includeSteps);
             case Response.AccountPage page -> (output, _) -> LedgerJson.writeAccountPage(output, page);

@@ -86,12 +86,12 @@ class LedgerJsonTest {
     void writesPagesOfAnyLength(@ForAll @IntRange(max = 1_000) int entryCount) {
         var entry = new AccountEntry(1, null, AccountEntry.Type.OPENING, -100, 100, 0, TIME_MILLIS);
         String entryJson = """
-                {"sequence":1,"transfer_id":null,"type":"opening","amount":-100,"balance":100,"held":0,"time":"2027-01-08T03:04:05.067Z"}""";
+                {"sequence":1,"transfer_id":null,"type":"opening","amount":-100,"balance":100,"held":0,"time":"2027-01-08T03:04:05.067Z","counterparty":null,"fee":0,"reference":null}""";
 
         assertThat(formatLine(_ -> LedgerJson.writeEntries(
-                        output, new Response.EntryPage(Collections.nCopies(entryCount, entry), 42))))
+                        output, new Response.EntryPage(Collections.nCopies(entryCount, entry), 42, false))))
                 .isEqualTo(
-                        "{\"entries\":[%s],\"next_cursor\":\"42\"}\n",
+                        "{\"entries\":[%s],\"truncated\":false,\"next_cursor\":\"42\"}\n",
                         String.join(",", Collections.nCopies(entryCount, entryJson)));
     }
 

@@ -103,6 +103,11 @@ public enum LevelRules {
         return isAtLeast(LEVEL_3);
     }
 
+    /** Returns whether the history has a sparse index of each account's entries. */
+    public boolean indexesEntries() {
+        return isAtLeast(LEVEL_3);
+    }
+
     /** Returns whether the history has a record of each operator's write. */
     public boolean recordsOperatorWrites() {
         return isAtLeast(LEVEL_3);

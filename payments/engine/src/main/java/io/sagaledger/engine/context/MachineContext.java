@@ -66,6 +66,10 @@ public final class MachineContext {
         return stateHash;
     }
 
+    public KeyHasher getKeyHasher() {
+        return keyHasher;
+    }
+
     public long hashKey(long account, String key) {
         return hashKey(account, PackedKey.of(key));
     }

@@ -72,6 +72,7 @@ final class AccountOperations {
     ApplyResult listEntries(Caller caller, ListEntries request) {
         var query = new EntryQuery(
                 context.getShard(),
+                context.getKeyHasher(),
                 request,
                 ledger.getAccount(request.account()).getLastEntryOffset());
         return caller.readInBulk(query::readPage);

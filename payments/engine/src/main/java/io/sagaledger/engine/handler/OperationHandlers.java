@@ -30,6 +30,8 @@ import io.sagaledger.model.operation.fee.SweepFees;
 import io.sagaledger.model.operation.group.AwaitGroupMovements;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.group.GetTransferGroup;
+import io.sagaledger.model.operation.history.ExportHistory;
+import io.sagaledger.model.operation.history.GetTransferTerms;
 import io.sagaledger.model.operation.loss.BeginLossBooking;
 import io.sagaledger.model.operation.loss.BookLoss;
 import io.sagaledger.model.operation.loss.EndLossBooking;
@@ -89,6 +91,7 @@ public final class OperationHandlers {
         var groupQueries = new GroupQueries(state, history);
         var issuance = new IssuanceOperations(state, history, keys);
         var transfers = new TransferQueries(state, history, keys);
+        var historyQueries = new HistoryQueries(state);
         var refunds = new RefundQueries(state);
         var losses = new LossOperations(state);
         var cuts = new CutQueries(state, authorizer);
@@ -112,6 +115,8 @@ public final class OperationHandlers {
         addHandler(GetAccount.SPEC, accounts::getAccount);
         addHandler(ListAccounts.SPEC, accounts::listAccounts);
         addHandler(ListEntries.SPEC, accounts::listEntries);
+        addHandler(GetTransferTerms.SPEC, historyQueries::getTransferTerms);
+        addHandler(ExportHistory.SPEC, historyQueries::exportHistory);
         addHandler(Deposit.SPEC, issuance::applyDeposit);
         addHandler(Withdraw.SPEC, issuance::applyWithdrawal);
         addHandler(GetTransfer.SPEC, transfers::getTransfer);

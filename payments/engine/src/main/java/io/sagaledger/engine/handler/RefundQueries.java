@@ -1,8 +1,8 @@
 package io.sagaledger.engine.handler;
 
 import io.sagaledger.engine.history.CreditWindow;
-import io.sagaledger.engine.history.EntryRecord;
 import io.sagaledger.engine.history.RefundTotalRecord;
+import io.sagaledger.engine.history.TimeSearch;
 import io.sagaledger.engine.reconciliation.RefundOriginals;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.Problems;
@@ -56,8 +56,7 @@ final class RefundQueries {
             }
             // A total follows the original's credit in this shard's history, and the operator may have had both
             // deleted.
-            boolean complete = history.getFirstOffset() <= history.findMinOffset(request.creditedAtMillis())
-                    || EntryRecord.readFirstEntryMillis(history, 0) < request.creditedAtMillis();
+            boolean complete = TimeSearch.isRetainedFrom(history, request.creditedAtMillis());
             return new ApplyResult.Ready(
                     complete ? new Response.RefundTotal(0, 0, version) : Problems.TRANSFER_NOT_FOUND);
         });

@@ -22,27 +22,24 @@ public final class CreditWindow {
     public static final long TIME_MARGIN_MILLIS = 60_000;
 
     private static final int MAX_CREDIT_COUNT = 10_000;
-    private static final long SEARCH_PRECISION_BYTES = 16_384;
 
     /** A credit entry has no {@code transfer}. */
     public record Credit(
             TransferId id, long payee, @Nullable TransferRecord transfer, long amount, long timeMillis) {}
 
-    private final HistoryReader history;
     private final long startMillis;
     private final List<Credit> credits = new ArrayList<>();
     private long endMillis;
 
-    private CreditWindow(HistoryReader history, long startMillis, long endMillis) {
-        this.history = history;
+    private CreditWindow(long startMillis, long endMillis) {
         this.startMillis = startMillis;
         this.endMillis = endMillis;
     }
 
     /** Reads the credit entries of transfers from {@code payerShard}. */
     public static CreditWindow readReceivedCredits(HistoryReader history, int payerShard, long startMillis) {
-        var window = new CreditWindow(history, startMillis, ChannelReconciler.END_OF_TIME);
-        history.visitRecords(findOffsetBefore(history, startMillis), stored -> {
+        var window = new CreditWindow(startMillis, ChannelReconciler.END_OF_TIME);
+        history.visitRecords(TimeSearch.findOffsetBefore(history, startMillis), (_, stored) -> {
             EntryRecord record = EntryRecord.readUnlessSettle(stored);
             if (record == null) {
                 return true;
@@ -61,8 +58,8 @@ public final class CreditWindow {
     /** Reads the completed transfers of {@code shard} to {@code payeeShard}. One can settle long after its credit, so this reads to the end. */
     public static CreditWindow readSettledCredits(
             HistoryReader history, Sharding sharding, int shard, int payeeShard, long startMillis, long endMillis) {
-        var window = new CreditWindow(history, startMillis, endMillis);
-        history.visitRecords(findOffsetBefore(history, startMillis - TIME_MARGIN_MILLIS), stored -> {
+        var window = new CreditWindow(startMillis, endMillis);
+        history.visitRecords(TimeSearch.findOffsetBefore(history, startMillis - TIME_MARGIN_MILLIS), (_, stored) -> {
             if (TransferRecords.isTransfer(stored)) {
                 TransferRecord transfer = TransferRecords.readTransfer(shard, stored);
                 Stamp credit = transfer.findStep(Step.Name.CREDIT);
@@ -101,20 +98,5 @@ public final class CreditWindow {
             endMillis = credits.get(MAX_CREDIT_COUNT / 2).timeMillis() + 1;
             credits.removeIf(later -> later.timeMillis() >= endMillis);
         }
-    }
-
-    /** Bisects the history, whose entries are ordered by time. */
-    static long findOffsetBefore(HistoryReader history, long timeMillis) {
-        long low = history.findMinOffset(timeMillis);
-        long high = history.getEndOffset();
-        while (high - low > SEARCH_PRECISION_BYTES) {
-            long middle = (low + high) >>> 1;
-            if (EntryRecord.readFirstEntryMillis(history, middle) < timeMillis) {
-                low = middle;
-            } else {
-                high = middle;
-            }
-        }
-        return low;
     }
 }

@@ -5,6 +5,7 @@ import io.sagaledger.engine.message.Stamp;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferTerms;
 import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.HistoryRecord;
 import java.util.function.LongFunction;
@@ -35,21 +36,33 @@ public record EntryRecord(long account, long previousOffset, AccountEntry entry)
         if (record != null && record.indexed()) {
             throw new MalformedDataException("the record at offset=%d is no entry".formatted(offset));
         }
-        return record == null
-                ? null
-                : decodeEntry(record, offset, distance -> readTransferOrigin(history, shard, offset - distance));
+        return record == null ? null : decodeEntry(record, shard, offset, history::readRecord);
+    }
+
+    /** Does not advance the content of {@code record}. */
+    static boolean isEntry(HistoryRecord record) {
+        return !record.indexed() && !OperatorWriteRecord.isOperatorWrite(record);
+    }
+
+    /** Decodes the entry {@code record}, or returns null if it is a settle entry whose transfer is not in {@code recordsByOffset}. */
+    static @Nullable EntryRecord decodeEntry(
+            HistoryRecord record, int shard, long offset, LongFunction<@Nullable HistoryRecord> recordsByOffset) {
+        return decodeEntry(
+                record,
+                offset,
+                distance -> readTransferOrigin(recordsByOffset.apply(offset - distance), shard, offset - distance));
     }
 
     /** Decodes an entry that needs no other record, and returns null for a settle entry or another record. {@code previousOffset} is meaningless. */
     static @Nullable EntryRecord readUnlessSettle(HistoryRecord record) {
-        return record.indexed() || OperatorWriteRecord.isOperatorWrite(record)
-                ? null
-                : decodeEntry(record, 0, _ -> null);
+        return isEntry(record) ? decodeEntry(record, 0, _ -> null) : null;
     }
 
     private static @Nullable EntryRecord decodeEntry(
             HistoryRecord stored, long offset, LongFunction<@Nullable Origin> settleOrigins) {
-        HistoryRecord record = stored.hasRow() ? stored : Level2HistoryFormat.readEntry(stored.content());
+        HistoryRecord record = stored.hasRow()
+                ? stored
+                : Level2HistoryFormat.readEntry(stored.content().duplicate());
         AccountEntry.Type type = EntryRow.fromRowType(record.rowType());
         long[] row = record.row();
         Origin origin = type == AccountEntry.Type.SETTLE
@@ -57,38 +70,26 @@ public record EntryRecord(long account, long previousOffset, AccountEntry entry)
                 : new Origin(
                         row[EntryRow.ACCOUNT],
                         type == AccountEntry.Type.OPENING ? null : getTransferId(row),
-                        row[EntryRow.TIME_MILLIS]);
+                        row[EntryRow.TIME_MILLIS],
+                        null);
         if (origin == null) {
             return null;
         }
+        var entry = new AccountEntry(
+                row[EntryRow.SEQUENCE],
+                origin.id(),
+                type,
+                row[EntryRow.AMOUNT],
+                row[EntryRow.BALANCE],
+                row[EntryRow.HELD],
+                origin.timeMillis());
         return new EntryRecord(
                 origin.account(),
                 row[EntryRow.PREVIOUS_DISTANCE] == 0 ? 0 : offset - row[EntryRow.PREVIOUS_DISTANCE],
-                new AccountEntry(
-                        row[EntryRow.SEQUENCE],
-                        origin.id(),
-                        type,
-                        row[EntryRow.AMOUNT],
-                        row[EntryRow.BALANCE],
-                        row[EntryRow.HELD],
-                        origin.timeMillis()));
+                origin.terms() == null ? entry : origin.terms().addDetails(origin.account(), entry));
     }
 
-    /** Returns the time of the first retained entry from about {@code minOffset} that has its own time, or {@link Long#MAX_VALUE}. */
-    public static long readFirstEntryMillis(HistoryReader history, long minOffset) {
-        long[] timeMillis = {Long.MAX_VALUE};
-        history.visitRecords(minOffset, stored -> {
-            EntryRecord record = readUnlessSettle(stored);
-            if (record != null) {
-                timeMillis[0] = record.entry().timeMillis();
-            }
-            return record == null;
-        });
-        return timeMillis[0];
-    }
-
-    private static @Nullable Origin readTransferOrigin(HistoryReader history, int shard, long transferOffset) {
-        HistoryRecord record = history.readRecord(transferOffset);
+    private static @Nullable Origin readTransferOrigin(@Nullable HistoryRecord record, int shard, long transferOffset) {
         if (record == null) {
             return null;
         }
@@ -98,8 +99,12 @@ public record EntryRecord(long account, long previousOffset, AccountEntry entry)
             throw new MalformedDataException(
                     "the transfer at transferOffset=%d has no settle step".formatted(transferOffset));
         }
-        return new Origin(transfer.getPayer(), transfer.getId(), settled.timeMillis());
+        return new Origin(transfer.getPayer(), transfer.getId(), settled.timeMillis(), transfer.toTerms());
     }
 
-    private record Origin(long account, @Nullable TransferId id, long timeMillis) {}
+    private record Origin(
+            long account,
+            @Nullable TransferId id,
+            long timeMillis,
+            @Nullable TransferTerms terms) {}
 }

@@ -47,7 +47,7 @@ public final class GroupWindow {
         this.peerShard = peerShard;
         this.startMillis = startMillis;
         endMillis = maxEndMillis;
-        history.visitRecords(CreditWindow.findOffsetBefore(history, startMillis), this::visitRecord);
+        history.visitRecords(TimeSearch.findOffsetBefore(history, startMillis), (_, stored) -> visitRecord(stored));
     }
 
     /** Returns this shard's completed legs of the peer's groups. */

@@ -119,6 +119,12 @@ public final class HistoryAppender {
             context.getStateHash().add(history.appendRecord(record), record);
         }
         account.linkEntry(offset);
+        if (account.getSequence() % EntryIndex.INTERVAL == 0
+                && context.getRules().indexesEntries()) {
+            record.clear();
+            EntryIndex.writeRecord(offset, record);
+            appendIndexedRecord(EntryIndex.hashKey(context.getKeyHasher(), account.getId(), account.getSequence()));
+        }
     }
 
     private long appendIndexedRecord(long keyHash) {

@@ -72,7 +72,7 @@ final class Level2HistoryFormat {
     }
 
     static TransferRecord readTransfer(int shard, HistoryRecord record) {
-        ByteReader reader = record.content();
+        ByteReader reader = record.content().duplicate();
         TransferKind kind = TransferKind.CODES.get(reader.readByte() ^ TRANSFER_FLAG);
         TransferId id = new TransferId(shard, reader.readVarLong(), record.keyHash());
         var transfer = new TransferRecord(id, kind, reader.readString(), reader.readVarLong());

@@ -12,6 +12,7 @@ import io.sagaledger.model.StepList;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.TransferTerms;
 import io.sagaledger.replica.machine.Principal;
 import java.util.Arrays;
 import java.util.List;
@@ -254,6 +255,23 @@ public class TransferRecord {
             timeMillis = Math.max(timeMillis, getStamp(index).timeMillis());
         }
         return timeMillis;
+    }
+
+    /** Returns the log time at which this terminal transfer ended. The stamp of a credit can be later, because it is another shard's. */
+    final long getEndMillis() {
+        Stamp end = findStep(hasStep(Step.Name.SETTLE) ? Step.Name.SETTLE : Step.Name.RELEASE);
+        return end == null ? getLastStepMillis() : end.timeMillis();
+    }
+
+    public final TransferTerms toTerms() {
+        return new TransferTerms(
+                getId(),
+                getPayer(),
+                getPayee(),
+                getAmount(),
+                getCapturedAmount(),
+                getState().isTerminal(),
+                getDetails().reference());
     }
 
     /** Returns whether this transfer was created with exactly {@code key} in the scope of {@code account}. */

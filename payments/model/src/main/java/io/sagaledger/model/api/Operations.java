@@ -24,6 +24,8 @@ import io.sagaledger.model.operation.fee.SweepFees;
 import io.sagaledger.model.operation.group.AwaitGroupMovements;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.group.GetTransferGroup;
+import io.sagaledger.model.operation.history.ExportHistory;
+import io.sagaledger.model.operation.history.GetTransferTerms;
 import io.sagaledger.model.operation.loss.BeginLossBooking;
 import io.sagaledger.model.operation.loss.BookLoss;
 import io.sagaledger.model.operation.loss.EndLossBooking;
@@ -90,6 +92,8 @@ public final class Operations {
             PutProperty.SPEC,
             GetAccount.SPEC,
             ListEntries.SPEC,
+            GetTransferTerms.SPEC,
+            ExportHistory.SPEC,
             GetTransfer.SPEC,
             GetRefundOriginal.SPEC,
             ListLosses.SPEC,

@@ -9,6 +9,7 @@ public enum ResultShape {
     ACCOUNT,
     /** As many entries as the parameter {@code limit} allows. */
     ENTRY_PAGE,
+    EXPORT_PAGE,
     /** An account for each of the parameter {@code ids}, or without it a page of accounts. */
     ACCOUNT_LIST,
     HOLD_PAGE,

@@ -45,6 +45,8 @@ final class ResponseChecker {
             case Response.CurrentSettings _,
                     Response.SettingsExcerpt _,
                     Response.AccruedFees _,
+                    Response.ExportPage _,
+                    Response.FoundTerms _,
                     Response.Positions _,
                     Response.Usage _,
                     Response.ReleasedHolds _,

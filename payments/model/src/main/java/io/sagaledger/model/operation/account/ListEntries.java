@@ -3,6 +3,8 @@ package io.sagaledger.model.operation.account;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TimeRange;
 import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
 import io.sagaledger.model.api.Field;
@@ -10,14 +12,17 @@ import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.api.OperationSpec;
 import io.sagaledger.model.api.RequestFields;
 import io.sagaledger.model.api.ResultShape;
+import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.model.operation.history.EntryDetailsCall;
 import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
 
-/** Lists entries, newest first, from the untrusted {@code cursor}, or from the newest if it is 0. */
-public record ListEntries(long account, int limit, long cursor, boolean confirmed) implements Request.ForAccount {
+/** Lists the entries of {@code range}, newest first, from the untrusted {@code cursor}, or from the newest if it is 0. */
+public record ListEntries(long account, int limit, long cursor, boolean confirmed, TimeRange range)
+        implements Request.ForAccount {
     public static final OperationSpec<ListEntries> SPEC = new OperationSpec<>(
             16,
             FeatureLevel.LEVEL_1,
@@ -30,19 +35,44 @@ public record ListEntries(long account, int limit, long cursor, boolean confirme
             List.of(new ApiRoute(
                     "list_entries",
                     "GET /v1/accounts/{id}/entries",
-                    Field.toMask(Field.ID, Field.LIMIT, Field.CURSOR, Field.CONSISTENCY),
+                    Field.toMask(Field.ID, Field.LIMIT, Field.CURSOR, Field.FROM, Field.TO, Field.CONSISTENCY),
                     Field.toMask(),
                     ResultShape.ENTRY_PAGE,
-                    ApiRoute.submitParsed(ListEntries::parseFields))));
+                    ListEntries::executeRoute)));
 
     private static final int MAX_PAGE_SIZE = 1_000;
+
+    public ListEntries(long account, int limit, long cursor, boolean confirmed) {
+        this(account, limit, cursor, confirmed, TimeRange.ALL);
+    }
+
+    private static void executeRoute(RequestFields fields, RouteCall call) {
+        parseFields(fields).readPage(call);
+    }
+
+    /** Ends {@code call} with the page, whose entries have their details. */
+    public void readPage(RouteCall call) {
+        call.submitRequest(call.getPrincipal(), this, response -> {
+            if (response instanceof Response.EntryPage page) {
+                EntryDetailsCall.addDetails(
+                        call,
+                        page.entries(),
+                        _ -> account,
+                        confirmed,
+                        entries -> new Response.EntryPage(entries, page.nextCursor(), page.truncated()));
+            } else {
+                call.sendView(response);
+            }
+        });
+    }
 
     private static ListEntries parseFields(RequestFields fields) {
         return new ListEntries(
                 fields.getPositiveInteger(Field.ID),
                 FieldParsers.parsePageSize(fields, MAX_PAGE_SIZE),
                 FieldParsers.parsePageCursor(fields),
-                FieldParsers.parseConfirmed(fields));
+                FieldParsers.parseConfirmed(fields),
+                TimeRange.parseFields(fields));
     }
 
     @Override
@@ -56,9 +86,15 @@ public record ListEntries(long account, int limit, long cursor, boolean confirme
         writer.writeVarLong(limit);
         writer.writeVarLong(cursor);
         writer.writeBoolean(confirmed);
+        range.writeTo(writer);
     }
 
     private static ListEntries readFields(ByteReader reader) {
-        return new ListEntries(reader.readVarLong(), reader.readVarInt(), reader.readVarLong(), reader.readBoolean());
+        return new ListEntries(
+                reader.readVarLong(),
+                reader.readVarInt(),
+                reader.readVarLong(),
+                reader.readBoolean(),
+                TimeRange.readFrom(reader));
     }
 }

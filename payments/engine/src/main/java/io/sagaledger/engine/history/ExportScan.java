@@ -1,0 +1,169 @@
+package io.sagaledger.engine.history;
+
+import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.model.AccountEntry;
+import io.sagaledger.model.ExportCursor;
+import io.sagaledger.model.ExportedEntry;
+import io.sagaledger.model.ExportedTransfer;
+import io.sagaledger.model.Problems;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.operation.history.ExportHistory;
+import io.sagaledger.replica.machine.HistoryReader;
+import io.sagaledger.replica.machine.HistoryRecord;
+import io.sagaledger.replica.machine.Principal;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the records of one page of an export. Used by one task, off the apply thread. */
+public final class ExportScan {
+    /** Bounds a page that has few matching records to about 2 ms of a read thread. */
+    private static final int MAX_SCANNED_COUNT = 16_384;
+
+    private static final int MAX_TEXT_BYTES = 128 << 10;
+
+    private final ExportHistory request;
+    private final Principal viewer;
+    private final List<ExportedTransfer> transfers = new ArrayList<>();
+    private final List<EntryRecord> entries = new ArrayList<>();
+    private int scannedCount;
+    private int textBytes;
+    private long nextOffset;
+    private long endOffset;
+    private @Nullable ExportCursor nextCursor;
+    private boolean truncated;
+
+    /** A settle entry needs its transfer, which is usually the latest one. */
+    private @Nullable HistoryRecord lastTransfer;
+
+    private long lastTransferOffset;
+
+    public ExportScan(ExportHistory request, Principal viewer) {
+        this.request = request;
+        this.viewer = viewer;
+    }
+
+    /** Returns why the request's cursor is refused, or null. */
+    public Response.@Nullable Problem readRecords(HistoryReader history) {
+        ExportCursor cursor = request.cursor();
+        if (cursor == null) {
+            nextOffset = TimeSearch.findFirstOffset(history, request.range().fromMillis());
+            endOffset = TimeSearch.findFirstOffset(history, request.range().toMillis());
+            truncated = !TimeSearch.isRetainedFrom(history, request.range().fromMillis());
+        } else {
+            Response.Problem problem = checkCursor(history, cursor);
+            if (problem != null) {
+                return problem;
+            }
+            nextOffset = cursor.offset();
+            endOffset = cursor.endOffset();
+        }
+        fillPage(history);
+        if (nextOffset < endOffset) {
+            nextCursor = new ExportCursor(nextOffset, endOffset, history.computeChecksumBefore(nextOffset));
+        }
+        return null;
+    }
+
+    /** Returns the entries of all participants, because only the ledger knows who holds an account. */
+    public List<EntryRecord> getEntries() {
+        return entries;
+    }
+
+    public Response.ExportPage createPage(List<ExportedEntry> visibleEntries) {
+        return new Response.ExportPage(
+                transfers, visibleEntries, viewer.participantId(), scannedCount, nextCursor, truncated);
+    }
+
+    private static Response.@Nullable Problem checkCursor(HistoryReader history, ExportCursor cursor) {
+        if (cursor.endOffset() > history.getEndOffset()) {
+            return Problems.createInvalidCursor(cursor.offset());
+        }
+        try {
+            // The empty scan also delays the deletion of the files that the export has yet to read.
+            if (history.scanIndexed(cursor.offset(), 0) == null) {
+                return Problems.createCursorExpired(cursor.offset());
+            }
+        } catch (MalformedDataException _) {
+            return Problems.createInvalidCursor(cursor.offset());
+        }
+        int checksum = history.computeChecksumBefore(cursor.offset());
+        boolean known =
+                checksum != HistoryReader.UNKNOWN_CHECKSUM && cursor.checksum() != HistoryReader.UNKNOWN_CHECKSUM;
+        return known && checksum != cursor.checksum() ? Problems.createInvalidCursor(cursor.offset()) : null;
+    }
+
+    private void fillPage(HistoryReader history) {
+        while (nextOffset < endOffset && !isPageFull()) {
+            long startOffset = nextOffset;
+            nextOffset = endOffset;
+            history.visitRecords(startOffset, (offset, record) -> {
+                boolean added = offset < endOffset && !isPageFull() && tryAddRecord(offset, record);
+                if (!added) {
+                    nextOffset = offset;
+                }
+                return added;
+            });
+            if (nextOffset < endOffset && !isPageFull()) {
+                addEntry(EntryRecord.readFrom(history, request.shard(), nextOffset));
+                nextOffset = findOffsetAfter(history, nextOffset);
+            }
+        }
+    }
+
+    private long findOffsetAfter(HistoryReader history, long recordOffset) {
+        long[] followingOffset = {endOffset};
+        history.visitRecords(recordOffset + 1, (offset, _) -> {
+            followingOffset[0] = offset;
+            return false;
+        });
+        return followingOffset[0];
+    }
+
+    private boolean isPageFull() {
+        return transfers.size() + entries.size() >= request.limit()
+                || scannedCount >= MAX_SCANNED_COUNT
+                || textBytes >= MAX_TEXT_BYTES;
+    }
+
+    /** Returns false for a settle entry whose transfer needs a read of its own. */
+    private boolean tryAddRecord(long offset, HistoryRecord record) {
+        if (TransferRecords.isTransfer(record)) {
+            lastTransfer = record;
+            lastTransferOffset = offset;
+            textBytes += record.content().getRemaining();
+            if (request.transfers()) {
+                addTransfer(TransferRecords.readTransfer(request.shard(), record));
+            }
+        } else if (request.transfers()) {
+            addEntry(EntryRecord.readUnlessSettle(record));
+        } else if (EntryRecord.isEntry(record)) {
+            EntryRecord entry = EntryRecord.decodeEntry(
+                    record,
+                    request.shard(),
+                    offset,
+                    transferOffset -> transferOffset == lastTransferOffset ? lastTransfer : null);
+            if (entry == null) {
+                return false;
+            }
+            addEntry(entry);
+        }
+        scannedCount++;
+        return true;
+    }
+
+    private void addTransfer(TransferRecord transfer) {
+        long account = request.account();
+        if (transfer.isVisibleTo(viewer)
+                && (account == 0 || account == transfer.getPayer() || account == transfer.getPayee())) {
+            transfers.add(new ExportedTransfer(
+                    transfer.getFirstStep().timeMillis(), transfer.getEndMillis(), transfer.toResponse()));
+        }
+    }
+
+    private void addEntry(@Nullable EntryRecord record) {
+        if (record != null && (!request.transfers() || record.entry().type() == AccountEntry.Type.OPENING)) {
+            entries.add(record);
+        }
+    }
+}

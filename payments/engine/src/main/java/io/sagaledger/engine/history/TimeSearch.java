@@ -1,0 +1,66 @@
+package io.sagaledger.engine.history;
+
+import io.sagaledger.replica.machine.HistoryReader;
+import io.sagaledger.replica.machine.HistoryRecord;
+
+/** Finds a log time in a shard's history by bisection. It needs no index, because records are appended in the order of their times. */
+public final class TimeSearch {
+    private static final long PRECISION_BYTES = 16_384;
+    private static final long NO_TIME = -1;
+
+    private TimeSearch() {}
+
+    /** Returns whether it is certain that no record at or after {@code timeMillis} has been deleted. */
+    public static boolean isRetainedFrom(HistoryReader history, long timeMillis) {
+        return history.getFirstOffset() <= history.findMinOffset(timeMillis)
+                || readFirstMillis(history, 0, history.getEndOffset()) < timeMillis;
+    }
+
+    /** Returns an offset, not necessarily of a record, shortly before the first record at or after {@code timeMillis}. */
+    static long findOffsetBefore(HistoryReader history, long timeMillis) {
+        long low = history.findMinOffset(timeMillis);
+        long high = timeMillis <= 0 ? 0 : history.getEndOffset();
+        while (high - low > PRECISION_BYTES) {
+            long middle = (low + high) >>> 1;
+            if (readFirstMillis(history, middle, high) < timeMillis) {
+                low = middle;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    /** Returns the offset of the first retained transfer or entry at or after {@code timeMillis}, or the end of the history. */
+    static long findFirstOffset(HistoryReader history, long timeMillis) {
+        long[] firstOffset = {history.getEndOffset()};
+        if (timeMillis != Long.MAX_VALUE) {
+            history.visitRecords(findOffsetBefore(history, timeMillis), (offset, record) -> {
+                boolean earlier = getTimeMillis(record) < timeMillis;
+                if (!earlier) {
+                    firstOffset[0] = offset;
+                }
+                return earlier;
+            });
+        }
+        return firstOffset[0];
+    }
+
+    /** Returns {@link Long#MAX_VALUE} if no record between the offsets has a time. */
+    private static long readFirstMillis(HistoryReader history, long minOffset, long maxOffset) {
+        long[] timeMillis = {NO_TIME};
+        history.visitRecords(minOffset, (offset, record) -> {
+            timeMillis[0] = getTimeMillis(record);
+            return timeMillis[0] == NO_TIME && offset < maxOffset;
+        });
+        return timeMillis[0] == NO_TIME ? Long.MAX_VALUE : timeMillis[0];
+    }
+
+    private static long getTimeMillis(HistoryRecord record) {
+        if (TransferRecords.isTransfer(record)) {
+            return TransferRecords.readTransfer(0, record).getEndMillis();
+        }
+        EntryRecord entry = EntryRecord.readUnlessSettle(record);
+        return entry == null ? NO_TIME : entry.entry().timeMillis();
+    }
+}

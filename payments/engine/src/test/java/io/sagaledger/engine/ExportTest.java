@@ -1,0 +1,128 @@
+package io.sagaledger.engine;
+
+import static io.sagaledger.engine.TestCluster.PAYEE;
+import static io.sagaledger.engine.TestCluster.PAYER;
+import static io.sagaledger.engine.TestCluster.SAME_SHARD_PAYEE;
+import static io.sagaledger.engine.TestCluster.assertProblem;
+import static io.sagaledger.engine.TestCluster.createRequest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.model.AccountEntry;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.ExportCursor;
+import io.sagaledger.model.ExportedEntry;
+import io.sagaledger.model.ExportedTransfer;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TimeRange;
+import io.sagaledger.model.operation.history.ExportHistory;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.replica.machine.Principal;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ExportTest {
+    private final TestCluster cluster = new TestCluster();
+    private final Principal payerBank = cluster.createParticipant("payer", null);
+    private final Principal payeeBank = cluster.createParticipant("payee", null);
+    private final long startMillis = cluster.getTimeMillis();
+    private final List<Response.Transfer> transfers = new ArrayList<>();
+
+    @BeforeEach
+    void createHistory() {
+        cluster.createAccount(PAYER, "payer", 1_000);
+        cluster.createAccount(SAME_SHARD_PAYEE, "payee", 5);
+        cluster.createAccount(PAYEE, null, 0);
+        for (CreateTransfer request : List.of(
+                createRequest("paid", SAME_SHARD_PAYEE, 10, false),
+                createRequest("declined", SAME_SHARD_PAYEE, 5_000, false),
+                createRequest("other", PAYEE, 10, false))) {
+            cluster.advanceTime(1);
+            transfers.add(cluster.runSaga(request));
+        }
+    }
+
+    @Test
+    void dividesTheHistoryExactlyAtEveryTimeAndPageSize() {
+        List<AccountEntry> expectedEntries = cluster.listEntries(PAYER);
+        for (long splitMillis = startMillis; splitMillis <= cluster.getTimeMillis() + 1; splitMillis++) {
+            for (int limit = 1; limit <= 4; limit++) {
+                List<Response.ExportPage> transferPages = new ArrayList<>();
+                List<Response.ExportPage> entryPages = new ArrayList<>();
+                for (TimeRange range :
+                        List.of(new TimeRange(0, splitMillis), new TimeRange(splitMillis, Long.MAX_VALUE))) {
+                    transferPages.addAll(readPages(payerBank, true, range, null, limit));
+                    entryPages.addAll(readPages(payerBank, false, range, null, limit));
+                }
+                assertThat(transferPages)
+                        .flatMap(Response.ExportPage::transfers)
+                        .map(ExportedTransfer::transfer)
+                        .isEqualTo(transfers);
+                assertThat(entryPages)
+                        .flatMap(Response.ExportPage::entries)
+                        .map(ExportedEntry::entry)
+                        .isEqualTo(expectedEntries);
+            }
+        }
+        assertThat(readPages(payerBank, true, new TimeRange(startMillis + 2, startMillis + 3), null, 10))
+                .flatMap(Response.ExportPage::transfers)
+                .map(ExportedTransfer::transfer)
+                .containsExactly(transfers.get(1));
+    }
+
+    @Test
+    void showsAPayeeNeitherDeclinesNorOtherAccounts() {
+        for (boolean readsTransfers : List.of(true, false)) {
+            List<Response.ExportPage> pages = readPages(payeeBank, readsTransfers, TimeRange.ALL, null, 2);
+            assertThat(pages)
+                    .flatMap(Response.ExportPage::transfers)
+                    .map(ExportedTransfer::transfer)
+                    .isEqualTo(transfers.subList(0, readsTransfers ? 1 : 0));
+            assertThat(pages)
+                    .flatMap(Response.ExportPage::entries)
+                    .map(ExportedEntry::account)
+                    .containsOnly(SAME_SHARD_PAYEE);
+            assertThat(readPages(Principal.OPERATOR, readsTransfers, TimeRange.ALL, "payee", 2))
+                    .isEqualTo(pages);
+        }
+        assertProblem(
+                cluster.submitRequest(payeeBank, new ExportHistory(0, true, TimeRange.ALL, "payer", 0, 10, null, true)),
+                ErrorCode.FORBIDDEN);
+    }
+
+    @Test
+    void refusesCursorsOfAnotherOrADeletedHistory() {
+        ExportCursor cursor =
+                readPages(payerBank, true, TimeRange.ALL, null, 1).getFirst().nextCursor();
+
+        assertProblem(
+                readPage(new ExportCursor(cursor.offset(), cursor.endOffset(), cursor.checksum() + 2)),
+                ErrorCode.INVALID_REQUEST);
+        assertProblem(
+                readPage(new ExportCursor(cursor.offset(), cursor.endOffset() + 1, cursor.checksum())),
+                ErrorCode.INVALID_REQUEST);
+        assertProblem(
+                readPage(new ExportCursor(cursor.offset() + 1, cursor.endOffset(), 0)), ErrorCode.INVALID_REQUEST);
+        assertThat(((Response.ExportPage) readPage(null)).truncated()).isFalse();
+        cluster.getOwner(0).history.dropAllRecords();
+        assertProblem(readPage(cursor), ErrorCode.CURSOR_EXPIRED);
+        assertThat(((Response.ExportPage) readPage(null)).truncated()).isTrue();
+    }
+
+    private Response readPage(ExportCursor cursor) {
+        return cluster.submitRequest(new ExportHistory(0, true, TimeRange.ALL, null, 0, 10, cursor, true));
+    }
+
+    private List<Response.ExportPage> readPages(
+            Principal caller, boolean readsTransfers, TimeRange range, String participant, int limit) {
+        List<Response.ExportPage> pages = new ArrayList<>();
+        ExportCursor cursor = null;
+        do {
+            pages.add((Response.ExportPage) cluster.submitRequest(
+                    caller, new ExportHistory(0, readsTransfers, range, participant, 0, limit, cursor, true)));
+            cursor = pages.getLast().nextCursor();
+        } while (cursor != null);
+        return pages;
+    }
+}

@@ -1,0 +1,151 @@
+package io.sagaledger.model.operation.history;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.ExportCursor;
+import io.sagaledger.model.ExportedEntry;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TimeRange;
+import io.sagaledger.model.api.ApiRoute;
+import io.sagaledger.model.api.Authorization;
+import io.sagaledger.model.api.Field;
+import io.sagaledger.model.api.FieldParsers;
+import io.sagaledger.model.api.OperationSpec;
+import io.sagaledger.model.api.RequestFields;
+import io.sagaledger.model.api.ResultShape;
+import io.sagaledger.model.api.RouteCall;
+import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
+import io.sagaledger.replica.machine.Idempotency;
+import io.sagaledger.replica.machine.WorkClass;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one page of a shard's terminal transfers and opening entries, or of all of its entries, in log order.
+ *
+ * @param range ignored if there is a {@code cursor}, which is untrusted
+ * @param account selects the transfers of one payer or payee, unless it is 0
+ */
+public record ExportHistory(
+        int shard,
+        boolean transfers,
+        TimeRange range,
+        @Nullable String participant,
+        long account,
+        int limit,
+        @Nullable ExportCursor cursor,
+        boolean confirmed)
+        implements Request.ForShard {
+    public static final OperationSpec<ExportHistory> SPEC = new OperationSpec<>(
+            66,
+            FeatureLevel.LEVEL_3,
+            ExportHistory.class,
+            Authorization.ANY_CALLER,
+            WorkClass.READ,
+            ShardKey.EXPLICIT,
+            Idempotency.NATURAL,
+            ExportHistory::readFields,
+            List.of(createRoute("transfers", true, Field.ACCOUNT), createRoute("entries", false, Field.DETAILS)));
+
+    public static final int MAX_PAGE_SIZE = 1_000;
+
+    private static ApiRoute createRoute(String name, boolean transfers, Field extraParameter) {
+        return new ApiRoute(
+                "export_" + name,
+                "GET /v1/export/" + name,
+                Field.toMask(
+                        Field.SHARD,
+                        Field.FROM,
+                        Field.TO,
+                        Field.PARTICIPANT,
+                        Field.LIMIT,
+                        Field.CURSOR,
+                        extraParameter),
+                Field.toMask(),
+                ResultShape.EXPORT_PAGE,
+                (fields, call) -> parseFields(fields, transfers)
+                        .readPage(call, fields.getBooleanOrDefault(Field.DETAILS, false)));
+    }
+
+    public static int parseLimit(RequestFields fields) {
+        return (int) fields.getIntegerOrDefault(Field.LIMIT, 1, MAX_PAGE_SIZE, MAX_PAGE_SIZE);
+    }
+
+    private static ExportHistory parseFields(RequestFields fields, boolean transfers) {
+        ExportCursor cursor = fields.hasValue(Field.CURSOR) ? ExportCursor.parse(fields.getString(Field.CURSOR)) : null;
+        if (cursor == null && fields.hasValue(Field.CURSOR)) {
+            throw fields.createInvalidField(Field.CURSOR, "must be the next_cursor of a previous page");
+        }
+        return new ExportHistory(
+                (int) fields.getInteger(Field.SHARD, 0, fields.getShardCount() - 1),
+                transfers,
+                TimeRange.parseFields(fields),
+                FieldParsers.parseOptionalParticipant(fields),
+                fields.getIntegerOrDefault(Field.ACCOUNT, 1, RequestFields.MAX_INTEGER, 0),
+                parseLimit(fields),
+                cursor,
+                cursor == null);
+    }
+
+    /**
+     * Ends {@code call} with the page. The first page fixes the end of the export with a confirmed read. The records before that end never
+     * change, so a later page needs a confirmed read only if the replica refuses its cursor, as one that is behind does.
+     */
+    public void readPage(RouteCall call, boolean includeDetails) {
+        call.submitRequest(call.getPrincipal(), this, response -> {
+            if (!confirmed && response instanceof Response.Problem problem && problem.code() != ErrorCode.OVERLOADED) {
+                new ExportHistory(shard, transfers, range, participant, account, limit, cursor, true)
+                        .readPage(call, includeDetails);
+            } else if (includeDetails && response instanceof Response.ExportPage page) {
+                addDetails(call, page);
+            } else {
+                call.sendView(response);
+            }
+        });
+    }
+
+    private static void addDetails(RouteCall call, Response.ExportPage page) {
+        List<ExportedEntry> rows = page.entries();
+        EntryDetailsCall.addDetails(
+                call,
+                rows.stream().map(ExportedEntry::entry).toList(),
+                index -> rows.get(index).account(),
+                true,
+                entries -> page.withEntries(IntStream.range(0, rows.size())
+                        .mapToObj(index -> rows.get(index).withEntry(entries.get(index)))
+                        .toList()));
+    }
+
+    @Override
+    public OperationSpec<?> getSpec() {
+        return SPEC;
+    }
+
+    @Override
+    public void writeFields(ByteWriter writer) {
+        writer.writeVarLong(shard);
+        writer.writeBoolean(transfers);
+        range.writeTo(writer);
+        writer.writeNullableString(participant);
+        writer.writeVarLong(account);
+        writer.writeVarLong(limit);
+        writer.writeNullable(cursor, ExportCursor::writeTo);
+        writer.writeBoolean(confirmed);
+    }
+
+    private static ExportHistory readFields(ByteReader reader) {
+        return new ExportHistory(
+                reader.readVarInt(),
+                reader.readBoolean(),
+                TimeRange.readFrom(reader),
+                reader.readNullableString(),
+                reader.readVarLong(),
+                reader.readVarInt(),
+                reader.readNullable(ExportCursor::readFrom),
+                reader.readBoolean());
+    }
+}
