@@ -13,8 +13,10 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** Runs the example endpoint with a policy that declines amounts above a threshold. */
-@Command(name = "approval-endpoint", description = "Runs an example approval endpoint for one participant.")
-public final class ApprovalEndpointCommand implements Callable<Integer> {
+@Command(
+        name = "approval-endpoint",
+        description = "Runs an example approval endpoint for the debits and credits of one participant.")
+public final class ApprovalEndpointCommand implements Callable<Integer>, ApprovalPolicy {
     @Spec
     private CommandSpec spec;
 
@@ -37,6 +39,18 @@ public final class ApprovalEndpointCommand implements Callable<Integer> {
     private long maxApprovedAmount = Long.MAX_VALUE;
 
     @Option(
+            names = "--reason-code",
+            paramLabel = "CODE",
+            description = "The reason_code of a decline (default: ${DEFAULT-VALUE}, amount not allowed).")
+    private String reasonCode = "AM02";
+
+    @Option(names = "--no-verdict", description = "Answers pending and never decides, so that each transfer expires.")
+    private boolean noVerdict;
+
+    @Option(names = "--print-outcomes", description = "Prints each cancel and credited notice.")
+    private boolean printOutcomes;
+
+    @Option(
             names = "--delay-ms",
             description = "Answers pending and submits the verdict after this delay. Needs --url and --token.")
     private long delayMillis;
@@ -53,14 +67,12 @@ public final class ApprovalEndpointCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         validateOptions();
-        ApprovalPolicy policy = request ->
-                new Decision(request.amount() <= maxApprovedAmount ? Verdict.APPROVED : Verdict.DECLINED, delayMillis);
         var group = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
         try (var endpoint = new ApprovalEndpoint(
                 group.next(),
                 new InetSocketAddress(host, port),
                 signingSecret,
-                policy,
+                this,
                 new HttpVerdictSender(nodeUrls, token))) {
             spec.commandLine()
                     .getOut()
@@ -73,10 +85,40 @@ public final class ApprovalEndpointCommand implements Callable<Integer> {
         return 0;
     }
 
+    @Override
+    public Decision decideTransfer(ApprovalRequest request) {
+        if (noVerdict) {
+            return Decision.UNDECIDED;
+        }
+        return request.amount() <= maxApprovedAmount
+                ? new Decision(Verdict.APPROVED, delayMillis)
+                : new Decision(Verdict.DECLINED, delayMillis, reasonCode);
+    }
+
+    @Override
+    public void recordOutcome(ApprovalRequest notice) {
+        if (printOutcomes) {
+            spec.commandLine()
+                    .getOut()
+                    .printf(
+                            "%s transfer_id=%s amount=%d currency=%s%s%n",
+                            notice.type().getJsonValue(),
+                            notice.transferId(),
+                            notice.amount(),
+                            notice.currency(),
+                            notice.reason() == null ? "" : " reason=" + notice.reason())
+                    .flush();
+        }
+    }
+
     private void validateOptions() {
         if (signingSecret.isEmpty()) {
             throw new ParameterException(
                     spec.commandLine(), "--signing-secret or SAGALEDGER_SIGNING_SECRET is required");
+        }
+        if (!reasonCode.matches("[A-Za-z0-9._-]{1,35}")) {
+            throw new ParameterException(
+                    spec.commandLine(), "--reason-code must have 1 to 35 ASCII letters, digits, '.', '_' and '-'");
         }
         if (delayMillis < 0) {
             throw new ParameterException(spec.commandLine(), "--delay-ms=" + delayMillis + " must not be negative");

@@ -26,7 +26,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Authenticates and parses a posted NDJSON batch, and answers each {@code approve} in it. */
+/** Authenticates and parses a posted NDJSON batch, and answers each request in it. */
 @Sharable
 final class ApprovalHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
     private static final Logger LOGGER = LoggerFactory.getLogger(ApprovalHandler.class);
@@ -86,14 +86,17 @@ final class ApprovalHandler extends SimpleChannelInboundHandler<FullHttpRequest>
         var output = new ByteArrayOutputStream();
         try (JsonGenerator generator = JSON.createGenerator(output)) {
             for (ApprovalRequest request : batch) {
-                if (request.cancel()) {
-                    service.cancelTransfer(request);
+                if (request.type().isNotice()) {
+                    service.recordOutcome(request);
                     continue;
                 }
+                Decision answer = service.reviewTransfer(request, nowMillis);
                 generator.writeStartObject();
                 generator.writeStringField("transfer_id", request.transferId());
-                generator.writeStringField(
-                        "verdict", service.reviewTransfer(request, nowMillis).getJsonValue());
+                generator.writeStringField("verdict", answer.verdict().getJsonValue());
+                if (answer.reasonCode() != null) {
+                    generator.writeStringField("reason_code", answer.reasonCode());
+                }
                 generator.writeEndObject();
                 generator.writeRaw('\n');
             }

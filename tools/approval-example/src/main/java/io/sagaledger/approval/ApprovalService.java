@@ -3,70 +3,86 @@ package io.sagaledger.approval;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The rules that every approval endpoint must follow: requests repeat, an epoch below the highest one seen for the
- * transfer is ignored, and so is an {@code approve} after a {@code cancel}. Single-threaded; state is in memory.
+ * transfer is ignored, and so is a request after the outcome. Single-threaded; state is in memory.
  */
 final class ApprovalService {
     /** A transfer is remembered past its deadline, because the two clocks may differ by this much. */
     private static final long RETENTION_MILLIS = TimeUnit.SECONDS.toMillis(10);
 
     private static final class Review {
-        final String transferId;
-
         long highestEpoch = -1;
-        boolean cancelled;
-        /** The answer to a repeated request under {@code highestEpoch}. */
-        Verdict verdict = Verdict.PENDING;
+        boolean ended;
 
-        Review(String transferId) {
-            this.transferId = transferId;
+        // The answers to repeated requests under highestEpoch. A participant that holds both accounts is asked twice.
+        @Nullable
+        Decision debitAnswer;
+
+        @Nullable
+        Decision creditAnswer;
+
+        @Nullable
+        Decision findAnswer(ApprovalRequest.Type type) {
+            return type == ApprovalRequest.Type.APPROVE ? debitAnswer : creditAnswer;
+        }
+
+        void setAnswer(ApprovalRequest.Type type, Decision answer) {
+            if (type == ApprovalRequest.Type.APPROVE) {
+                debitAnswer = answer;
+            } else {
+                creditAnswer = answer;
+            }
         }
     }
 
-    private record LateVerdict(Review review, long epoch, Verdict verdict) {}
+    private record ScheduledVerdict(Review review, LateVerdict verdict) {}
 
     private final ApprovalPolicy policy;
     private final VerdictSender verdictSender;
     private final Map<String, Review> reviews = new HashMap<>();
     private final TimerQueue<String> evictions = new TimerQueue<>();
-    private final TimerQueue<LateVerdict> lateVerdicts = new TimerQueue<>();
+    private final TimerQueue<ScheduledVerdict> lateVerdicts = new TimerQueue<>();
 
     ApprovalService(ApprovalPolicy policy, VerdictSender verdictSender) {
         this.policy = policy;
         this.verdictSender = verdictSender;
     }
 
-    /** Answers an {@code approve}. An ignored request gets {@code pending}, which lets its sender decide nothing. */
-    Verdict reviewTransfer(ApprovalRequest request, long nowMillis) {
+    /** Answers an {@code approve} or {@code approve_credit}. An ignored request gets {@code pending}, which lets its sender decide nothing. */
+    Decision reviewTransfer(ApprovalRequest request, long nowMillis) {
         if (nowMillis > request.deadlineMillis() + RETENTION_MILLIS) {
-            return Verdict.PENDING;
+            return Decision.UNDECIDED;
         }
         Review review = getOrCreateReview(request);
-        if (review.cancelled || request.epoch() < review.highestEpoch) {
-            return Verdict.PENDING;
+        if (review.ended || request.epoch() < review.highestEpoch) {
+            return Decision.UNDECIDED;
         }
         if (request.epoch() > review.highestEpoch) {
             review.highestEpoch = request.epoch();
-            Decision decision = policy.decideTransfer(request);
-            if (decision.delayMillis() == 0) {
-                review.verdict = decision.verdict();
-            } else {
-                review.verdict = Verdict.PENDING;
-                lateVerdicts.addItem(
-                        nowMillis + decision.delayMillis(),
-                        new LateVerdict(review, request.epoch(), decision.verdict()));
-            }
+            review.debitAnswer = null;
+            review.creditAnswer = null;
         }
-        return review.verdict;
+        Decision answer = review.findAnswer(request.type());
+        if (answer == null) {
+            answer = policy.decideTransfer(request);
+            if (answer.delayMillis() > 0) {
+                var verdict = new LateVerdict(request.transferId(), request.type(), request.epoch(), answer);
+                lateVerdicts.addItem(nowMillis + answer.delayMillis(), new ScheduledVerdict(review, verdict));
+                answer = Decision.UNDECIDED;
+            }
+            review.setAnswer(request.type(), answer);
+        }
+        return answer;
     }
 
-    void cancelTransfer(ApprovalRequest request) {
-        Review review = getOrCreateReview(request);
-        if (request.epoch() >= review.highestEpoch) {
-            review.highestEpoch = request.epoch();
-            review.cancelled = true;
+    void recordOutcome(ApprovalRequest notice) {
+        Review review = getOrCreateReview(notice);
+        if (!review.ended && notice.epoch() >= review.highestEpoch) {
+            review.ended = true;
+            policy.recordOutcome(notice);
         }
     }
 
@@ -76,17 +92,18 @@ final class ApprovalService {
         evictions.removeDueItems(nowMillis, reviews::remove);
     }
 
-    private void sendLateVerdict(LateVerdict late) {
-        if (!late.review().cancelled && late.epoch() == late.review().highestEpoch) {
-            late.review().verdict = late.verdict();
-            verdictSender.sendVerdict(late.review().transferId, late.verdict() == Verdict.APPROVED, late.epoch());
+    private void sendLateVerdict(ScheduledVerdict scheduled) {
+        LateVerdict verdict = scheduled.verdict();
+        if (!scheduled.review().ended && verdict.epoch() == scheduled.review().highestEpoch) {
+            scheduled.review().setAnswer(verdict.type(), verdict.decision());
+            verdictSender.sendVerdict(verdict);
         }
     }
 
     private Review getOrCreateReview(ApprovalRequest request) {
         return reviews.computeIfAbsent(request.transferId(), transferId -> {
             evictions.addItem(request.deadlineMillis() + RETENTION_MILLIS + 1, transferId);
-            return new Review(transferId);
+            return new Review();
         });
     }
 }

@@ -1,5 +1,10 @@
 package io.sagaledger.approval;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -18,6 +23,7 @@ import org.slf4j.LoggerFactory;
 /** Sends each late verdict as one request, and tries the next node after a failure. Repeating a verdict is harmless. */
 final class HttpVerdictSender implements VerdictSender {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpVerdictSender.class);
+    private static final JsonFactory JSON = new JsonFactory();
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
     private static final Executor RETRY_EXECUTOR = CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS);
     private static final int MAX_ATTEMPTS = 10;
@@ -36,9 +42,20 @@ final class HttpVerdictSender implements VerdictSender {
     }
 
     @Override
-    public void sendVerdict(String transferId, boolean approved, long epoch) {
-        String path = "/v1/transfers/" + URLEncoder.encode(transferId, StandardCharsets.UTF_8) + "/verdict";
-        sendAttempt(path, "{\"approved\":" + approved + ",\"epoch\":" + epoch + "}", 0);
+    public void sendVerdict(LateVerdict verdict) {
+        String path = "/v1/transfers/" + URLEncoder.encode(verdict.transferId(), StandardCharsets.UTF_8) + "/verdict";
+        var body = new StringWriter();
+        try (JsonGenerator generator = JSON.createGenerator(body)) {
+            generator.writeStartObject();
+            generator.writeStringField("type", verdict.type().getJsonValue());
+            generator.writeBooleanField("approved", verdict.isApproved());
+            generator.writeNumberField("epoch", verdict.epoch());
+            generator.writeStringField("reason_code", verdict.decision().reasonCode());
+            generator.writeEndObject();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        sendAttempt(path, body.toString(), 0);
     }
 
     private void sendAttempt(String path, String body, int attemptIndex) {

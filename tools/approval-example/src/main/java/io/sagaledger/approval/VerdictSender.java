@@ -4,5 +4,5 @@ package io.sagaledger.approval;
 @FunctionalInterface
 public interface VerdictSender {
     /** Called on the endpoint's event loop. It must not block. */
-    void sendVerdict(String transferId, boolean approved, long epoch);
+    void sendVerdict(LateVerdict verdict);
 }

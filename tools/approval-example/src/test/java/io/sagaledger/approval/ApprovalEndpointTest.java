@@ -32,7 +32,7 @@ class ApprovalEndpointTest {
             new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
             SECRET,
             this::decideTransfer,
-            (_, _, _) -> {});
+            _ -> {});
 
     @AfterEach
     void stopEndpoint() {

@@ -240,6 +240,7 @@ final class Benchmark {
             check.checkAudit(environment.admin().getDeepAudit(options.currency), cluster.isExclusive());
             stages.startStage("check_expiry", "Checking that holds expire");
             driver.checkExpiry(deadlines);
+            driver.checkEndpointCalls();
         } catch (IOException exception) {
             // The measurements are still worth reporting, but a run whose answers are unchecked must fail.
             violationLog.addViolation("the final check did not finish: " + exception.getMessage());

@@ -53,6 +53,9 @@ public interface Scenario {
         /** Checks that holds still expire. A trace sends nothing but its rows, so it does not. */
         default void checkExpiry(DeadlineChecker deadlines) throws IOException, InterruptedException {}
 
+        /** Checks that the approval endpoints got the calls that the outcomes imply. */
+        default void checkEndpointCalls() throws InterruptedException {}
+
         /** Removes what a cluster that outlives the run should not keep. */
         default void cleanUp() throws IOException, InterruptedException {}
     }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sagaledger.client.ClientConfig;
 import io.sagaledger.client.admin.AdminClient;
 import io.sagaledger.client.admin.AdminRequest;
@@ -48,7 +49,8 @@ public final class OperatorApi implements AutoCloseable {
 
     /** Creates the participant, or removes its approval endpoint if it exists, and issues a token. */
     public Credentials createParticipant(String name) throws IOException, InterruptedException {
-        String signingSecret = putParticipant(name, null).path("signing_secret").asText();
+        String signingSecret =
+                putParticipant(name, null, false).path("signing_secret").asText();
         return new Credentials(
                 callAnyNode("POST", "/v1/participants/" + name + "/tokens", null)
                         .path("token")
@@ -56,18 +58,18 @@ public final class OperatorApi implements AutoCloseable {
                 signingSecret);
     }
 
-    /** A null {@code url} removes the approval endpoint. */
-    public void setApprovalUrl(String participant, @Nullable String url) throws IOException, InterruptedException {
-        putParticipant(participant, url);
+    /** Sets the approval URL, and if {@code approvesCredits} the credit approval URL too. A null {@code url} removes them. */
+    public void setApprovalUrls(String participant, @Nullable String url, boolean approvesCredits)
+            throws IOException, InterruptedException {
+        putParticipant(participant, url, approvesCredits);
     }
 
     /** Sends a tree, because the serializer omits a null value of a map, and an omitted URL is unchanged. */
-    private JsonNode putParticipant(String name, @Nullable String approvalUrl)
+    private JsonNode putParticipant(String name, @Nullable String url, boolean approvesCredits)
             throws IOException, InterruptedException {
+        ObjectNode body = JsonNodeFactory.instance.objectNode().put("approval_url", url);
         return callAnyNode(
-                "PUT",
-                "/v1/participants/" + name,
-                JsonNodeFactory.instance.objectNode().put("approval_url", approvalUrl));
+                "PUT", "/v1/participants/" + name, approvesCredits ? body.put("credit_approval_url", url) : body);
     }
 
     public void setFees(String currency, long fixed, long basisPoints) throws IOException, InterruptedException {

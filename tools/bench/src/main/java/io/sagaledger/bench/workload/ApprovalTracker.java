@@ -3,6 +3,7 @@ package io.sagaledger.bench.workload;
 import io.sagaledger.approval.ApprovalPolicy;
 import io.sagaledger.approval.ApprovalRequest;
 import io.sagaledger.approval.Decision;
+import io.sagaledger.approval.LateVerdict;
 import io.sagaledger.approval.Verdict;
 import io.sagaledger.approval.VerdictSender;
 import io.sagaledger.bench.check.Outcome;
@@ -99,7 +100,11 @@ final class ApprovalTracker implements Activity, ApprovalPolicy, VerdictSender {
     }
 
     @Override
-    public void sendVerdict(String transferId, boolean approved, long epoch) {
+    public void sendVerdict(LateVerdict verdict) {
+        sendVerdict(verdict.transferId(), verdict.isApproved(), verdict.epoch());
+    }
+
+    private void sendVerdict(String transferId, boolean approved, long epoch) {
         WaitingSaga saga = sagasById.get(transferId);
         if (saga != null) {
             submitRequest(

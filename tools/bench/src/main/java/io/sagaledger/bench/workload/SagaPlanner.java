@@ -101,7 +101,7 @@ final class SagaPlanner {
         if (config.floodsWith(workerIndex, Flood.Kind.HOLDS)) {
             return SagaKind.ABANDONED_HOLD;
         }
-        if (config.workload() != Workload.PEAK) {
+        if (!config.workload().hasPeakMix()) {
             return config.needsApproval(workerIndex) ? SagaKind.APPROVAL : SagaKind.TRANSFER;
         }
         List<SagaKind> kinds = sequence < initialHoldCount ? HOLD_KINDS : PEAK_KINDS_BY_PERCENTILE;
@@ -122,7 +122,7 @@ final class SagaPlanner {
 
     private long selectPayee(long payer) {
         if (config.workload() == Workload.HOT_PAYEE
-                || (config.workload() == Workload.PEAK && random.nextInt(CREDITS_PER_MERCHANT_CREDIT) == 0)) {
+                || (config.workload().hasPeakMix() && random.nextInt(CREDITS_PER_MERCHANT_CREDIT) == 0)) {
             return config.getHotAccountId();
         }
         long payee;

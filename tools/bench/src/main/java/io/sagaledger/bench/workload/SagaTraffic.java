@@ -13,6 +13,7 @@ import io.sagaledger.bench.load.ArrivalSchedule;
 import io.sagaledger.bench.load.MeasuredOperation;
 import io.sagaledger.bench.metrics.Counter;
 import io.sagaledger.bench.metrics.LatencyKind;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** One worker's open-loop stream of new sagas, with the reads and retries that {@code peak} adds to each. */
@@ -35,7 +36,16 @@ final class SagaTraffic implements Activity {
     private int unansweredCount;
     private long sagasSinceRetry;
 
-    SagaTraffic(WorkloadConfig config, Session session, ArrivalSchedule schedule, @Nullable ApprovalTracker approvals) {
+    /** Without holds. */
+    private final LongAdder completedTransferCount;
+
+    SagaTraffic(
+            WorkloadConfig config,
+            Session session,
+            ArrivalSchedule schedule,
+            @Nullable ApprovalTracker approvals,
+            LongAdder completedTransferCount) {
+        this.completedTransferCount = completedTransferCount;
         this.config = config;
         this.session = session;
         this.schedule = schedule;
@@ -53,7 +63,7 @@ final class SagaTraffic implements Activity {
             session.recorder().timeline().incrementCounter(Counter.SUBMITTED, scheduledNanos);
             unansweredCount++;
             session.client().submitOperation(new Creation(plan, scheduledNanos), nowNanos);
-            if (config.workload() == Workload.PEAK) {
+            if (config.workload().hasPeakMix()) {
                 submitReadAndRetry(plan, scheduledNanos, nowNanos);
             }
         }
@@ -105,6 +115,9 @@ final class SagaTraffic implements Activity {
                 recordLatency(nowNanos);
             } else {
                 recordTerminal(result, nowNanos);
+                if (result.state == SagaState.COMPLETED && plan.kind() == SagaKind.TRANSFER) {
+                    completedTransferCount.increment();
+                }
                 if (finishedSagas.size() == MAX_FINISHED_SAGAS) {
                     finishedSagas.removeFirst();
                 }

@@ -8,6 +8,7 @@ import java.util.Locale;
 public enum Workload {
     TRANSFERS(60_000),
     PEAK(60_000),
+    INSTANT(100_000),
     APPROVAL(72_000),
     STORM(72_000),
     STORM_EXPIRY(72_000),
@@ -28,6 +29,11 @@ public enum Workload {
 
     public double getDefaultRate() {
         return defaultRate;
+    }
+
+    /** Returns whether the traffic has the holds, declines, reads and retries of {@code peak}. */
+    boolean hasPeakMix() {
+        return this == PEAK || this == INSTANT;
     }
 
     boolean usesApproval() {

@@ -80,7 +80,7 @@ public record WorkloadConfig(
     }
 
     long getInitialHoldsPerWorker() {
-        return workload == Workload.PEAK
+        return workload.hasPeakMix()
                 ? Math.ceilDiv(Math.round(accounts.count() * OPEN_HOLDS_PER_ACCOUNT), participantCount)
                 : 0;
     }

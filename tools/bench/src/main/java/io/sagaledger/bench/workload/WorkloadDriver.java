@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,10 @@ final class WorkloadDriver implements Scenario.Driver {
     private final List<Participant> participants;
     private final List<Phase> phases;
     private final List<Fault> faults;
+
+    private final InstantApprovals instantApprovals = new InstantApprovals();
+    private final LongAdder completedTransferCount = new LongAdder();
+    private final List<String> participantsWithEndpoints = new ArrayList<>();
 
     /** Used only by the flooding worker. */
     private final List<String> floodedTransferIds = new ArrayList<>();
@@ -98,7 +103,7 @@ final class WorkloadDriver implements Scenario.Driver {
         openInitialHolds();
         createFloodedTransfers();
         for (int index = 0; index < participants.size(); index++) {
-            if (config.needsApproval(index)) {
+            if (config.needsApproval(index) || config.workload() == Workload.INSTANT) {
                 startEndpoint(index);
             }
         }
@@ -119,7 +124,11 @@ final class WorkloadDriver implements Scenario.Driver {
             trackersByWorker.put(workerIndex, tracker);
         }
         var traffic = new SagaTraffic(
-                config, session, new ArrivalSchedule(phases, config.getRateShare(workerIndex), run.clock()), tracker);
+                config,
+                session,
+                new ArrivalSchedule(phases, config.getRateShare(workerIndex), run.clock()),
+                tracker,
+                completedTransferCount);
         var holdDecider = new HoldDecider(session);
         List<EntryPager> pagers = Stream.generate(() -> new EntryPager(
                         session, config.getHotAccountId(), run.clock().startNanos()))
@@ -149,9 +158,16 @@ final class WorkloadDriver implements Scenario.Driver {
     }
 
     @Override
+    public void checkEndpointCalls() throws InterruptedException {
+        if (config.workload() == Workload.INSTANT) {
+            instantApprovals.checkCallCounts(completedTransferCount.sum(), environment.violationLog());
+        }
+    }
+
+    @Override
     public void cleanUp() throws IOException, InterruptedException {
-        for (int workerIndex : trackersByWorker.keySet()) {
-            environment.admin().setApprovalUrl(participants.get(workerIndex).name(), null);
+        for (String participant : participantsWithEndpoints) {
+            environment.admin().setApprovalUrls(participant, null, config.workload() == Workload.INSTANT);
         }
         releaseHolds();
     }
@@ -184,7 +200,7 @@ final class WorkloadDriver implements Scenario.Driver {
     private Activity createFloodActivity(Flood flood, Session session, RunClock clock) {
         var schedule = new ArrivalSchedule(flood.createPhases(phases), 1, clock);
         return switch (flood.kind()) {
-            case WRITES, HOLDS -> new SagaTraffic(config, session, schedule, null);
+            case WRITES, HOLDS -> new SagaTraffic(config, session, schedule, null, completedTransferCount);
             case ACCOUNTS, DECISIONS, ENTRIES -> new RequestFlood(config, flood, session, schedule, floodedTransferIds);
         };
     }
@@ -251,18 +267,23 @@ final class WorkloadDriver implements Scenario.Driver {
         Participant participant = participants.get(workerIndex);
         String host = config.approvalAddress().getHostString();
         int firstPort = config.approvalAddress().getPort();
+        boolean instant = config.workload() == Workload.INSTANT;
         var endpoint = new ApprovalEndpoint(
                 environment.workers().getWorker(workerIndex).getEventLoop(),
                 new InetSocketAddress(host, firstPort == 0 ? 0 : firstPort + workerIndex),
                 participant.credentials().signingSecret(),
-                request -> trackersByWorker.containsKey(workerIndex)
-                        ? trackersByWorker.get(workerIndex).decideTransfer(request)
-                        : Decision.UNDECIDED,
-                (transferId, approved, epoch) -> Objects.requireNonNull(trackersByWorker.get(workerIndex))
-                        .sendVerdict(transferId, approved, epoch));
+                instant
+                        ? instantApprovals
+                        : request -> trackersByWorker.containsKey(workerIndex)
+                                ? trackersByWorker.get(workerIndex).decideTransfer(request)
+                                : Decision.UNDECIDED,
+                verdict -> Objects.requireNonNull(trackersByWorker.get(workerIndex))
+                        .sendVerdict(verdict));
         environment
                 .admin()
-                .setApprovalUrl(participant.name(), "http://%s:%d/approvals".formatted(host, endpoint.getPort()));
+                .setApprovalUrls(
+                        participant.name(), "http://%s:%d/approvals".formatted(host, endpoint.getPort()), instant);
+        participantsWithEndpoints.add(participant.name());
     }
 
     private boolean isZombieSite(String site, RunClock clock) {

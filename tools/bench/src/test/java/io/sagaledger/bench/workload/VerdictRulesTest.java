@@ -7,11 +7,26 @@ import io.sagaledger.approval.Decision;
 import io.sagaledger.approval.Verdict;
 import io.sagaledger.bench.client.Result;
 import io.sagaledger.bench.client.SagaState;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class VerdictRulesTest {
-    private static final ApprovalRequest REQUEST =
-            new ApprovalRequest(false, "a", 1, "s1", 1, 2, 500, SagaPlanner.APPROVAL_TIMEOUT_MILLIS);
+    private static final ApprovalRequest REQUEST = new ApprovalRequest(
+            ApprovalRequest.Type.APPROVE,
+            "a",
+            1,
+            "s1",
+            1,
+            2,
+            500,
+            SagaPlanner.APPROVAL_TIMEOUT_MILLIS,
+            "transfer",
+            "EUR",
+            null,
+            Map.of(),
+            null,
+            null,
+            null);
 
     @Test
     void answersInheritedSagasAtOnceInStorm() {
