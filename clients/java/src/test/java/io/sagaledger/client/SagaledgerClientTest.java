@@ -163,8 +163,11 @@ class SagaledgerClientTest {
     }
 
     private void answerBatch(HttpExchange exchange) throws IOException {
+        // Like a node, this skips the blank lines that replace the operations of a batch that failed over before it was
+        // sent.
         List<String> lines = new String(exchange.getRequestBody().readAllBytes(), UTF_8)
                 .lines()
+                .filter(line -> !line.isBlank())
                 .toList();
         receivedBatches.add(lines);
         StringBuilder results = new StringBuilder();
