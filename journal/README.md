@@ -35,6 +35,7 @@ Each file records one design decision: the problem, the options, their numbers a
 | [Generations: recovering without every site](generations.md) |
 | [One health state per replica](health.md) |
 | [One site's faults on separate machines](site-faults.md) |
+| [A node that lacks CPU time](starved-node.md) |
 | [Key index](key-index.md) |
 | [Load generator](load-generator.md) |
 | [Log time with wrong clocks](log-time.md) |

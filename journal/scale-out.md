@@ -48,7 +48,7 @@ at most 15% at that load. A larger cluster instead contains a slower slowest mac
 - **All sites were throttled while one machine was slow.** In the run with five workers, a node of s4 had 4.4 to 4.9 cores of steal. Goodput stayed at 1,320,000 to
   1,360,000/s for the remaining three rates, equally at all five sites, while no thread of any node used more than 0.43 of a core. The node
   alternated between `slow` and `healthy`, and was not ready for 10 s. Admission is meant to ignore the slowest site. Machines of other sites had up to 1.9 cores of steal, as in
-  runs without this collapse. The cause was not traced.
+  runs without this collapse. [starved-node.md](starved-node.md) has the causes.
 - **Cycle threads start on machines with half of their cores idle.** At 2,800,000/s with five workers, 17 of 50 nodes ran mostly in cycle threads,
   and the four busiest nodes had intervals of 10 to 12 ms, against a median of 6 ms. `CyclePolicy` estimates 8 ms per transfer for each millisecond. Whether
   forbidding this raises the highest rate was not tested.

@@ -66,8 +66,8 @@ final class ConsensusLinks {
         return overloadNanos;
     }
 
-    void onTick() {
-        degradation.onTick(links.values(), transportStatus);
+    void onTick(Collection<RaftReplica> replicas) {
+        degradation.onTick(links.values(), replicas, transportStatus);
         overloadNanos = degradation.isDegraded() ? 0 : computeQuorumBacklogNanos();
         links.values().forEach(link -> link.onTick(transportStatus.spareBytesPerSecond()));
     }

@@ -160,7 +160,7 @@ public final class ConsensusNode implements ConsensusCommands {
     private void runTimers() {
         tickNanos = node.time.getNanos();
         node.clusterClock.onTick();
-        node.links.onTick();
+        node.links.onTick(replicas.values());
         recordLogMemory();
         replicas.values().forEach(RaftReplica::onTick);
         balancer.onTick(replicas.values());

@@ -3,14 +3,16 @@ package io.sagaledger.consensus;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 
 /**
  * Keeps this node from leading while it is reachable but unfit: its network is much slower, lossier or fuller than that of its
- * peers, or it was recently paused or cut off from all of them. A condition that the peers share, such as full links, is no reason to move a group.
+ * peers, its workers are much slower, or it was recently paused or cut off from all of them.
+ * A condition that the peers share, such as full links, is no reason to move a group.
  */
 final class DegradationDetector {
     /** Exceeds the difference between the nearest neighbors of any two sites that are 20 to 80 ms apart. */
-    private static final int MAX_EXTRA_ROUND_TRIP_MILLIS = 150;
+    private static final int MAX_EXTRA_DELAY_MILLIS = 150;
 
     private static final int MAX_EXTRA_LOSS_PERMILLE = 100;
 
@@ -39,7 +41,7 @@ final class DegradationDetector {
         this.time = time;
     }
 
-    void onTick(Collection<ConsensusLink> links, TransportStatus transport) {
+    void onTick(Collection<ConsensusLink> links, Collection<RaftReplica> replicas, TransportStatus transport) {
         // The contact as of the previous tick reveals a pause too, although frames have arrived since it ended.
         if (time.hasElapsed(contactNanos, Timeouts.FAILURE_NANOS)) {
             // An outage that outlasts the backoff is no cycle, and delays nothing.
@@ -52,16 +54,17 @@ final class DegradationDetector {
         // The measurements change with heartbeats, so a comparison at every tick would only cost CPU time.
         if (time.hasElapsed(comparisonNanos, Timeouts.HEARTBEAT_NANOS)) {
             comparisonNanos = time.getNanos();
-            compareWithPeers(links, transport);
+            compareWithPeers(links, replicas, transport);
         }
     }
 
-    private void compareWithPeers(Collection<ConsensusLink> links, TransportStatus transport) {
+    private void compareWithPeers(
+            Collection<ConsensusLink> links, Collection<RaftReplica> replicas, TransportStatus transport) {
         List<LinkMonitor> connected = links.stream()
                 .filter(ConsensusLink::isConnected)
                 .map(ConsensusLink::getMonitor)
                 .toList();
-        updateQuality(connected, transport.hasUnrepairedLoss());
+        updateQuality(connected, transport.hasUnrepairedLoss(), measureApplyLagMillis(replicas));
         if (!connected.isEmpty()
                 && computePeerMedian(connected, NetworkQuality::backlogMillis) > MAX_PEER_BACKLOG_MILLIS) {
             peerBacklogNanos = time.getNanos();
@@ -73,8 +76,26 @@ final class DegradationDetector {
         }
     }
 
+    /**
+     * Returns the median over the replicas, because a hot shard would delay any other owner's worker too. The catch-up of a node
+     * that leads nothing is no fault, but a degraded node stays so while it lags.
+     */
+    private int measureApplyLagMillis(Collection<RaftReplica> replicas) {
+        if (!isDegraded()
+                && replicas.stream().noneMatch(replica -> replica.getState().getRole() == Role.LEADER)) {
+            return 0;
+        }
+        return selectLowerMedian(
+                replicas.stream().mapToInt(replica -> Math.clamp(replica.getApplyLagMillis(), 0, Integer.MAX_VALUE)));
+    }
+
+    private static int selectLowerMedian(IntStream values) {
+        int[] sorted = values.sorted().toArray();
+        return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
+    }
+
     /** Only the local network raises the round trip of the best link, or the backlog of the second best, which a commit needs. */
-    private void updateQuality(List<LinkMonitor> connected, boolean lossUnrepaired) {
+    private void updateQuality(List<LinkMonitor> connected, boolean lossUnrepaired, int applyLagMillis) {
         List<NetworkQuality> qualities =
                 connected.stream().map(LinkMonitor::getLinkQuality).toList();
         quality = new NetworkQuality(
@@ -90,19 +111,18 @@ final class DegradationDetector {
                                 .mapToInt(NetworkQuality::lossPermille)
                                 .average()
                                 .orElse(0),
-                qualities.stream()
-                        .mapToInt(NetworkQuality::backlogMillis)
-                        .sorted()
-                        .skip(Math.max(0, qualities.size() - 1) / 2)
-                        .findFirst()
-                        .orElse(0));
+                selectLowerMedian(qualities.stream().mapToInt(NetworkQuality::backlogMillis)),
+                applyLagMillis);
     }
 
     private boolean isWorseThanPeers(List<LinkMonitor> connected) {
         return quality.roundTripMillis() - computePeerMedian(connected, NetworkQuality::roundTripMillis)
-                        > MAX_EXTRA_ROUND_TRIP_MILLIS
+                        > MAX_EXTRA_DELAY_MILLIS
                 || quality.lossPermille() - computePeerMedian(connected, NetworkQuality::lossPermille)
                         > MAX_EXTRA_LOSS_PERMILLE
+                // In an overload all nodes lag, and their lags differ in proportion.
+                || quality.applyLagMillis() - 2L * computePeerMedian(connected, NetworkQuality::applyLagMillis)
+                        > MAX_EXTRA_DELAY_MILLIS
                 || (quality.backlogMillis() * Timeouts.MILLISECOND_NANOS > LinkPacer.CONGESTED_BACKLOG_NANOS
                         && time.hasElapsed(peerBacklogNanos, PEER_BACKLOG_NANOS));
     }

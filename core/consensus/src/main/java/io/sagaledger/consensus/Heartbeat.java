@@ -26,7 +26,7 @@ record Heartbeat(
                 Fields.readCounter(reader),
                 reader.readVarInt(),
                 reader.readVarInt(),
-                new NetworkQuality(reader.readVarInt(), reader.readVarInt(), reader.readVarInt()),
+                new NetworkQuality(reader.readVarInt(), reader.readVarInt(), reader.readVarInt(), reader.readVarInt()),
                 reader.readBoolean());
     }
 
@@ -37,6 +37,7 @@ record Heartbeat(
         writer.writeVarLong(senderQuality.roundTripMillis());
         writer.writeVarLong(senderQuality.lossPermille());
         writer.writeVarLong(senderQuality.backlogMillis());
+        writer.writeVarLong(senderQuality.applyLagMillis());
         writer.writeBoolean(senderDegraded);
     }
 }

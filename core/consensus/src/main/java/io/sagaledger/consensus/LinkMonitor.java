@@ -65,7 +65,8 @@ final class LinkMonitor {
         return new NetworkQuality(
                 toMillis(roundTripNanos.getValue()),
                 Math.max(getInboundLossPermille(), Math.min(latest.inboundLossPermille(), PERMILLE)),
-                Math.max(toMillis(inboundBacklogNanos.getValue()), latest.inboundBacklogMillis()));
+                Math.max(toMillis(inboundBacklogNanos.getValue()), latest.inboundBacklogMillis()),
+                0);
     }
 
     long getInboundBacklogNanos() {

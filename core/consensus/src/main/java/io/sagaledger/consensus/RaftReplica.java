@@ -333,6 +333,10 @@ final class RaftReplica {
                 && (recovery != null || !receiver.isCaughtUp() || monitor.isApplyLagging());
     }
 
+    long getApplyLagMillis() {
+        return delivery.getApplyLagMillis();
+    }
+
     RaftState getState() {
         return state;
     }

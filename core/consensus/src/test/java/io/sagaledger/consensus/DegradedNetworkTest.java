@@ -106,6 +106,36 @@ class DegradedNetworkTest {
         assertThat(cluster.runUntil(cluster::isBalanced)).isBetween(17_000L, 22_000L);
     }
 
+    @Test
+    void movesGroupsFromNodeWhoseWorkersLackCpuTimeAndReturnsThemAfterBackoff() {
+        cluster.startLoad(20, 60_000);
+        cluster.getNode(SICK_NODE).applyDelayMillis = _ -> 300;
+        assertSickNodeStaysWithoutGroups();
+
+        cluster.getNode(SICK_NODE).applyDelayMillis = _ -> 0;
+        assertThat(cluster.runUntil(cluster::isBalanced)).isBetween(10_000L, 15_000L);
+    }
+
+    @Test
+    void movesNoGroupWhenTheWorkersOfAllNodesLag() {
+        List<Long> terms = getTerms();
+        cluster.getMemberNodes(0).forEach(node -> node.applyDelayMillis = _ -> node.id == SICK_NODE ? 450 : 250);
+        cluster.startLoad(20, 10_000);
+        cluster.runFor(10_000);
+
+        assertThat(getTerms()).isEqualTo(terms);
+    }
+
+    @Test
+    void movesNoGroupFromTheOwnerOfAHotGroup() {
+        List<Long> terms = getTerms();
+        cluster.getNode(SICK_NODE).applyDelayMillis = group -> group == SICK_NODE ? 450 : 0;
+        cluster.startLoad(20, 10_000);
+        cluster.runFor(10_000);
+
+        assertThat(getTerms()).isEqualTo(terms);
+    }
+
     private void assertSickNodeStaysWithoutGroups() {
         assertThat(cluster.runUntil(this::isOwnedByOthers)).isLessThan(8_000);
         List<Long> terms = getTerms();

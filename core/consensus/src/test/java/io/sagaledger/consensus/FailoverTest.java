@@ -135,9 +135,21 @@ class FailoverTest {
         cluster.startLoad(20, 20_000);
 
         cluster.getNode(0).applyPaused = true;
-        assertThat(awaitOwnersOtherThan(cluster, 0)).isBetween(2_500L, 3_500L);
+        assertThat(awaitOwnersOtherThan(cluster, 0)).isBetween(750L, 1_500L);
 
         cluster.getNode(0).applyPaused = false;
+        cluster.runUntil(() -> cluster.findOwner(0) == 0);
+    }
+
+    @Test
+    void movesLeadershipOfTheOnlyLaggingGroupOfANodeAfterTwoSeconds() {
+        var cluster = TestCluster.startBalanced(5, 5);
+        cluster.startLoad(20, 20_000);
+
+        cluster.getNode(0).applyDelayMillis = group -> group == 0 ? 20_000 : 0;
+        assertThat(awaitOwnersOtherThan(cluster, 0)).isBetween(2_500L, 3_500L);
+
+        cluster.getNode(0).applyDelayMillis = _ -> 0;
         cluster.runUntil(() -> cluster.findOwner(0) == 0);
     }
 

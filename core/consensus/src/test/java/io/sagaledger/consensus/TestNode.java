@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 
 /** A simulated process: a consensus node with its disk and a state machine that only records its position. */
 final class TestNode implements ConsensusListener, ConsensusClock {
@@ -23,16 +24,22 @@ final class TestNode implements ConsensusListener, ConsensusClock {
     long pausedUntilMillis;
     long wallClockErrorMillis;
     boolean applyPaused;
+    /** By group, how long after its delivery an entry is applied. */
+    IntToLongFunction applyDelayMillis = _ -> 0;
+
     int snapshotCount;
     final List<FencedReplica> fencedReplicas = new ArrayList<>();
 
     private final TestCluster cluster;
     private final ArrayDeque<Runnable> inputs = new ArrayDeque<>();
+    private final ArrayDeque<DelayedApply> delayedApplies = new ArrayDeque<>();
     private long clockOriginNanos;
     private long deadlineNanos;
     private long syncingPosition;
     private long syncEndMillis;
     private long readToken;
+
+    private record DelayedApply(int group, long index, long dueMillis) {}
 
     TestNode(TestCluster cluster, int id) {
         this.cluster = cluster;
@@ -80,6 +87,7 @@ final class TestNode implements ConsensusListener, ConsensusClock {
         syncingPosition = 0;
         pausedUntilMillis = 0;
         inputs.clear();
+        delayedApplies.clear();
         statuses.clear();
         delivered.clear();
         pendingReads.clear();
@@ -112,13 +120,28 @@ final class TestNode implements ConsensusListener, ConsensusClock {
                 inputs.remove().run();
             }
             if (!applyPaused) {
-                delivered.forEach((group, position) -> consensus.onApplied(group, position.index()));
+                applyEntries();
             }
             deadlineNanos = consensus.flushOutput();
         }
         if (syncingPosition == 0 && disk.requestedPosition > disk.syncedPosition) {
             syncingPosition = disk.requestedPosition;
             syncEndMillis = cluster.nowMillis + syncDelayMillis;
+        }
+    }
+
+    private void applyEntries() {
+        delivered.forEach((group, position) -> {
+            long delayMillis = applyDelayMillis.applyAsLong(group);
+            if (delayMillis == 0) {
+                consensus.onApplied(group, position.index());
+            } else {
+                delayedApplies.add(new DelayedApply(group, position.index(), cluster.nowMillis + delayMillis));
+            }
+        });
+        while (!delayedApplies.isEmpty() && delayedApplies.element().dueMillis() <= cluster.nowMillis) {
+            DelayedApply apply = delayedApplies.remove();
+            consensus.onApplied(apply.group(), apply.index());
         }
     }
 

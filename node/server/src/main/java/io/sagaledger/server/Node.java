@@ -25,7 +25,6 @@ import io.sagaledger.placement.PlacementAgent;
 import io.sagaledger.replica.HostConfig;
 import io.sagaledger.replica.NodeCapacity;
 import io.sagaledger.replica.Topology;
-import io.sagaledger.replica.WriteLoad;
 import io.sagaledger.replica.host.ShardHost;
 import io.sagaledger.server.adapter.FrameDispatcher;
 import io.sagaledger.server.adapter.LogClock;
@@ -420,14 +419,13 @@ public final class Node implements AutoCloseable {
                             new WorkerEnvironment(worker, outputs)),
                     (host, queueDelayNanos) -> {
                         recordCycle.run();
-                        WriteLoad writes = host.getWriteLoad();
                         admission.recordWorkerLoad(
                                 hostConfig.worker(),
-                                new WorkerLoad(
-                                        Math.max(
-                                                queueDelayNanos, writes.delayNanos() - threads.getBatchingDelayNanos()),
-                                        threads.getUtilization(),
-                                        writes.writeCount()));
+                                WorkerLoad.of(
+                                        host.getWriteLoad(),
+                                        queueDelayNanos,
+                                        threads.getBatchingDelayNanos(),
+                                        threads.getUtilization()));
                         threads.storageReads.flushTasks();
                         long deadlineNanos = host.flushOutput();
                         requests.flushResponses(hostConfig.worker());

@@ -22,6 +22,7 @@ import io.sagaledger.replica.worker.MessageType;
 import io.sagaledger.replica.worker.PeerLink;
 import io.sagaledger.replica.worker.ReplicaView;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ public final class WriteForwarder {
 
     /** Above a commit. The fence can be lost too, or arrive before its epoch has an owner. */
     private static final long FENCE_RESEND_NANOS = 500_000_000;
+
+    /** Far above the time that a commit takes on a healthy network. */
+    private static final long MAX_COMMIT_MILLIS = 1_000;
 
     static final Reply OVERLOADED =
             Reply.createRefusal(Refusal.Kind.OVERLOADED, "The shard is at its capacity. The request had no effect.");
@@ -71,6 +75,7 @@ public final class WriteForwarder {
     private long lastForwardedNanos = Long.MAX_VALUE;
 
     private long lastAppliedNanos;
+    private long maxEntryAgeMillis;
 
     public WriteForwarder(
             HostContext context,
@@ -253,11 +258,22 @@ public final class WriteForwarder {
         return pending;
     }
 
-    public WriteLoad measureLoad() {
-        commitDelay.recordQuorum(
-                replica.getGroupStatus().term(), replica.getGroupStatus().servingSiteMask());
+    /** Records that the replica applied an entry that was {@code ageMillis} old while it served. */
+    public void recordEntryAge(long ageMillis) {
+        maxEntryAgeMillis = Math.max(maxEntryAgeMillis, ageMillis);
+    }
+
+    public WriteLoad.ReplicaLoad measureLoad() {
+        GroupStatus status = replica.getGroupStatus();
+        commitDelay.recordQuorum(status.term(), status.servingSiteMask());
         int writeCount = getOutstandingCount() + waitingWrites.size();
-        return new WriteLoad(commitDelay.measureDelayNanos(writeCount == 0, context.getNowNanos()), writeCount);
+        // A replica without clients of its own has a backlog only in the log.
+        long applyLagNanos = TimeUnit.MILLISECONDS.toNanos(maxEntryAgeMillis - MAX_COMMIT_MILLIS);
+        maxEntryAgeMillis = 0;
+        return new WriteLoad.ReplicaLoad(
+                status.leaderNode() == NodeIds.NONE ? NodeIds.NONE : NodeIds.getSite(status.leaderNode()),
+                Math.max(applyLagNanos, commitDelay.measureDelayNanos(writeCount == 0, context.getNowNanos())),
+                writeCount);
     }
 
     public void onTick() {

@@ -40,7 +40,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -54,9 +53,6 @@ public final class ShardHost implements ConsensusListener {
 
     private static final long TICK_INTERVAL_NANOS = 20_000_000;
     private static final int TICKS_PER_TIMEOUT_SCAN = 50;
-
-    /** Far above the time that a commit takes on a healthy network. */
-    private static final long MAX_COMMIT_MILLIS = 1_000;
 
     private final HostContext context;
     private final ReplicaTable replicas;
@@ -220,20 +216,13 @@ public final class ShardHost implements ConsensusListener {
         Checkpointer.writeNextCheckpoint(
                 replicas.getAll().stream().map(ShardReplica::getCheckpointer).toList());
         router.onTick();
-        writeLoad = measureWriteLoad();
+        writeLoad = WriteLoad.combineLoads(
+                replicas.getAll().stream().map(ShardReplica::measureWriteLoad).toList());
     }
 
     /** Returns the load at the latest tick. */
     public WriteLoad getWriteLoad() {
         return writeLoad;
-    }
-
-    private WriteLoad measureWriteLoad() {
-        WriteLoad load = WriteLoad.combineLoads(
-                replicas.getAll().stream().map(ShardReplica::measureWriteLoad).toList());
-        // A worker without clients of its own has a backlog only in the log.
-        long applyLagNanos = TimeUnit.MILLISECONDS.toNanos(context.takeMaxEntryAgeMillis() - MAX_COMMIT_MILLIS);
-        return new WriteLoad(Math.max(load.delayNanos(), applyLagNanos), load.writeCount());
     }
 
     public List<ShardStatus> getReplicaStatuses() {

@@ -288,7 +288,7 @@ final class ShardReplica implements ReplicaView {
             writes.onEpochStarted(entry.term());
         }
         if (serving) {
-            context.recordEntryAge(context.getClusterTimeMillis() - entry.timeMillis());
+            writes.recordEntryAge(context.getClusterTimeMillis() - entry.timeMillis());
         }
         publishSettings();
 
@@ -428,7 +428,7 @@ final class ShardReplica implements ReplicaView {
                 ownership.hasLease() ? ownership::addArchiveUpdate : null);
     }
 
-    WriteLoad measureWriteLoad() {
+    WriteLoad.ReplicaLoad measureWriteLoad() {
         return writes.measureLoad();
     }
 

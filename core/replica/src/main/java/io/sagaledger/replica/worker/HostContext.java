@@ -25,7 +25,6 @@ public final class HostContext {
     private Topology topology;
     private long nowNanos;
     private long clusterTimeOffsetMillis;
-    private long maxEntryAgeMillis;
     private long lastUniqueId;
     private long lastBarrierToken;
 
@@ -79,17 +78,6 @@ public final class HostContext {
 
     public long getClusterTimeMillis() {
         return Math.floorDiv(nowNanos, 1_000_000) + clusterTimeOffsetMillis;
-    }
-
-    /** Records that a serving replica applied an entry that was {@code ageMillis} old. */
-    public void recordEntryAge(long ageMillis) {
-        maxEntryAgeMillis = Math.max(maxEntryAgeMillis, ageMillis);
-    }
-
-    public long takeMaxEntryAgeMillis() {
-        long ageMillis = maxEntryAgeMillis;
-        maxEntryAgeMillis = 0;
-        return ageMillis;
     }
 
     public void setClusterTimeOffsetMillis(long offsetMillis) {

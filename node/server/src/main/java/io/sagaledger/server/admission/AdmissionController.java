@@ -3,6 +3,7 @@ package io.sagaledger.server.admission;
 import io.sagaledger.gateway.operation.ParticipantQueues;
 import io.sagaledger.server.admission.LoadReport.Flag;
 import io.sagaledger.server.admission.LoadReport.Usage;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,14 +79,18 @@ public final class AdmissionController {
         List<WorkerLoad> workers = IntStream.range(0, ready ? workerLoads.length() : 0)
                 .mapToObj(workerLoads::get)
                 .toList();
-        long[] delaysNanos = workers.stream().mapToLong(WorkerLoad::delayNanos).toArray();
-        long maxDelayNanos = workers.stream().mapToLong(WorkerLoad::delayNanos).reduce(linkDelayNanos, Math::max);
+        List<long[]> delaysNanos =
+                workers.stream().map(WorkerLoad::delayNanosByIgnoredSite).toList();
+        long maxDelayNanos = delaysNanos.stream().flatMapToLong(Arrays::stream).reduce(linkDelayNanos, Math::max);
         boolean congested = controller.isLimited() || maxDelayNanos > ShareController.DOMINANCE_DELAY_NANOS;
         List<Usage> usages = meter.measureUsages(queues, updateNanos, elapsedNanos);
         return new LoadReport(
                 Flag.CONGESTED.toBit(congested) | Flag.SETTLING.toBit(settling),
                 delaysNanos,
-                workers.stream().mapToLong(WorkerLoad::getCpuDelayNanos).max().orElse(0),
+                workers.stream()
+                        .mapToLong(WorkerLoad::getMaxCpuDelayNanos)
+                        .max()
+                        .orElse(0),
                 linkDelayNanos,
                 usages.stream().mapToLong(Usage::rate).sum(),
                 meter.measureBacklogGrowth(

@@ -9,9 +9,12 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.function.ToLongFunction;
+import java.util.function.ToLongBiFunction;
 import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +23,8 @@ final class ClusterLoad {
     /** Participants that together use less than this part of the heaviest one's rate do not justify idle capacity. */
     private static final double MIN_PROTECTED_FRACTION = 0.02;
 
-    /** A lower rate needs under a tenth of a core on all replicas together, so it does not explain a delay. */
-    private static final long MIN_DOMINANT_RATE = 2_000L * ParticipantQueue.WRITE_COST;
+    /** A lower rate needs under a tenth of a core on all replicas together, so it does not explain a delay of the workers. */
+    private static final long MIN_LIMITED_RATE = 2_000L * ParticipantQueue.WRITE_COST;
 
     /** A queue with more than this part of the cluster's load carries a file rather than interactive traffic. */
     private static final double BULK_FRACTION = 0.25;
@@ -39,7 +42,7 @@ final class ClusterLoad {
     ClusterLoad(Map<Integer, LoadReport> reportsByNode) {
         this.reportsByNode = reportsByNode;
         reportsByNode.forEach((node, report) -> {
-            if (report.workerDelaysNanos().length > 0) {
+            if (!report.workerDelaysNanos().isEmpty()) {
                 readyReportsBySite
                         .computeIfAbsent(NodeIds.getSite(node), _ -> new ArrayList<>())
                         .add(report);
@@ -67,42 +70,62 @@ final class ClusterLoad {
         return usages.stream().mapToLong(Usage::rate).sum();
     }
 
-    /** Ignores the workers of the slowest site, and the links of two sites, because both ends of a bad link report it. */
+    /** Returns the delay that refusing work can reduce. */
     long computeDelayNanos() {
         return Math.max(
-                selectSiteDelay(ClusterLoad::computeWorkerDelay, 1),
-                selectSiteDelay(site -> selectMax(site, LoadReport::linkDelayNanos), 2));
+                totalRate < MIN_LIMITED_RATE ? 0 : computeDelayWithoutSlowestSite(ClusterLoad::computeWorkerDelay),
+                computeLinkDelayNanos());
     }
 
     /** Returns the delay that a scarcity of CPU time causes on a site's slowest worker. */
     long computeCpuDelayNanos() {
-        return selectSiteDelay(site -> selectMax(site, LoadReport::cpuDelayNanos), 1);
+        return computeDelayWithoutSlowestSite((site, ignoredSite) -> site.stream()
+                .flatMapToLong(report -> streamWorkerDelays(report, ignoredSite)
+                        .map(delayNanos -> Math.min(delayNanos, report.maxCpuDelayNanos())))
+                .max()
+                .orElseThrow());
     }
 
-    private long selectSiteDelay(ToLongFunction<List<LoadReport>> siteDelay, int ignoredSiteCount) {
-        long[] delays = readyReportsBySite.values().stream()
-                .mapToLong(siteDelay)
+    /** Returns the highest delay of a site, after ignoring the workers and the shards of the site that lowers it most. */
+    private long computeDelayWithoutSlowestSite(ToLongBiFunction<List<LoadReport>, Integer> siteDelay) {
+        return IntStream.range(0, NodeIds.SITE_COUNT)
+                .mapToObj(ignoredSite -> readyReportsBySite.entrySet().stream()
+                        .filter(site -> site.getKey() != ignoredSite)
+                        .mapToLong(site -> siteDelay.applyAsLong(site.getValue(), ignoredSite))
+                        .summaryStatistics())
+                .filter(delays -> delays.getCount() >= NodeIds.QUORUM_SIZE)
+                .mapToLong(LongSummaryStatistics::getMax)
+                .min()
+                .orElse(0);
+    }
+
+    /** Ignores the links of two sites, because both ends of a bad link report it. */
+    private long computeLinkDelayNanos() {
+        return readyReportsBySite.values().stream()
+                .mapToLong(site -> site.stream()
+                        .mapToLong(LoadReport::linkDelayNanos)
+                        .max()
+                        .orElseThrow())
                 .sorted()
-                .toArray();
-        return delays.length < NodeIds.QUORUM_SIZE
-                ? 0
-                : delays[Math.max(NodeIds.QUORUM_SIZE, delays.length - ignoredSiteCount) - 1];
+                .skip(NodeIds.QUORUM_SIZE - 1)
+                .findFirst()
+                .orElse(0);
     }
 
     /**
      * Returns the geometric mean of the two slowest workers. A hot shard refuses its own excess, so its worker alone must not limit the
      * other shards, but a general overload also reaches one worker first.
      */
-    private static long computeWorkerDelay(List<LoadReport> site) {
+    private static long computeWorkerDelay(List<LoadReport> site, int ignoredSite) {
         long[] delays = site.stream()
-                .flatMapToLong(report -> Arrays.stream(report.workerDelaysNanos()))
+                .flatMapToLong(report -> streamWorkerDelays(report, ignoredSite))
                 .sorted()
                 .toArray();
         return (long) Math.sqrt((double) delays[Math.max(0, delays.length - 2)] * delays[delays.length - 1]);
     }
 
-    private static long selectMax(List<LoadReport> site, ToLongFunction<LoadReport> value) {
-        return site.stream().mapToLong(value).max().orElseThrow();
+    private static LongStream streamWorkerDelays(LoadReport report, int ignoredSite) {
+        return report.workerDelaysNanos().stream().mapToLong(delaysNanos -> delaysNanos[ignoredSite]);
     }
 
     boolean hasFlag(Flag flag) {
@@ -144,7 +167,7 @@ final class ClusterLoad {
 
     /** Returns whether one participant uses more than all others together, and they are worth protecting. */
     boolean hasDominantParticipant() {
-        return heaviestRate > Math.max(MIN_DOMINANT_RATE, computeProtectedRate());
+        return heaviestRate > Math.max(MIN_LIMITED_RATE, computeProtectedRate());
     }
 
     boolean isBulkQueue(int participantId, int node) {

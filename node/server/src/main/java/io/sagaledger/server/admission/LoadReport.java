@@ -8,16 +8,17 @@ import java.util.List;
  * What a node tells the others while any node is congested.
  *
  * @param flags a bit for each {@link Flag} that holds
- * @param workerDelaysNanos empty if the node is not ready, because the backlog of a catch-up is no overload
- * @param cpuDelayNanos the highest {@link WorkerLoad#getCpuDelayNanos}
+ * @param workerDelaysNanos each {@link WorkerLoad#delayNanosByIgnoredSite}. Empty if the node is not ready,
+ *     because the backlog of a catch-up is no overload
+ * @param maxCpuDelayNanos the highest {@link WorkerLoad#getMaxCpuDelayNanos}
  * @param admittedRate the cost per second of all its participants
  * @param backlogGrowthRate the cost per second by which its unapplied writes grow
  * @param usages its heaviest participants
  */
 record LoadReport(
         int flags,
-        long[] workerDelaysNanos,
-        long cpuDelayNanos,
+        List<long[]> workerDelaysNanos,
+        long maxCpuDelayNanos,
         long linkDelayNanos,
         long admittedRate,
         long backlogGrowthRate,
@@ -66,7 +67,7 @@ record LoadReport(
         return new LoadReport(
                 flags | addedFlags,
                 workerDelaysNanos,
-                cpuDelayNanos,
+                maxCpuDelayNanos,
                 linkDelayNanos,
                 admittedRate,
                 backlogGrowthRate,
@@ -76,8 +77,8 @@ record LoadReport(
     byte[] encode() {
         ByteWriter writer = new ByteWriter();
         writer.writeVarLong(flags);
-        writer.writeVarLongs(workerDelaysNanos);
-        writer.writeVarLong(cpuDelayNanos);
+        writer.writeList(workerDelaysNanos, (delaysNanos, output) -> output.writeVarLongs(delaysNanos));
+        writer.writeVarLong(maxCpuDelayNanos);
         writer.writeVarLong(linkDelayNanos);
         writer.writeVarLong(admittedRate);
         writer.writeLong(backlogGrowthRate);
@@ -89,7 +90,7 @@ record LoadReport(
         ByteReader reader = new ByteReader(bytes);
         return new LoadReport(
                 reader.readVarInt(),
-                reader.readVarLongs(),
+                reader.readList(ByteReader::readVarLongs),
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),

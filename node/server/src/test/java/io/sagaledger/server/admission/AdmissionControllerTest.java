@@ -224,6 +224,24 @@ class AdmissionControllerTest {
         assertUnthrottled(clients);
     }
 
+    @Test
+    void ignoresOneSlowOwnerThatDelaysAWorkerInEverySite() {
+        List<Client> clients = addClients(10, CAPACITY_PER_SECOND * 8 / 10);
+        cluster.slowOwnerDelayMillis = 900;
+        cluster.runForSeconds(20);
+
+        assertUnthrottled(clients);
+    }
+
+    @Test
+    void limitsNoLightLoadWhileOtherProcessesDelayAllWorkers() {
+        List<Client> clients = addClients(3, 450);
+        cluster.extraWorkerDelayMillis = _ -> 300;
+        runBursts(clients, 20);
+
+        assertUnthrottled(clients);
+    }
+
     private List<Client> addClients(int count, int totalRatePerSecond) {
         return Stream.generate(() -> cluster.addClient(totalRatePerSecond / count))
                 .limit(count)

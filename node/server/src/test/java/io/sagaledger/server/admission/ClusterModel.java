@@ -10,6 +10,7 @@ import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.IntToLongFunction;
@@ -27,6 +28,7 @@ final class ClusterModel {
     private static final int STEPS_PER_COMMIT = 12;
     private static final long NANOS_PER_MILLI = 1_000_000;
     private static final int WORKER_COUNT = 3;
+    private static final int SLOW_OWNER_SITE = 3;
     private static final long MAX_VISIBLE_DELAY_MILLIS = 300;
     private static final int MAX_OUTSTANDING_LINES = 200_000;
 
@@ -37,6 +39,9 @@ final class ClusterModel {
 
     /** On one worker of every node. */
     long hotWorkerDelayMillis;
+
+    /** On one worker of every node, all of whose shards {@link #SLOW_OWNER_SITE} owns. */
+    long slowOwnerDelayMillis;
 
     int liveNodeCount = NodeIds.SITE_COUNT;
     double capacityPerSecond = CAPACITY_PER_SECOND;
@@ -156,12 +161,16 @@ final class ClusterModel {
                 long workerDelayMillis = delayMillis
                         + extraWorkerDelayMillis.applyAsLong(node)
                         + (worker == 0 ? hotWorkerDelayMillis : 0);
+                long ownerDelayMillis = worker == 0 ? slowOwnerDelayMillis : 0;
+                long[] delaysNanos = new long[NodeIds.SITE_COUNT];
+                Arrays.setAll(
+                        delaysNanos,
+                        site -> NANOS_PER_MILLI
+                                * (workerDelayMillis + (site == SLOW_OWNER_SITE ? 0 : ownerDelayMillis)));
                 controller.recordWorkerLoad(
                         worker,
                         new WorkerLoad(
-                                NANOS_PER_MILLI * workerDelayMillis,
-                                utilization,
-                                outstandingWrites.size() / liveNodeCount / WORKER_COUNT));
+                                delaysNanos, utilization, outstandingWrites.size() / liveNodeCount / WORKER_COUNT));
             }
             controller.recordLinkDelay(NANOS_PER_MILLI * linkDelayMillis.applyAsLong(node));
             byte[] report = controller.updateRates(queues.get(node), true, settling, getNowNanos());
