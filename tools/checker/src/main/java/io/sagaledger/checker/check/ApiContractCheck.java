@@ -9,6 +9,8 @@ import io.sagaledger.checker.history.Request;
 import io.sagaledger.checker.history.Transfer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Checks authorization, responses, signatures, refund totals, and that a refused request has no effect. */
 final class ApiContractCheck implements Check {
@@ -56,6 +58,10 @@ final class ApiContractCheck implements Check {
     }
 
     private static void checkApprovalCalls(History history, Violations violations) {
+        Set<String> notifiedIds = history.approvalCalls.stream()
+                .filter(call -> call.verdict().isEmpty())
+                .map(ApprovalCall::transferId)
+                .collect(Collectors.toSet());
         for (ApprovalCall call : history.approvalCalls) {
             Transfer transfer = history.finalTransfers.get(call.transferId());
             violations.requireThat(call.signatureValid(), "invalid signature", call);
@@ -64,10 +70,23 @@ final class ApiContractCheck implements Check {
                     "an approval call names an unknown transfer or cancels a completed one",
                     call,
                     transfer);
+            violations.requireThat(
+                    !call.type().equals("credited") || (transfer != null && transfer.hasCompleted()),
+                    "a credited notice names a transfer that did not complete",
+                    call,
+                    transfer);
+            violations.requireThat(
+                    !call.type().equals("approve_credit") || notifiedIds.contains(call.transferId()),
+                    "the payee's participant was asked but not told the outcome",
+                    call,
+                    transfer);
         }
     }
 
     private static void checkFinalTransfers(History history, Violations violations) {
+        // WorkloadCoverageCheck fails a run without such a call.
+        boolean approvesCredits =
+                history.approvalCalls.stream().anyMatch(call -> call.type().equals("approve_credit"));
         Map<String, Long> refundedAmounts = new HashMap<>();
         for (Transfer transfer : history.finalTransfers.values()) {
             violations.requireThat(
@@ -86,6 +105,11 @@ final class ApiContractCheck implements Check {
                         Caller.getOwner(transfer.payer()) != Caller.APPROVING_BANK
                                 || transfer.findStep("approve").isPresent(),
                         "a transfer completed without approval",
+                        transfer);
+                violations.requireThat(
+                        (approvesCredits && transfer.needsPayeeApproval())
+                                == transfer.findStep("payee_approve").isPresent(),
+                        "a completed transfer lacks the payee's approval, or has one that nobody gives",
                         transfer);
                 if (transfer.refundOf() != null) {
                     long refunded = refundedAmounts.merge(transfer.refundOf(), transfer.amount(), Long::sum);

@@ -15,6 +15,12 @@ final class FencingCheck implements Check {
     /** Covers the lease, failure detection, and the delivery of a call that was already sent. */
     private static final long LEASE_EXPIRY_MICROS = 3 * Micros.PER_SECOND;
 
+    private static final List<ApprovalStep> APPROVAL_STEPS = List.of(
+            new ApprovalStep("approve", "approve", "declined"),
+            new ApprovalStep("payee_approve", "approve_credit", "payee_declined"));
+
+    private record ApprovalStep(String name, String requestType, String declineReason) {}
+
     private record TransferEpoch(String transferId, long epoch) {}
 
     @Override
@@ -79,21 +85,30 @@ final class FencingCheck implements Check {
                     calls.stream().map(ApprovalCall::site).distinct().count() == 1, "two sites used one epoch", calls);
         }
         for (Transfer transfer : history.finalTransfers.values()) {
-            transfer.findStep("approve").ifPresent(step -> {
-                boolean approved = !"declined".equals(transfer.reason());
-                List<ApprovalCall> calls =
-                        callsByEpoch.getOrDefault(new TransferEpoch(transfer.id(), step.epoch()), List.of());
-                boolean answeredAtOnce =
-                        calls.stream().anyMatch(call -> call.verdict().equals(approved ? "approved" : "declined"));
-                boolean answeredLate = history.streamDecisions(transfer, Operation.VERDICT)
-                        .anyMatch(request -> request.getNumber("epoch") == step.epoch()
-                                && request.body().path("approved").asBoolean() == approved);
-                violations.requireThat(
-                        answeredAtOnce || answeredLate,
-                        "the approve step matches no verdict of its epoch",
-                        transfer,
-                        calls);
-            });
+            for (ApprovalStep approval : APPROVAL_STEPS) {
+                transfer.findStep(approval.name()).ifPresent(step -> {
+                    List<ApprovalCall> calls =
+                            callsByEpoch.getOrDefault(new TransferEpoch(transfer.id(), step.epoch()), List.of());
+                    violations.requireThat(
+                            hasVerdict(history, transfer, approval, step.epoch(), calls),
+                            "the %s step matches no verdict of its epoch".formatted(approval.name()),
+                            transfer,
+                            calls);
+                });
+            }
         }
+    }
+
+    private static boolean hasVerdict(
+            History history, Transfer transfer, ApprovalStep approval, long epoch, List<ApprovalCall> callsOfEpoch) {
+        boolean approved = !approval.declineReason().equals(transfer.reason());
+        boolean answeredAtOnce = callsOfEpoch.stream()
+                .anyMatch(call -> call.type().equals(approval.requestType())
+                        && call.verdict().equals(approved ? "approved" : "declined"));
+        return answeredAtOnce
+                || history.streamDecisions(transfer, Operation.VERDICT)
+                        .anyMatch(request -> request.getNumber("epoch") == epoch
+                                && request.body().path("type").asText("approve").equals(approval.requestType())
+                                && request.body().path("approved").asBoolean() == approved);
     }
 }

@@ -55,6 +55,7 @@ final class OutcomeCauses {
                         && !history.setup.getGroup(transfer.payer()).equals(history.setup.getGroup(transfer.payee()));
             // FencingCheck compares this step with the verdicts of its epoch.
             case "declined" -> transfer.findStep("approve").isPresent();
+            case "payee_declined" -> transfer.findStep("payee_approve").isPresent();
             case "payer_frozen" -> mayHaveBeenFrozen(transfer);
             case "limit_exceeded" ->
                 transfer.isMetered()

@@ -1,5 +1,6 @@
 package io.sagaledger.checker.check;
 
+import io.sagaledger.checker.history.ApprovalCall;
 import io.sagaledger.checker.history.Call;
 import io.sagaledger.checker.history.Caller;
 import io.sagaledger.checker.history.Entry;
@@ -25,7 +26,8 @@ final class VisibilityCheck implements Check {
     @Override
     public void checkHistory(History history, Violations violations) {
         history.forEachObservation((call, transfer) -> violations.requireThat(
-                transfer.isVisibleTo(call.request().caller()),
+                transfer.isVisibleTo(call.request().caller())
+                        || transfer.mayHaveAsked(call.request().caller()),
                 "a response reveals a transfer that has not reached the caller",
                 call,
                 transfer));
@@ -60,15 +62,18 @@ final class VisibilityCheck implements Check {
         }
     }
 
-    /** Returns when a response first proved that a caller may see a transfer. A credit shows in the payee's entries first. */
+    /** Returns when a response or an approval call first proved that a caller may see a transfer. A credit shows in the payee's entries first. */
     private static Map<Viewer, Long> collectVisibleTimes(History history) {
         Map<Viewer, Long> visibleMicros = new HashMap<>();
+        for (ApprovalCall call : history.approvalCalls) {
+            visibleMicros.merge(new Viewer(call.transferId(), Caller.APPROVING_BANK), call.timeMicros(), Math::min);
+        }
         for (Call call : history.calls) {
             for (Transfer transfer : call.result().transfers()) {
                 Stream.of(Caller.values())
                         .filter(transfer::isVisibleTo)
                         .forEach(caller ->
-                                visibleMicros.putIfAbsent(new Viewer(transfer.id(), caller), call.endMicros()));
+                                visibleMicros.merge(new Viewer(transfer.id(), caller), call.endMicros(), Math::min));
             }
             for (Entry entry : call.result().entries()) {
                 if (entry.transferId() != null) {

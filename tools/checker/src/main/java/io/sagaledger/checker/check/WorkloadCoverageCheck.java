@@ -33,7 +33,7 @@ final class WorkloadCoverageCheck implements Check {
                     "an operation never succeeded",
                     operation);
         }
-        for (String reason : List.of("insufficient_funds", "declined", "rejected", "expired")) {
+        for (String reason : List.of("insufficient_funds", "declined", "payee_declined", "rejected", "expired")) {
             violations.requireThat(
                     sagas.stream().anyMatch(saga -> reason.equals(saga.reason())),
                     "no saga ended with a reason",

@@ -3,7 +3,7 @@ package io.sagaledger.checker.history;
 /**
  * One line that the approval endpoint received.
  *
- * @param verdict the immediate answer: approved, declined or pending; empty for a cancel notice
+ * @param verdict the immediate answer: approved, declined or pending; empty for a notice
  */
 public record ApprovalCall(
         long timeMicros,

@@ -5,7 +5,7 @@ public enum Caller {
     OPERATOR,
     /** The participant of the even accounts. */
     PLAIN_BANK,
-    /** The participant of the odd accounts. It has an approval endpoint. */
+    /** The participant of the odd accounts. Its endpoint approves debits and credits. */
     APPROVING_BANK,
     /** A token of {@link #PLAIN_BANK} that was revoked before the workload started. */
     REVOKED;

@@ -48,15 +48,30 @@ public record Transfer(
         return payer != 0 && payee != 0;
     }
 
-    /** Returns whether the payee's participant may see this transfer: it was credited, or is a confirmed hold. */
+    /** Returns whether the payee's participant may see this transfer: it was credited, has its verdict, or is a confirmed hold. */
     public boolean hasReachedPayee() {
-        return findStep("credit").isPresent() || findStep("resolve_payee").isPresent();
+        return findStep("credit").isPresent()
+                || findStep("payee_approve").isPresent()
+                || findStep("resolve_payee").isPresent();
     }
 
     public boolean isVisibleTo(Caller caller) {
         return caller == Caller.OPERATOR
                 || (payer != 0 && Caller.getOwner(payer) == caller)
                 || (payee != 0 && Caller.getOwner(payee) == caller && (payer == 0 || hasReachedPayee()));
+    }
+
+    /** Returns whether the payee's participant has a credit endpoint that must approve this transfer. */
+    public boolean needsPayeeApproval() {
+        return hasTwoAccounts() && !kind.equals("hold") && Caller.getOwner(payee) == Caller.APPROVING_BANK;
+    }
+
+    /** Returns whether {@code caller} may have been asked as the payee's participant. No step shows a request without a verdict. */
+    public boolean mayHaveAsked(Caller caller) {
+        return needsPayeeApproval()
+                && Caller.getOwner(payee) == caller
+                && findStep("hold").isPresent()
+                && (state.equals("approving") || "expired".equals(reason) || "payer_frozen".equals(reason));
     }
 
     public boolean isKeyVisibleTo(Caller caller) {

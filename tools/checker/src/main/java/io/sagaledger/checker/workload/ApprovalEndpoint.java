@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
@@ -36,6 +37,7 @@ final class ApprovalEndpoint implements AutoCloseable {
     private static final String MAC_ALGORITHM = "HmacSHA256";
     private static final int APPROVED_PERCENT = 75;
     private static final int LATE_PERCENT = 40;
+    private static final long NOTICE_TIMEOUT_MICROS = 30 * Micros.PER_SECOND;
     /** Keeps answers in flight when a fault starts. */
     private static final int MAX_RESPONSE_DELAY_MILLIS = 400;
     /** Longer than a takeover, so that verdicts of the old epoch reach the new owner. */
@@ -48,7 +50,10 @@ final class ApprovalEndpoint implements AutoCloseable {
     private final HttpServer server;
     private final TaskGroup lateVerdicts;
     private final ExecutorService handlers = Executors.newVirtualThreadPerTaskExecutor();
-    private final Map<String, NavigableMap<Long, Boolean>> verdictsByTransfer = new HashMap<>();
+    private final Map<String, NavigableMap<Long, Boolean>> verdictsByRequest = new HashMap<>();
+    /** By the id of each transfer whose credit was asked for or whose outcome has arrived, whether the outcome has. */
+    private final Map<String, Boolean> outcomeReceivedById = new ConcurrentHashMap<>();
+
     private volatile String signingSecret = "";
 
     ApprovalEndpoint(String host, HttpApi api, HistoryFile history, Random random) throws IOException {
@@ -73,6 +78,14 @@ final class ApprovalEndpoint implements AutoCloseable {
         signingSecret = secret;
     }
 
+    /** Waits for the notices that are still due. The checks report those that do not arrive. */
+    void awaitOutcomeNotices() throws InterruptedException {
+        long deadlineMicros = Micros.readClock() + NOTICE_TIMEOUT_MICROS;
+        while (outcomeReceivedById.containsValue(false) && Micros.readClock() < deadlineMicros) {
+            Thread.sleep(RecordingClient.RETRY_DELAY);
+        }
+    }
+
     private void handlePost(HttpExchange exchange) throws IOException {
         try (exchange) {
             String body = new String(exchange.getRequestBody().readAllBytes(), StandardCharsets.UTF_8);
@@ -95,22 +108,26 @@ final class ApprovalEndpoint implements AutoCloseable {
         String type = line.path("type").asText();
         String transferId = line.path("transfer_id").asText();
         long epoch = line.path("epoch").asLong();
-        String verdict = type.equals("approve") ? issueVerdict(transferId, epoch) : "";
+        String verdict = type.startsWith("approve") ? issueVerdict(type, transferId, epoch) : "";
         history.appendEvent(new ApprovalCall(
                 Micros.readClock(), type, transferId, epoch, line.path("site").asText(), signatureValid, verdict));
+        if (!type.equals("approve")) {
+            outcomeReceivedById.merge(transferId, verdict.isEmpty(), Boolean::logicalOr);
+        }
         return verdict.isEmpty()
                 ? ""
                 : Json.MAPPER.createObjectNode().put("transfer_id", transferId).put("verdict", verdict) + "\n";
     }
 
-    private String issueVerdict(String transferId, long epoch) {
-        boolean approved = decideApproval(transferId, epoch);
+    private String issueVerdict(String type, String transferId, long epoch) {
+        boolean approved = decideApproval(type + " " + transferId, epoch);
         if (random.nextInt(100) >= LATE_PERCENT) {
             return approved ? "approved" : "declined";
         }
         Request verdict = Request.create(Operation.VERDICT)
                 .withCaller(Caller.APPROVING_BANK)
                 .withTransferId(transferId)
+                .withField("type", type)
                 .withField("approved", approved)
                 .withField("epoch", epoch);
         lateVerdicts.startTask(() -> {
@@ -120,8 +137,8 @@ final class ApprovalEndpoint implements AutoCloseable {
         return "pending";
     }
 
-    private synchronized boolean decideApproval(String transferId, long epoch) {
-        NavigableMap<Long, Boolean> verdicts = verdictsByTransfer.computeIfAbsent(transferId, _ -> new TreeMap<>());
+    private synchronized boolean decideApproval(String requestId, long epoch) {
+        NavigableMap<Long, Boolean> verdicts = verdictsByRequest.computeIfAbsent(requestId, _ -> new TreeMap<>());
         return verdicts.computeIfAbsent(
                 epoch,
                 _ -> verdicts.isEmpty()

@@ -36,7 +36,10 @@ final class Provisioner {
         String plainPath = "/v1/participants/" + getParticipantName(Caller.PLAIN_BANK);
         String approvingPath = "/v1/participants/" + getParticipantName(Caller.APPROVING_BANK);
         sendRequest("PUT", plainPath, Map.of());
-        endpoint.setSigningSecret(sendRequest("PUT", approvingPath, Map.of("approval_url", endpoint.getUrl()))
+        endpoint.setSigningSecret(sendRequest(
+                        "PUT",
+                        approvingPath,
+                        Map.of("approval_url", endpoint.getUrl(), "credit_approval_url", endpoint.getUrl()))
                 .path("signing_secret")
                 .asText());
         createToken(plainPath, Caller.PLAIN_BANK);

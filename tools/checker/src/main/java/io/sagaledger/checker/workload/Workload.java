@@ -52,6 +52,7 @@ public final class Workload {
             readEventsToEnd(followers);
             runClients(setup, followers, faults);
             waitUntilNothingIsHeld(setup);
+            endpoint.awaitOutcomeNotices();
             readFinalState(setup);
             provisioner.createAccount(
                     setup.selectMissingPayee(), setup.closedGroup().currency(), 0);

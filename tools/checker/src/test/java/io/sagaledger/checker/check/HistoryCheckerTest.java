@@ -164,6 +164,16 @@ class HistoryCheckerTest {
     }
 
     @Test
+    void detectsPayeeVerdictOfOldEpochOrOfThePayer() {
+        history = new ForgedHistory(
+                ForgedHistory.createTransfer("t1", "completed", 10, "hold", "payee_approve", "settle"));
+        history.events.add(new ApprovalCall(1, "approve_credit", "t1", 1, "s1", true, "approved"));
+        history.events.add(new ApprovalCall(2, "approve", "t1", 2, "s3", true, "approved"));
+        assertViolation("P7: the payee_approve step matches no verdict");
+        assertViolation("API: the payee's participant was asked but not told");
+    }
+
+    @Test
     void detectsSecondTransferForKey() {
         addResponse(REQUEST, ForgedHistory.createTransfer("t2", "completed", 10, "hold"));
         assertViolation("P8: one key has two transfers");
