@@ -755,6 +755,45 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/RevokedToken'}}}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/currencies:
+    get:
+      operationId: listCurrencies
+      tags: [accounts]
+      summary: List the currencies that a new account may have
+      parameters:
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200':
+          description: The currencies that a new account may have.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Currencies'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
+  /v1/currencies/{currency}:
+    put:
+      operationId: registerCurrency
+      tags: [operator]
+      summary: Allow new accounts in a currency outside ISO 4217 (operator)
+      parameters:
+        - {name: currency, in: path, required: true, schema: {$ref: '#/components/schemas/Currency'}}
+        - $ref: '#/components/parameters/UpdateKey'
+      responses:
+        '200':
+          description: The currencies that a new account may have.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Currencies'}}}
+        default: {$ref: '#/components/responses/Problem'}
+    delete:
+      operationId: unregisterCurrency
+      tags: [operator]
+      summary: Refuse further accounts in a registered currency (operator)
+      parameters:
+        - {name: currency, in: path, required: true, schema: {$ref: '#/components/schemas/Currency'}}
+        - $ref: '#/components/parameters/UpdateKey'
+      responses:
+        '200':
+          description: The currencies that a new account may have.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Currencies'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
   /v1/fees:
     get:
       operationId: listFees
@@ -1489,6 +1528,8 @@ components:
             - payer_closed
             - payee_not_found
             - payee_closed
+            - payer_suspended
+            - payee_suspended
             - currency_mismatch
             - declined
             - rejected
@@ -1560,6 +1601,9 @@ components:
             - get_usage
             - export_transfers
             - export_entries
+            - list_currencies
+            - register_currency
+            - unregister_currency
             - create_transfer
             - create_hold
             - accept_transfer
@@ -1605,7 +1649,8 @@ components:
         participant: {$ref: '#/components/schemas/ParticipantName'}
         opening_balance: {$ref: '#/components/schemas/Balance'}
         limits: {$ref: '#/components/schemas/Limits'}
-        status: {$ref: '#/components/schemas/AccountStatus'}
+        status: {type: string, enum: [open, frozen, closed, active, suspended]}
+        account_id_ranges: {type: array, nullable: true, items: {$ref: '#/components/schemas/IdRange'}}
         if_match: {type: integer, format: int64}
         ids: {type: string, description: Account ids separated by commas.}
         from: {type: string, format: date-time}
@@ -1651,6 +1696,7 @@ components:
         - $ref: '#/components/schemas/Positions'
         - $ref: '#/components/schemas/UsageList'
         - $ref: '#/components/schemas/ExportPage'
+        - $ref: '#/components/schemas/Currencies'
         - $ref: '#/components/schemas/HoldPage'
         - $ref: '#/components/schemas/TransferGroup'
         - $ref: '#/components/schemas/LossPage'
@@ -1740,12 +1786,40 @@ components:
         issued: {type: integer, format: int64}
         balances: {type: integer, format: int64, description: Includes the fee accounts.}
         open_holds: {type: integer, format: int64}
+    Currencies:
+      type: object
+      additionalProperties: false
+      required: [registered, iso]
+      properties:
+        registered: {type: array, items: {$ref: '#/components/schemas/Currency'}}
+        iso: {type: array, items: {$ref: '#/components/schemas/Currency'}}
+    ParticipantStatus:
+      type: string
+      description: A suspended participant neither sends nor receives payments, and creates no accounts.
+      enum: [active, suspended]
+    IdRange:
+      type: object
+      description: Both ends are inclusive.
+      additionalProperties: false
+      required: [from, to]
+      properties:
+        from: {$ref: '#/components/schemas/AccountId'}
+        to: {$ref: '#/components/schemas/AccountId'}
     ParticipantUpdate:
       type: object
       additionalProperties: false
       properties:
         approval_url: {type: string, nullable: true, maxLength: 2048, description: Absent is unchanged. Null disables approval.}
         credit_approval_url: {type: string, nullable: true, maxLength: 2048, description: Is asked before each credit and told the outcome. Absent is unchanged. Null removes it.}
+        status: {$ref: '#/components/schemas/ParticipantStatus'}
+        account_id_ranges:
+          type: array
+          nullable: true
+          maxItems: 100
+          description: >-
+            Only this participant's new accounts may have these ids, and they may have no others. Absent is unchanged.
+            Null or an empty array removes the ranges. One that overlaps another participant's gets 409.
+          items: {$ref: '#/components/schemas/IdRange'}
         quotas:
           type: object
           nullable: true
@@ -1776,6 +1850,8 @@ components:
         name: {$ref: '#/components/schemas/ParticipantName'}
         approval_url: {type: string, nullable: true}
         credit_approval_url: {type: string, nullable: true}
+        status: {$ref: '#/components/schemas/ParticipantStatus'}
+        account_id_ranges: {type: array, items: {$ref: '#/components/schemas/IdRange'}}
         quotas: {$ref: '#/components/schemas/Quotas'}
         signing_secret: {type: string, description: The HMAC key of the Sagaledger-Signature header.}
     ParticipantSummary:
@@ -1786,6 +1862,8 @@ components:
         name: {$ref: '#/components/schemas/ParticipantName'}
         approval_url: {type: string, nullable: true}
         credit_approval_url: {type: string, nullable: true}
+        status: {$ref: '#/components/schemas/ParticipantStatus'}
+        account_id_ranges: {type: array, items: {$ref: '#/components/schemas/IdRange'}}
         quotas: {$ref: '#/components/schemas/Quotas'}
         token_ids: {type: array, items: {type: integer}}
     ParticipantList:

@@ -7,6 +7,7 @@ import io.sagaledger.bench.library.ClientBenchCommand;
 import io.sagaledger.checker.VerifyCommand;
 import io.sagaledger.cli.api.AccountCommand;
 import io.sagaledger.cli.api.AuditCommand;
+import io.sagaledger.cli.api.CurrencyCommand;
 import io.sagaledger.cli.api.FeeCommand;
 import io.sagaledger.cli.api.OperatorCommand;
 import io.sagaledger.cli.api.ParticipantCommand;
@@ -47,6 +48,7 @@ public final class Main {
             TransferGroupCommand.class,
             ParticipantCommand.class,
             PositionsCommand.class,
+            CurrencyCommand.class,
             OperatorCommand.class,
             FeeCommand.class,
             RetentionCommand.class,

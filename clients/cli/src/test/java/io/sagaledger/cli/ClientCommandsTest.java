@@ -123,6 +123,34 @@ class ClientCommandsTest {
     }
 
     @Test
+    void restrictsAParticipantAndReportsOnIt() throws IOException {
+        String create = " --currency QCL --participant cli-ranged --opening-balance 100";
+        runCommand(SUCCESS, "participant put cli-ranged");
+        runCommand(REFUSED, "account create 770001" + create);
+        assertThat(runCommand(SUCCESS, "currency register QCL")).contains("QCL");
+        assertThat(runCommand(SUCCESS, "participant set-id-ranges cli-ranged 770005-770005,770001-770002"))
+                .contains("770001-770002,770005-770005");
+        runCommand(SUCCESS, "account create 770001" + create);
+        runCommand(REFUSED, "account create 770003" + create);
+        runCommand(SUCCESS, "account create 770003 --currency QCL");
+        runCommand(SUCCESS, "transfer create --payer 770001 --payee 770003 --amount 30");
+        runCommand(SUCCESS, "account set-limits 770001 --daily 50 --if-version 1");
+        assertThat(runJson(REFUSED, "account set-status 770001 frozen --if-version 1")
+                        .get("status")
+                        .asInt())
+                .isEqualTo(412);
+        runCommand(SUCCESS, "participant set-status cli-ranged suspended");
+
+        assertThat(runCommand(NEGATIVE_RESULT, "transfer create --payer 770003 --payee 770001 --amount 1"))
+                .contains("payee_suspended");
+        assertThat(runCommand(SUCCESS, "account list --participant cli-ranged"))
+                .containsPattern("770001 +QCL +open +70 +0 +30 +cli-ranged +2");
+        assertThat(runCommand(SUCCESS, "positions --participant cli-ranged"))
+                .containsPattern("cli-ranged +QCL +30 +0 +-30 +0");
+        assertThat(runCommand(SUCCESS, "participant usage")).containsPattern("cli-ranged +0.0 +0 +0 +1 +0");
+    }
+
+    @Test
     void managesParticipantsAndTokens() throws IOException {
         assertThat(runJson(SUCCESS, "participant put cli-bank")
                         .get("signing_secret")

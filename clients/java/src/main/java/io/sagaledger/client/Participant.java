@@ -1,6 +1,7 @@
 package io.sagaledger.client;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,14 +15,27 @@ public record Participant(
         @JsonInclude @Nullable String approvalUrl,
         String signingSecret,
         @Nullable Quotas quotas,
-        @JsonInclude @Nullable String creditApprovalUrl) {
+        @JsonInclude @Nullable String creditApprovalUrl,
+        Status status,
+        List<IdRange> accountIdRanges) {
     public Participant(String name, @Nullable String approvalUrl, String signingSecret, @Nullable Quotas quotas) {
-        this(name, approvalUrl, signingSecret, quotas, null);
+        this(name, approvalUrl, signingSecret, quotas, null, Status.ACTIVE, List.of());
     }
 
     public Participant(String name, @Nullable String approvalUrl, String signingSecret) {
         this(name, approvalUrl, signingSecret, null);
     }
+
+    /** A suspended participant neither sends nor receives payments, and creates no accounts. */
+    public enum Status {
+        @JsonProperty("active")
+        ACTIVE,
+        @JsonProperty("suspended")
+        SUSPENDED
+    }
+
+    /** The account ids from {@code from} to {@code to}, both inclusive. */
+    public record IdRange(long from, long to) {}
 
     /** The most that a participant may have in the whole cluster; null is unlimited. */
     public record Quotas(@Nullable Long accounts, @Nullable Long openSagas) {}
@@ -58,9 +72,11 @@ public record Participant(
             @JsonInclude @Nullable String approvalUrl,
             List<Integer> tokenIds,
             @Nullable Quotas quotas,
-            @JsonInclude @Nullable String creditApprovalUrl) {
+            @JsonInclude @Nullable String creditApprovalUrl,
+            Status status,
+            List<IdRange> accountIdRanges) {
         public Summary(String name, @Nullable String approvalUrl, List<Integer> tokenIds, @Nullable Quotas quotas) {
-            this(name, approvalUrl, tokenIds, quotas, null);
+            this(name, approvalUrl, tokenIds, quotas, null, Status.ACTIVE, List.of());
         }
 
         public Summary(String name, @Nullable String approvalUrl, List<Integer> tokenIds) {

@@ -346,6 +346,15 @@ public final class SagaledgerClient implements AutoCloseable {
         return submitUpdate(changes.addTo(createLine("update_participant").put("name", name)), Participant.class);
     }
 
+    public CompletableFuture<Participant> setParticipantStatus(String name, Participant.Status status) {
+        return updateParticipant(name, "status", status);
+    }
+
+    /** Replaces the ids that the participant's new accounts must have, and that no other's may have. An empty list removes them. */
+    public CompletableFuture<Participant> setAccountIdRanges(String name, List<Participant.IdRange> ranges) {
+        return updateParticipant(name, "account_id_ranges", ranges);
+    }
+
     /** Replaces both quotas of a participant that exists. */
     public CompletableFuture<Participant> putQuotas(String name, Participant.Quotas quotas) {
         return updateParticipant(name, "quotas", quotas);
@@ -415,6 +424,20 @@ public final class SagaledgerClient implements AutoCloseable {
     public CompletableFuture<Participant.Revocation> revokeOperatorToken(String name, int tokenId) {
         String path = getOperatorTokensPath(name) + "/" + tokenId;
         return submitRequest("DELETE", path, NO_BODY, Operation.Kind.IDEMPOTENT_WRITE, Participant.Revocation.class);
+    }
+
+    public CompletableFuture<Currencies> listCurrencies() {
+        return submitRead(createLine("list_currencies"), Currencies.class);
+    }
+
+    /** Allows new accounts in a currency outside ISO 4217. */
+    public CompletableFuture<Currencies> registerCurrency(String currency) {
+        return submitUpdate(createLine("register_currency").put("currency", currency), Currencies.class);
+    }
+
+    /** Refuses further accounts in a registered currency. Its existing accounts keep working. */
+    public CompletableFuture<Currencies> unregisterCurrency(String currency) {
+        return submitUpdate(createLine("unregister_currency").put("currency", currency), Currencies.class);
     }
 
     public CompletableFuture<FeeSchedule> putFee(FeeSchedule fee) {

@@ -63,6 +63,9 @@ class OpenApiCoverageTest {
                 client -> client.setAccountLimits(1, LIMITS));
         addCalls("getPositions", client -> client.getPositions("bank"));
         addCalls("getUsage", SagaledgerClient::getUsage);
+        addCalls("listCurrencies", client -> client.withLocalReads().listCurrencies());
+        addCalls("registerCurrency", client -> client.registerCurrency("PTS"));
+        addCalls("unregisterCurrency", client -> client.unregisterCurrency("PTS"));
         addCalls("createDeposit", client -> client.deposit(1, "key", 2));
         addCalls("createWithdrawal", client -> client.withdraw(1, "key", 2));
         addCalls("listEntries", client -> client.withLocalReads().listEntries(1, RANGE, 2, "cursor"));
@@ -99,11 +102,15 @@ class OpenApiCoverageTest {
         addCalls("listParticipants", client -> client.withLocalReads().listParticipants());
         addCalls(
                 "putParticipant",
+                client -> client.setParticipantStatus("bank", Participant.Status.ACTIVE),
+                client -> client.setAccountIdRanges("bank", List.of(new Participant.IdRange(1, 2))),
                 client -> client.putParticipant("bank", "url"),
                 client -> client.putEndpoints("bank", EndpointChanges.NONE.withCreditApprovalUrl("url")),
                 client -> client.putParticipant("bank", "url", new Participant.Quotas(1L, 2L)));
         addCalls(
                 "updateParticipant",
+                client -> client.setParticipantStatus("bank", Participant.Status.ACTIVE),
+                client -> client.setAccountIdRanges("bank", List.of(new Participant.IdRange(1, 2))),
                 client -> client.setApprovalUrl("bank", "url"),
                 client -> client.setCreditApprovalUrl("bank", "url"),
                 client -> client.updateEndpoints("bank", EndpointChanges.NONE.withApprovalUrl("url")),

@@ -18,6 +18,8 @@ public enum Reason implements Coded {
     REFUND_EXCEEDS_CAPTURED(10),
     ISSUANCE_LIMIT_EXCEEDED(11),
     PAYEE_DECLINED(12),
+    PAYER_SUSPENDED(14),
+    PAYEE_SUSPENDED(15),
     VOIDED(13),
     /** Another leg of the transfer's group failed. */
     GROUP_FAILED(16),

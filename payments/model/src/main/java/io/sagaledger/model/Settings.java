@@ -5,6 +5,7 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.replica.machine.MachineSettings;
 import io.sagaledger.replica.machine.Principal;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +27,8 @@ import org.pcollections.TreePMap;
  * @param properties values that the ledger does not interpret, such as shard placement
  * @param retention null until it is set; each node's default applies meanwhile
  * @param featureLevel the level that the operator has finalized, or 0
+ * @param idRanges an index of the ranges of all participants, by their first id
+ * @param registeredCurrencies the sorted codes that new accounts may have besides those of ISO 4217
  */
 public record Settings(
         long version,
@@ -36,7 +39,9 @@ public record Settings(
         PSortedMap<String, String> properties,
         @Nullable Retention retention,
         int featureLevel,
-        OperatorTokens operatorTokens)
+        OperatorTokens operatorTokens,
+        PSortedMap<Long, IdRange> idRanges,
+        List<String> registeredCurrencies)
         implements MachineSettings {
     public static final Settings EMPTY = new Settings(
             0,
@@ -47,7 +52,9 @@ public record Settings(
             TreePMap.empty(),
             null,
             0,
-            OperatorTokens.INITIAL);
+            OperatorTokens.INITIAL,
+            TreePMap.empty(),
+            List.of());
 
     /** The versions from this one on follow a forced recovery or a restore. */
     public static final long FIRST_RECOVERED_VERSION = 1 << 24;
@@ -60,6 +67,9 @@ public record Settings(
 
     /** Like {@link #HAS_OPERATOR_TOKENS}, for the participants' credit approval URLs. */
     private static final long HAS_CREDIT_APPROVAL_URLS = HAS_OPERATOR_TOKENS << 2;
+
+    /** Like {@link #HAS_OPERATOR_TOKENS}, for the participants' controls and the registered currencies. */
+    private static final long HAS_ACCOUNT_RULES = HAS_OPERATOR_TOKENS << 3;
 
     /** Ids have 31 bits. */
     private static final long RECOVERED_ID_COUNT = (1L << 31) - FIRST_RECOVERED_VERSION;
@@ -78,24 +88,46 @@ public record Settings(
             Quotas quotas,
             long quotasVersion,
             List<String> previousSigningSecrets,
-            @Nullable String creditApprovalUrl) {
+            @Nullable String creditApprovalUrl,
+            ParticipantControls controls) {
         public Participant(int id, String name, @Nullable String approvalUrl, String signingSecret) {
-            this(id, name, approvalUrl, signingSecret, Quotas.NONE, 0, List.of(), null);
+            this(id, name, approvalUrl, signingSecret, Quotas.NONE, 0, List.of(), null, ParticipantControls.NONE);
         }
 
         public Participant withSigningSecrets(String newSecret, List<String> previousSecrets) {
             return new Participant(
-                    id, name, approvalUrl, newSecret, quotas, quotasVersion, previousSecrets, creditApprovalUrl);
+                    id,
+                    name,
+                    approvalUrl,
+                    newSecret,
+                    quotas,
+                    quotasVersion,
+                    previousSecrets,
+                    creditApprovalUrl,
+                    controls);
         }
 
         public Participant withCreditApprovalUrl(@Nullable String url) {
             return new Participant(
-                    id, name, approvalUrl, signingSecret, quotas, quotasVersion, previousSigningSecrets, url);
+                    id, name, approvalUrl, signingSecret, quotas, quotasVersion, previousSigningSecrets, url, controls);
         }
 
         /** Returns null if the participant is not asked in {@code role}. */
         public @Nullable String findEndpointUrl(ApprovalRole role) {
             return role == ApprovalRole.PAYER ? approvalUrl : creditApprovalUrl;
+        }
+
+        public Participant withControls(ParticipantControls newControls) {
+            return new Participant(
+                    id,
+                    name,
+                    approvalUrl,
+                    signingSecret,
+                    quotas,
+                    quotasVersion,
+                    previousSigningSecrets,
+                    creditApprovalUrl,
+                    newControls);
         }
 
         /** Returns every secret that signs a post, oldest first. */
@@ -122,7 +154,8 @@ public record Settings(
                     Quotas.readFrom(reader),
                     reader.readVarLong(),
                     List.of(),
-                    null);
+                    null,
+                    ParticipantControls.NONE);
         }
 
         /** Omits the signing secret, and the URL, which can contain a credential. */
@@ -151,6 +184,28 @@ public record Settings(
         return Objects.requireNonNull(participants.get(name), () -> "participant=" + name + " does not exist");
     }
 
+    /** Returns a range that overlaps {@code range} and is not one of the participant {@code exceptName}, or null. */
+    public @Nullable IdRange findOverlappingRange(IdRange range, @Nullable String exceptName) {
+        Map.Entry<Long, IdRange> preceding =
+                (exceptName == null ? idRanges : getIdRangesExcept(exceptName)).floorEntry(range.to());
+        return preceding != null && preceding.getValue().to() >= range.from() ? preceding.getValue() : null;
+    }
+
+    private PSortedMap<Long, IdRange> getIdRangesExcept(String name) {
+        Participant participant = participants.get(name);
+        return participant == null
+                ? idRanges
+                : idRanges.minusAll(participant.controls().idRanges().stream()
+                        .map(IdRange::from)
+                        .toList());
+    }
+
+    /** Returns whether a new account may have {@code currency}. */
+    public boolean isKnownCurrency(String currency) {
+        return Collections.binarySearch(IsoCurrencies.CODES, currency) >= 0
+                || Collections.binarySearch(registeredCurrencies, currency) >= 0;
+    }
+
     /** Returns the id of a participant that this version adds. Ids are consecutive only while no participant can have been lost. */
     public int selectParticipantId() {
         return version < FIRST_RECOVERED_VERSION ? participants.size() + 1 : toId(version);
@@ -177,10 +232,16 @@ public record Settings(
                 properties,
                 retention,
                 featureLevel,
-                operatorTokens);
+                operatorTokens,
+                idRanges,
+                registeredCurrencies);
     }
 
     public Settings withParticipant(Participant participant) {
+        PSortedMap<Long, IdRange> newRanges = getIdRangesExcept(participant.name());
+        for (IdRange range : participant.controls().idRanges()) {
+            newRanges = newRanges.plus(range.from(), range);
+        }
         return new Settings(
                 version,
                 participants.plus(participant.name(), participant),
@@ -190,7 +251,9 @@ public record Settings(
                 properties,
                 retention,
                 featureLevel,
-                operatorTokens);
+                operatorTokens,
+                newRanges,
+                registeredCurrencies);
     }
 
     /** Adds or replaces each of {@code newParticipants}. */
@@ -212,7 +275,9 @@ public record Settings(
                 properties,
                 retention,
                 featureLevel,
-                operatorTokens);
+                operatorTokens,
+                idRanges,
+                registeredCurrencies);
     }
 
     public Settings withFees(Map<String, FeeSchedule> newFees) {
@@ -225,7 +290,9 @@ public record Settings(
                 properties,
                 retention,
                 featureLevel,
-                operatorTokens);
+                operatorTokens,
+                idRanges,
+                registeredCurrencies);
     }
 
     public Settings withProperties(Map<String, String> newProperties) {
@@ -238,7 +305,9 @@ public record Settings(
                 toSorted(newProperties),
                 retention,
                 featureLevel,
-                operatorTokens);
+                operatorTokens,
+                idRanges,
+                registeredCurrencies);
     }
 
     public Settings withRetention(@Nullable Retention newRetention) {
@@ -251,7 +320,9 @@ public record Settings(
                 properties,
                 newRetention,
                 featureLevel,
-                operatorTokens);
+                operatorTokens,
+                idRanges,
+                registeredCurrencies);
     }
 
     public Settings withFeatureLevel(int newFeatureLevel) {
@@ -264,12 +335,39 @@ public record Settings(
                 properties,
                 retention,
                 newFeatureLevel,
-                operatorTokens);
+                operatorTokens,
+                idRanges,
+                registeredCurrencies);
     }
 
     public Settings withOperatorTokens(OperatorTokens newTokens) {
         return new Settings(
-                version, participants, participantsById, tokens, fees, properties, retention, featureLevel, newTokens);
+                version,
+                participants,
+                participantsById,
+                tokens,
+                fees,
+                properties,
+                retention,
+                featureLevel,
+                newTokens,
+                idRanges,
+                registeredCurrencies);
+    }
+
+    public Settings withRegisteredCurrencies(List<String> codes) {
+        return new Settings(
+                version,
+                participants,
+                participantsById,
+                tokens,
+                fees,
+                properties,
+                retention,
+                featureLevel,
+                operatorTokens,
+                idRanges,
+                codes);
     }
 
     private static <V> PSortedMap<String, V> toSorted(Map<String, V> map) {
@@ -290,7 +388,12 @@ public record Settings(
         Map<String, String> creditApprovalUrls = participants.values().stream()
                 .filter(participant -> participant.creditApprovalUrl() != null)
                 .collect(Collectors.toMap(Participant::name, Participant::creditApprovalUrl));
+        Map<String, ParticipantControls> controls = participants.values().stream()
+                .filter(participant -> !participant.controls().equals(ParticipantControls.NONE))
+                .collect(Collectors.toMap(Participant::name, Participant::controls));
+        boolean hasAccountRules = !controls.isEmpty() || !registeredCurrencies.isEmpty();
         writer.writeVarLong(featureLevel
+                | (hasAccountRules ? HAS_ACCOUNT_RULES : 0)
                 | (creditApprovalUrls.isEmpty() ? 0 : HAS_CREDIT_APPROVAL_URLS)
                 | (hasOperatorTokens ? HAS_OPERATOR_TOKENS : 0)
                 | (previousSecrets.isEmpty() ? 0 : HAS_PREVIOUS_SECRETS));
@@ -304,6 +407,10 @@ public record Settings(
         }
         if (!creditApprovalUrls.isEmpty()) {
             writer.writeMap(creditApprovalUrls, (url, target) -> target.writeString(url));
+        }
+        if (hasAccountRules) {
+            writer.writeMap(controls, ParticipantControls::writeTo);
+            writer.writeList(registeredCurrencies, (code, target) -> target.writeString(code));
         }
     }
 
@@ -326,6 +433,11 @@ public record Settings(
         if ((levelAndFlags & HAS_CREDIT_APPROVAL_URLS) != 0) {
             settings = settings.withParticipantValues(
                     reader.readMap(ByteReader::readString), Participant::withCreditApprovalUrl);
+        }
+        if ((levelAndFlags & HAS_ACCOUNT_RULES) != 0) {
+            settings = settings.withParticipantValues(
+                            reader.readMap(ParticipantControls::readFrom), Participant::withControls)
+                    .withRegisteredCurrencies(reader.readList(ByteReader::readString));
         }
         return settings.withFeatureLevel((int) levelAndFlags);
     }

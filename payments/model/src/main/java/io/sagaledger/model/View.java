@@ -17,6 +17,7 @@ public sealed interface View
                 View.Revocation,
                 View.Fee,
                 View.Fees,
+                View.Currencies,
                 View.RetentionPeriods {
     /** One participant, with its signing secret. */
     record Participant(Settings.Participant participant) implements View {}
@@ -39,6 +40,8 @@ public sealed interface View
     record Token(int id, String secret) implements View {}
 
     record Revocation(int tokenId, List<Integer> remainingTokenIds) implements View {}
+
+    record Currencies(List<String> registered) implements View {}
 
     record Fee(String currency, Settings.FeeSchedule schedule) implements View {}
 

@@ -152,6 +152,7 @@ class ProtocolCodecTest {
                 .withProperties(settings.properties())
                 .withRetention(settings.retention())
                 .withOperatorTokens(settings.operatorTokens())
+                .withRegisteredCurrencies(settings.registeredCurrencies())
                 .withFeatureLevel(settings.featureLevel());
     }
 }

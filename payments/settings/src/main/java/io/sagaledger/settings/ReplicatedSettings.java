@@ -10,6 +10,7 @@ import io.sagaledger.codec.SnapshotPart;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.OperatorRole;
 import io.sagaledger.model.OperatorTokens;
+import io.sagaledger.model.ParticipantStatus;
 import io.sagaledger.model.Problems;
 import io.sagaledger.model.Quotas;
 import io.sagaledger.model.Request;
@@ -44,6 +45,7 @@ public final class ReplicatedSettings {
     private final IntHashSet approvingParticipantIds = new IntHashSet();
     private final IntHashSet creditApprovingParticipantIds = new IntHashSet();
     private final IntObjectHashMap<Settings.Participant> participantsWithQuotas = new IntObjectHashMap<>();
+    private final IntHashSet suspendedParticipantIds = new IntHashSet();
     private Settings settings = Settings.EMPTY;
 
     /** On the control shard, the version that each account shard has confirmed. */
@@ -94,6 +96,10 @@ public final class ReplicatedSettings {
 
     public Settings.@Nullable Participant findParticipantWithQuotas(int participantId) {
         return participantsWithQuotas.get(participantId);
+    }
+
+    public boolean isSuspended(int participantId) {
+        return suspendedParticipantIds.contains(participantId);
     }
 
     public Settings.FeeSchedule getFeeSchedule(String currency) {
@@ -186,6 +192,7 @@ public final class ReplicatedSettings {
         approvingParticipantIds.clear();
         creditApprovingParticipantIds.clear();
         participantsWithQuotas.clear();
+        suspendedParticipantIds.clear();
         indexSettings(settings);
         hashSettings();
     }
@@ -243,6 +250,11 @@ public final class ReplicatedSettings {
                 } else {
                     getApprovingIds(role).add(participant.id());
                 }
+            }
+            if (participant.controls().status() == ParticipantStatus.SUSPENDED) {
+                suspendedParticipantIds.add(participant.id());
+            } else {
+                suspendedParticipantIds.remove(participant.id());
             }
             if (participant.quotas().equals(Quotas.NONE)) {
                 participantsWithQuotas.remove(participant.id());

@@ -7,6 +7,10 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -150,6 +154,57 @@ public final class ParticipantCommand {
         return api.runOperation(SagaledgerClient::listParticipants, ParticipantCommand::formatSummaries, _ -> true);
     }
 
+    @Command(name = "set-status", description = "Set a participant's status: active or suspended.")
+    int setStatus(
+            @Mixin ApiInvocation api,
+            @Parameters(paramLabel = "NAME") String name,
+            @Parameters(paramLabel = "STATUS") Participant.Status status,
+            @Mixin KeyOption key)
+            throws IOException {
+        return api.runOperation(
+                client -> key.applyTo(client).setParticipantStatus(name, status),
+                ParticipantCommand::formatControls,
+                _ -> true);
+    }
+
+    @Command(name = "set-id-ranges", description = "Replace the account ids that are reserved for a participant.")
+    int setIdRanges(
+            @Mixin ApiInvocation api,
+            @Parameters(paramLabel = "NAME") String name,
+            @Parameters(paramLabel = "RANGES", description = "Such as 1000-1999,5000-5999, or none.") String text,
+            @Mixin KeyOption key)
+            throws IOException {
+        List<Participant.IdRange> ranges = text.equals("none")
+                ? List.of()
+                : Stream.of(text.split(",", -1))
+                        .map(ParticipantCommand::parseRange)
+                        .toList();
+        return api.runOperation(
+                client -> key.applyTo(client).setAccountIdRanges(name, ranges),
+                ParticipantCommand::formatControls,
+                _ -> true);
+    }
+
+    private static Participant.IdRange parseRange(String text) {
+        Matcher ends = Pattern.compile("(\\d{1,18})-(\\d{1,18})").matcher(text.strip());
+        if (!ends.matches()) {
+            throw new IllegalArgumentException("range=%s must be FROM-TO, such as 1000-1999".formatted(text));
+        }
+        return new Participant.IdRange(Long.parseLong(ends.group(1)), Long.parseLong(ends.group(2)));
+    }
+
+    private static String formatControls(Participant participant) {
+        Table table = new Table("NAME", "STATUS", "ACCOUNT IDS");
+        table.addRow(participant.name(), participant.status(), formatRanges(participant.accountIdRanges()));
+        return table.formatRows();
+    }
+
+    private static String formatRanges(List<Participant.IdRange> ranges) {
+        return ranges.isEmpty()
+                ? "unreserved"
+                : ranges.stream().map(range -> range.from() + "-" + range.to()).collect(Collectors.joining(","));
+    }
+
     @Command(name = "usage", description = "Show each participant's request rate, refusals, accounts and open sagas.")
     int getUsage(@Mixin ApiInvocation api) throws IOException {
         return api.runOperation(SagaledgerClient::getUsage, ParticipantCommand::formatUsages, _ -> true);
@@ -187,13 +242,16 @@ public final class ParticipantCommand {
     }
 
     private static String formatSummaries(List<Participant.Summary> summaries) {
-        Table table = new Table("NAME", "APPROVAL URL", "TOKEN IDS", "QUOTAS", "CREDIT APPROVAL URL");
+        Table table = new Table(
+                "NAME", "APPROVAL URL", "TOKEN IDS", "QUOTAS", "CREDIT APPROVAL URL", "STATUS", "ACCOUNT IDS");
         summaries.forEach(summary -> table.addRow(
                 summary.name(),
                 summary.approvalUrl(),
                 summary.tokenIds(),
                 formatQuotas(summary.quotas()),
-                summary.creditApprovalUrl()));
+                summary.creditApprovalUrl(),
+                summary.status(),
+                formatRanges(summary.accountIdRanges())));
         return table.formatRows();
     }
 

@@ -24,7 +24,7 @@ final class LostControlsReport {
 
     static void printReport(ClientConfig config, Set<Integer> forcedShards) throws InterruptedException {
         System.out.println(
-                "Recent token revocations, freezes, closures, limits and quotas may be lost. Repeat them now.");
+                "Recent token revocations, suspensions, freezes, closures, limits and quotas may be lost. Repeat them now.");
         try (SagaledgerClient client = new SagaledgerClient(config)) {
             System.out.print(client.getAudit(false)
                     .thenCombine(

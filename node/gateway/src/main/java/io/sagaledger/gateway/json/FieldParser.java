@@ -32,6 +32,7 @@ public final class FieldParser {
             .build();
     private static final byte[] NULL_LITERAL = {'n', 'u', 'l', 'l'};
 
+    private static final int MAX_ELEMENT_COUNT = CreateTransferGroup.MAX_LEG_COUNT;
     private static final int TOP_LEVEL_VALUE_DEPTH = 2;
     private static final int BYTES_PER_CACHED_KEY = 64;
     private static final int MAX_CACHED_KEY_BYTES = 128 << 10;
@@ -114,10 +115,10 @@ public final class FieldParser {
     }
 
     private void readObject(Field field, Fields fields) throws IOException {
-        if (field == Field.LEGS
+        if ((field == Field.LEGS || field == Field.ACCOUNT_ID_RANGES)
                 && parser.isExpectedStartArrayToken()
                 && parser.getParsingContext().getNestingDepth() == TOP_LEVEL_VALUE_DEPTH) {
-            fields.putElements(field, readLegs(fields.getShardCount()));
+            fields.putElements(field, readElements(field, fields.getShardCount()));
             return;
         }
         if (parser.isExpectedStartArrayToken()) {
@@ -133,25 +134,24 @@ public final class FieldParser {
         }
     }
 
-    private List<Fields> readLegs(int shardCount) throws IOException {
-        List<Fields> legs = new ArrayList<>();
+    private List<Fields> readElements(Field field, int shardCount) throws IOException {
+        List<Fields> elements = new ArrayList<>();
         while (readToken() != JsonToken.END_ARRAY) {
             if (!parser.isExpectedStartObjectToken()) {
-                throw Fields.createViolation(Field.LEGS, "must be an array of objects");
+                throw Fields.createViolation(field, "must be an array of objects");
             }
-            if (legs.size() == CreateTransferGroup.MAX_LEG_COUNT) {
-                throw Fields.createViolation(
-                        Field.LEGS, "must have at most " + CreateTransferGroup.MAX_LEG_COUNT + " elements");
+            if (elements.size() == MAX_ELEMENT_COUNT) {
+                throw Fields.createViolation(field, "must have at most " + MAX_ELEMENT_COUNT + " elements");
             }
-            Fields leg = new Fields(shardCount);
+            Fields element = new Fields(shardCount);
             try {
-                readMembers(leg, null);
+                readMembers(element, null);
             } catch (ApiException violation) {
-                throw violation.toElementViolation(Field.LEGS, legs.size());
+                throw violation.toElementViolation(field, elements.size());
             }
-            legs.add(leg);
+            elements.add(element);
         }
-        return legs;
+        return elements;
     }
 
     private Metadata readMetadata() throws IOException {

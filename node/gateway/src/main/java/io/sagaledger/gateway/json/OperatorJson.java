@@ -1,6 +1,7 @@
 package io.sagaledger.gateway.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import io.sagaledger.model.IsoCurrencies;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.OperatorTokens;
 import io.sagaledger.model.Quotas;
@@ -39,12 +40,22 @@ public final class OperatorJson {
             case View.Token(int id, String secret) -> writeToken(json, id, secret);
             case View.Revocation revocation -> writeRevocation(json, revocation);
             case View.Fee(String currency, Settings.FeeSchedule schedule) -> writeFee(json, currency, schedule);
+            case View.Currencies(List<String> registered) -> writeCurrencies(json, registered);
             case View.Fees fees -> writeFees(json, fees);
             case View.RetentionPeriods(Retention retention) -> writeRetention(json, retention);
             case Response _, View.TransferGroup _ ->
                 throw new IllegalStateException("no route answers with a response of type "
                         + view.getClass().getSimpleName());
         }
+    }
+
+    private static void writeCurrencies(JsonGenerator json, List<String> registered) throws IOException {
+        json.writeStartObject();
+        json.writeFieldName("registered");
+        json.writeArray(registered.toArray(String[]::new), 0, registered.size());
+        json.writeFieldName("iso");
+        json.writeArray(IsoCurrencies.CODES.toArray(String[]::new), 0, IsoCurrencies.CODES.size());
+        json.writeEndObject();
     }
 
     private static void writeAccruedFees(JsonGenerator json, Response.AccruedFees fees) throws IOException {
@@ -96,6 +107,7 @@ public final class OperatorJson {
         json.writeStringField("approval_url", participant.approvalUrl());
         json.writeStringField("credit_approval_url", participant.creditApprovalUrl());
         writeQuotas(json, participant.quotas());
+        ParticipantJson.writeControls(json, participant.controls());
         json.writeStringField("signing_secret", participant.signingSecret());
         json.writeEndObject();
     }
@@ -113,6 +125,7 @@ public final class OperatorJson {
             json.writeStringField("approval_url", participant.approvalUrl());
             json.writeStringField("credit_approval_url", participant.creditApprovalUrl());
             writeQuotas(json, participant.quotas());
+            ParticipantJson.writeControls(json, participant.controls());
             writeTokenIds(json, "token_ids", tokens.getOrDefault(participant.id(), List.of()));
             json.writeEndObject();
         }

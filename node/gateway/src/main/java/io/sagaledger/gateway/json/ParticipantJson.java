@@ -2,15 +2,29 @@ package io.sagaledger.gateway.json;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.sagaledger.gateway.RequestUsage;
+import io.sagaledger.model.IdRange;
+import io.sagaledger.model.ParticipantControls;
 import io.sagaledger.model.PositionTable;
 import io.sagaledger.model.Response;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Map;
 
-/** Writes the reports on participants. */
+/** Writes the controls of participants, and the reports on them. */
 public final class ParticipantJson {
     private ParticipantJson() {}
+
+    static void writeControls(JsonGenerator json, ParticipantControls controls) throws IOException {
+        json.writeStringField("status", controls.status().getApiName());
+        json.writeArrayFieldStart("account_id_ranges");
+        for (IdRange range : controls.idRanges()) {
+            json.writeStartObject();
+            json.writeNumberField("from", range.from());
+            json.writeNumberField("to", range.to());
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+    }
 
     static void writePositions(JsonGenerator json, Response.Positions positions) throws IOException {
         json.writeStartObject();

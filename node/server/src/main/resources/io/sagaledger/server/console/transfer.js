@@ -30,6 +30,8 @@ const REASON_DESCRIPTIONS = {
   payer_closed: "The payer's account was closed.",
   payee_not_found: "The payee's account did not exist.",
   payee_closed: "The payee's account was closed.",
+  payer_suspended: "The payer's bank was suspended.",
+  payee_suspended: "The payee's bank was suspended.",
   currency_mismatch: "The accounts have different currencies.",
   declined: "The payer's bank declined the payment.",
   rejected: "The payee or the operator rejected the hold.",

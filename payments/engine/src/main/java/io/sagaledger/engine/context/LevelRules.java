@@ -60,6 +60,11 @@ public enum LevelRules {
         return isAtLeast(LEVEL_3);
     }
 
+    /** Returns whether a new account needs an ISO 4217 or a registered currency. */
+    public boolean checksCurrencies() {
+        return isAtLeast(LEVEL_3);
+    }
+
     // Idempotency keys
 
     /** Returns whether the spellings of a key are one key, and a key that a header cannot carry is refused. */

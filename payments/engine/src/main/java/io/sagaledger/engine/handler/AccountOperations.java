@@ -91,8 +91,19 @@ final class AccountOperations {
                         .getParticipant(request.participant())
                         .id();
         Account existing = ledger.findAccount(request.account());
+        if (existing != null && isRepeatedCreation(existing, ownerId, request)) {
+            return new ApplyResult.Ready(state.describeAccount(existing));
+        }
+        // These come first, so that the answer does not tell which ids exist in another participant's range.
+        problem = AccountCreationRules.findProblem(state, principal, ownerId, request);
+        if (problem != null) {
+            return new ApplyResult.Ready(problem);
+        }
         if (existing != null) {
-            return new ApplyResult.Ready(handleRepeatedCreation(existing, ownerId, request));
+            return new ApplyResult.Ready(new Response.Problem(
+                    ErrorCode.ACCOUNT_EXISTS,
+                    "account id=" + request.account()
+                            + " was created with a different currency, participant, opening_balance or limits"));
         }
         problem = state.capacity.checkAccount(principal, ownerId);
         ApplyResult refusal = problem == null
@@ -140,16 +151,10 @@ final class AccountOperations {
         return state.describeAccount(account);
     }
 
-    private Response handleRepeatedCreation(Account existing, int ownerId, CreateAccount request) {
-        if (existing.getParticipantId() == ownerId
+    private boolean isRepeatedCreation(Account existing, int ownerId, CreateAccount request) {
+        return existing.getParticipantId() == ownerId
                 && existing.getCurrency().equals(request.currency())
-                && ledger.wasCreatedWith(existing, request.openingBalance(), request.limits())) {
-            return state.describeAccount(existing);
-        }
-        return new Response.Problem(
-                ErrorCode.ACCOUNT_EXISTS,
-                "account id=" + request.account()
-                        + " was created with a different currency, participant, opening_balance or limits");
+                && ledger.wasCreatedWith(existing, request.openingBalance(), request.limits());
     }
 
     ApplyResult updateAccount(Caller caller, UpdateAccount request) {

@@ -38,6 +38,7 @@ import io.sagaledger.model.operation.loss.EndLossBooking;
 import io.sagaledger.model.operation.loss.ListLosses;
 import io.sagaledger.model.operation.settings.GetRetention;
 import io.sagaledger.model.operation.settings.GetSettings;
+import io.sagaledger.model.operation.settings.ListCurrencies;
 import io.sagaledger.model.operation.settings.ListFees;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateRefund;
@@ -142,6 +143,7 @@ public final class OperationHandlers {
         addHandler(SetCapacity.SPEC, settings::setCapacity);
         addHandler(GetSettings.SPEC, settings::getSettings);
         addHandler(ListFees.SPEC, settings::listFees);
+        addHandler(ListCurrencies.SPEC, settings::listCurrencies);
         addHandler(GetRetention.SPEC, settings::getRetention);
         for (OperationSpec<?> spec : Operations.ALL) {
             if (Request.SettingsWrite.class.isAssignableFrom(spec.type())) {

@@ -133,6 +133,13 @@ final class SagaDecisions {
         return TransferResults.awaitState(caller, saga, TransferState::isTerminal);
     }
 
+    /** Returns why an approved saga may not continue, or null. Its payer's participant can have been suspended while it waited. */
+    private @Nullable Reason checkSuspension(Saga saga) {
+        return state.settings.isSuspended(saga.getPayerParticipantId()) && !saga.isExemptFromFreeze()
+                ? Reason.PAYER_SUSPENDED
+                : null;
+    }
+
     ApplyResult applyVerdict(Caller caller, SubmitVerdict request) {
         Principal principal = caller.principal();
         Response.Problem staleEpoch = context.isStale(request.epoch())
@@ -175,7 +182,9 @@ final class SagaDecisions {
             engine.continueSaga(
                     saga,
                     StepResult.ofCheck(
-                            request.approved() ? null : request.role().getDeclineReason()));
+                            request.approved()
+                                    ? checkSuspension(saga)
+                                    : request.role().getDeclineReason()));
         }
         if (saga.isWaitingFor(StepKind.CALL_ENDPOINT)) {
             // One participant's request does not wait for the other's verdict.

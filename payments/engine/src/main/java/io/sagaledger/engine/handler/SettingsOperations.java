@@ -8,6 +8,7 @@ import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.cluster.SetCapacity;
 import io.sagaledger.model.operation.settings.GetRetention;
 import io.sagaledger.model.operation.settings.GetSettings;
+import io.sagaledger.model.operation.settings.ListCurrencies;
 import io.sagaledger.model.operation.settings.ListFees;
 import io.sagaledger.replica.machine.ApplyResult;
 
@@ -39,6 +40,12 @@ final class SettingsOperations {
         Settings settings = state.settings.getSettings();
         return new ApplyResult.Ready(
                 new Response.CurrentSettings(settings.version() > request.knownVersion() ? settings : Settings.EMPTY));
+    }
+
+    ApplyResult listCurrencies(Caller caller, ListCurrencies request) {
+        Settings settings = state.settings.getSettings();
+        return new ApplyResult.Ready(new Response.SettingsExcerpt(
+                settings.createEmptyExcerpt().withRegisteredCurrencies(settings.registeredCurrencies())));
     }
 
     ApplyResult listFees(Caller caller, ListFees request) {

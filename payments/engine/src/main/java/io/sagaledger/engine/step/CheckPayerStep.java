@@ -10,7 +10,7 @@ import io.sagaledger.model.Reason;
 import io.sagaledger.model.Step;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the payer's status, funds and limits, in this order. */
+/** Checks the payer's participant, status, funds and limits, in this order. */
 public final class CheckPayerStep {
     public static final StepDefinition STEP = StepDefinition.ofLocal(
             Step.Name.CHECK,
@@ -21,6 +21,9 @@ public final class CheckPayerStep {
 
     static @Nullable Reason findRefusal(Saga saga, StepContext context, boolean ignoreFreeze) {
         Account payer = context.getAccount(saga.getPayer());
+        if (!ignoreFreeze && context.settings().isSuspended(payer.getParticipantId())) {
+            return Reason.PAYER_SUSPENDED;
+        }
         Reason refusal = payer.checkDebit(saga.getHeldAmount(), ignoreFreeze);
         if (refusal == null
                 && saga.getDefinition().isMetered()

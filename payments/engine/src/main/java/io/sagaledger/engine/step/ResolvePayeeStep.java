@@ -39,7 +39,9 @@ public class ResolvePayeeStep implements RemoteAction {
                         0, Reason.PAYEE_NOT_FOUND, Response.Transfer.UNKNOWN_PARTICIPANT, context.getStamp())
                 : request.createReply(
                         0,
-                        payee.checkCredit(request.getCurrencyNumber()),
+                        context.settings().isSuspended(payee.getParticipantId())
+                                ? Reason.PAYEE_SUSPENDED
+                                : payee.checkCredit(request.getCurrencyNumber()),
                         payee.getParticipantId(),
                         context.getStamp());
     }

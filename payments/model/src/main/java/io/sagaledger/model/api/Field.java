@@ -34,6 +34,7 @@ public enum Field {
     QUOTA_OPEN_SAGAS(QUOTAS, "open_sagas"),
     STATUS,
     IF_MATCH,
+    ACCOUNT_ID_RANGES,
     LIMIT,
     CURSOR,
     APPROVED,

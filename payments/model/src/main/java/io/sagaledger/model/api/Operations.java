@@ -35,11 +35,13 @@ import io.sagaledger.model.operation.settings.CreateOperatorToken;
 import io.sagaledger.model.operation.settings.CreateToken;
 import io.sagaledger.model.operation.settings.GetRetention;
 import io.sagaledger.model.operation.settings.GetSettings;
+import io.sagaledger.model.operation.settings.ListCurrencies;
 import io.sagaledger.model.operation.settings.ListFees;
 import io.sagaledger.model.operation.settings.PutFee;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.settings.PutProperty;
 import io.sagaledger.model.operation.settings.PutRetention;
+import io.sagaledger.model.operation.settings.RegisterCurrency;
 import io.sagaledger.model.operation.settings.RetireSigningSecrets;
 import io.sagaledger.model.operation.settings.RevokeOperatorToken;
 import io.sagaledger.model.operation.settings.RevokeToken;
@@ -107,6 +109,8 @@ public final class Operations {
             ListAccounts.SPEC,
             GetPositions.SPEC,
             GetUsage.SPEC,
+            RegisterCurrency.SPEC,
+            ListCurrencies.SPEC,
             GetAudit.SPEC,
             GetStatus.SPEC,
             FindRefundPayer.SPEC,

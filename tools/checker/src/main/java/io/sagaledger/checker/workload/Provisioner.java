@@ -78,6 +78,7 @@ final class Provisioner {
             throws IOException, InterruptedException {
         AccountGroup group = new AccountGroup(
                 chooseUnusedCurrency(), firstId, ACCOUNTS_PER_GROUP, OPENING_BALANCE, fixedFee, basisPoints);
+        sendRequest("PUT", "/v1/currencies/" + group.currency(), Map.of());
         sendRequest("PUT", "/v1/fees/" + group.currency(), Map.of("fixed", fixedFee, "basis_points", basisPoints));
         for (long account : group.listAccounts()) {
             createAccount(account, group.currency(), OPENING_BALANCE);

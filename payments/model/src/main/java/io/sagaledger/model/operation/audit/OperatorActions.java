@@ -2,6 +2,7 @@ package io.sagaledger.model.operation.audit;
 
 import io.sagaledger.model.Limits;
 import io.sagaledger.model.OperatorAction;
+import io.sagaledger.model.ParticipantStatus;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.Quotas;
 import io.sagaledger.model.Request;
@@ -22,6 +23,7 @@ import io.sagaledger.model.operation.settings.CreateToken;
 import io.sagaledger.model.operation.settings.PutFee;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.settings.PutRetention;
+import io.sagaledger.model.operation.settings.RegisterCurrency;
 import io.sagaledger.model.operation.settings.RetireSigningSecrets;
 import io.sagaledger.model.operation.settings.RevokeOperatorToken;
 import io.sagaledger.model.operation.settings.RevokeToken;
@@ -100,6 +102,10 @@ public final class OperatorActions {
             case RevokeOperatorToken write ->
                 new OperatorAction("revoke_operator_token", "operators/" + write.name())
                         .withNumber("token_id", write.tokenId());
+            case RegisterCurrency write ->
+                new OperatorAction(
+                        write.registered() ? "register_currency" : "unregister_currency",
+                        "currencies/" + write.currency());
             case PutFee write ->
                 new OperatorAction("put_fee", "fees/" + write.currency())
                         .withNumber("fixed", write.schedule().fixed())
@@ -151,10 +157,13 @@ public final class OperatorActions {
     }
 
     private static OperatorAction describeChange(String name, PutParticipant write) {
+        ParticipantStatus status = write.controls().status();
         Quotas quotas = Objects.requireNonNullElse(write.quotas().value(), Quotas.NONE);
         return describeParticipant(name, write.name())
                 .withText("approval_url", describePatch(write.approvalUrl()))
                 .withText("credit_approval_url", describePatch(write.creditApprovalUrl()))
+                .withText("status", status == null ? null : status.getApiName())
+                .withText("account_id_ranges", Objects.toString(write.controls().idRanges(), null))
                 .withText("quotas", describePatch(write.quotas()))
                 .withNumberUnless(Field.QUOTA_ACCOUNTS.getName(), quotas.accounts(), Quotas.UNLIMITED)
                 .withNumberUnless(Field.QUOTA_OPEN_SAGAS.getName(), quotas.openSagas(), Quotas.UNLIMITED);

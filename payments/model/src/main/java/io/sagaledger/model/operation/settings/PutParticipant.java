@@ -2,9 +2,13 @@ package io.sagaledger.model.operation.settings;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.IdRange;
+import io.sagaledger.model.ParticipantControls;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.Quotas;
 import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.Tokens;
 import io.sagaledger.model.View;
@@ -23,8 +27,10 @@ import io.sagaledger.replica.machine.WorkClass;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Creates or updates a participant. An existing participant keeps its signing secret. */
 public record PutParticipant(
@@ -32,7 +38,8 @@ public record PutParticipant(
         Patch<String> approvalUrl,
         Patch<Quotas> quotas,
         String signingSecret,
-        Patch<String> creditApprovalUrl)
+        Patch<String> creditApprovalUrl,
+        ParticipantControls.Change controls)
         implements Request.SettingsWrite, Request.Fenceable {
     public static final OperationSpec<PutParticipant> SPEC = new OperationSpec<>(
             10,
@@ -56,6 +63,15 @@ public record PutParticipant(
         this(name, approvalUrl, quotas, signingSecret, Patch.ofAbsent());
     }
 
+    public PutParticipant(
+            String name,
+            Patch<String> approvalUrl,
+            Patch<Quotas> quotas,
+            String signingSecret,
+            Patch<String> creditApprovalUrl) {
+        this(name, approvalUrl, quotas, signingSecret, creditApprovalUrl, ParticipantControls.Change.NONE);
+    }
+
     static ApiRoute createRoute(String operation, String method, Function<PutParticipant, Request> requestFactory) {
         return new ApiRoute(
                 operation,
@@ -64,6 +80,8 @@ public record PutParticipant(
                 Field.toMask(
                         Field.APPROVAL_URL,
                         Field.CREDIT_APPROVAL_URL,
+                        Field.STATUS,
+                        Field.ACCOUNT_ID_RANGES,
                         Field.QUOTAS,
                         Field.QUOTA_ACCOUNTS,
                         Field.QUOTA_OPEN_SAGAS),
@@ -79,7 +97,12 @@ public record PutParticipant(
         String name = FieldParsers.parseParticipantName(fields, Field.NAME);
         call.submitSettingsRequest(
                 requestFactory.apply(new PutParticipant(
-                        name, approvalUrl, parseQuotas(fields), Tokens.generateSecret(), creditApprovalUrl)),
+                        name,
+                        approvalUrl,
+                        parseQuotas(fields),
+                        Tokens.generateSecret(),
+                        creditApprovalUrl,
+                        ParticipantControls.Change.parseFields(fields))),
                 excerpt -> new View.Participant(excerpt.getParticipant(name)));
     }
 
@@ -112,12 +135,30 @@ public record PutParticipant(
 
     @Override
     public Request withoutGeneratedFields() {
-        return new PutParticipant(name, approvalUrl, quotas, "", creditApprovalUrl);
+        return new PutParticipant(name, approvalUrl, quotas, "", creditApprovalUrl, controls);
     }
 
     @Override
     public int getMinFeatureLevel() {
-        return creditApprovalUrl.present() ? FeatureLevel.LEVEL_3 : SPEC.minFeatureLevel();
+        return hasLevel3Fields() ? FeatureLevel.LEVEL_3 : SPEC.minFeatureLevel();
+    }
+
+    private boolean hasLevel3Fields() {
+        return creditApprovalUrl.present() || !controls.equals(ParticipantControls.Change.NONE);
+    }
+
+    @Override
+    public Response.@Nullable Problem findProblem(Settings settings, Map<Integer, Integer> issuedTokens) {
+        for (IdRange range : Objects.requireNonNullElse(controls.idRanges(), List.<IdRange>of())) {
+            IdRange other = settings.findOverlappingRange(range, name);
+            if (other != null) {
+                return new Response.Problem(
+                        ErrorCode.CONFLICT,
+                        "range=%s of account_id_ranges overlaps range=%s of another participant"
+                                .formatted(range, other));
+            }
+        }
+        return null;
     }
 
     @Override
@@ -134,7 +175,8 @@ public record PutParticipant(
                 newQuotas,
                 newQuotas.equals(current.quotas()) ? current.quotasVersion() : settings.version(),
                 current.previousSigningSecrets(),
-                creditApprovalUrl.applyTo(current.creditApprovalUrl())));
+                creditApprovalUrl.applyTo(current.creditApprovalUrl()),
+                controls.applyTo(current.controls())));
     }
 
     @Override
@@ -160,8 +202,9 @@ public record PutParticipant(
         quotas.writeTo(writer, Quotas::writeTo);
         writer.writeString(signingSecret);
         // Levels 1 and 2 end here.
-        if (creditApprovalUrl.present()) {
+        if (hasLevel3Fields()) {
             creditApprovalUrl.writeTo(writer, (value, target) -> target.writeString(value));
+            controls.writeTo(writer);
         }
     }
 
@@ -171,6 +214,7 @@ public record PutParticipant(
                 Patch.readFrom(reader, ByteReader::readString),
                 Patch.readFrom(reader, Quotas::readFrom),
                 reader.readString(),
-                reader.hasRemaining() ? Patch.readFrom(reader, ByteReader::readString) : Patch.ofAbsent());
+                reader.hasRemaining() ? Patch.readFrom(reader, ByteReader::readString) : Patch.ofAbsent(),
+                reader.hasRemaining() ? ParticipantControls.Change.readFrom(reader) : ParticipantControls.Change.NONE);
     }
 }

@@ -1,0 +1,52 @@
+package io.sagaledger.engine.handler;
+
+import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.IdRange;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
+import io.sagaledger.model.api.Field;
+import io.sagaledger.model.operation.account.CreateAccount;
+import io.sagaledger.replica.machine.Principal;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Checks a new account against the settings: its caller's status, the id ranges and the currencies. */
+final class AccountCreationRules {
+    private AccountCreationRules() {}
+
+    /** Returns why {@code request} may not create an account of the participant {@code ownerId}, or null. */
+    static Response.@Nullable Problem findProblem(
+            MachineState state, Principal principal, int ownerId, CreateAccount request) {
+        if (state.settings.isSuspended(principal.participantId())) {
+            return new Response.Problem(
+                    ErrorCode.FORBIDDEN, "the participant is suspended, and cannot create accounts");
+        }
+        Settings settings = state.settings.getSettings();
+        if (state.context.getRules().checksCurrencies() && !settings.isKnownCurrency(request.currency())) {
+            return Response.Problem.ofInvalidField(
+                    Field.CURRENCY.getName(),
+                    "currency=%s is neither an ISO 4217 code nor registered by the operator; see GET /v1/currencies"
+                            .formatted(request.currency()));
+        }
+        return settings.idRanges().isEmpty() ? null : checkId(settings, ownerId, request.account());
+    }
+
+    private static Response.@Nullable Problem checkId(Settings settings, int ownerId, long id) {
+        Settings.Participant owner = settings.participantsById().get(ownerId);
+        List<IdRange> ranges = owner == null ? List.of() : owner.controls().idRanges();
+        if (ranges.isEmpty()) {
+            return settings.findOverlappingRange(new IdRange(id, id), null) == null
+                    ? null
+                    : new Response.Problem(
+                            ErrorCode.FORBIDDEN,
+                            "account id=%d is in the account_id_ranges of another participant".formatted(id));
+        }
+        return ranges.stream().anyMatch(range -> range.containsId(id))
+                ? null
+                : new Response.Problem(
+                        ErrorCode.FORBIDDEN,
+                        "account id=%d is outside the participant's account_id_ranges, of which the first is %s"
+                                .formatted(id, ranges.getFirst()));
+    }
+}
