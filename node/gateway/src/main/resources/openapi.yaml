@@ -858,7 +858,7 @@ paths:
     get:
       operationId: getRetention
       tags: [operator]
-      summary: Read how long keys and history are kept (operator)
+      summary: Read how long keys and history are kept. A participant gets a null archive_url.
       parameters:
         - $ref: '#/components/parameters/Consistency'
       responses:

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Reads the history that a real cluster has moved to a directory. */
+/** Reads the history that a real cluster has moved to an encrypted directory. */
 class TieredHistoryClusterTest {
     private static final ClusterOptions OPTIONS = new ClusterOptions(1, 1, NetworkProfile.NONE);
     private static final int TRANSFERS_PER_BATCH = 2_000;
@@ -35,26 +35,40 @@ class TieredHistoryClusterTest {
     @Test
     @Timeout(400)
     void servesArchivedHistoryBeforeAndAfterARestore(@TempDir Path directory) throws Exception {
-        Path archiveDirectory = directory.resolve("archive");
+        TestArchive archive;
         Path backupDirectory = directory.resolve("backup");
         try (LocalCluster source = LocalCluster.create(directory.resolve("source"), OPTIONS)) {
+            archive = new TestArchive(directory, source);
             source.setLocalHistorySeconds(1);
             startCluster(source);
-            operator.getResult("PUT /v1/retention", null, "{'archive_url':'%s'}".formatted(archiveDirectory.toUri()));
+            archive.enableArchiving(operator);
             createHistory();
             await().atMost(Duration.ofMinutes(2))
                     .ignoreExceptionsInstanceOf(UncheckedIOException.class)
-                    .until(() -> listFiles(archiveDirectory, "\\d+-0-.*pages").size() >= 2
+                    .until(() -> listFiles(archive.getObjectDirectory(), "\\d+-0-.*pages")
+                                            .size()
+                                    >= 2
                             && listFiles(source.getDirectory(), "history-0-.*").isEmpty());
             sendTransfers("local");
 
             checkHistory();
             CommandOutput.captureOutput(
                     0, "backup", "--cluster=" + source.getDirectory(), "--output=" + backupDirectory);
+            archive.waitForCut();
         }
 
-        try (LocalCluster restored =
-                LocalCluster.createFromBackup(directory.resolve("restored"), OPTIONS, backupDirectory)) {
+        try (LocalCluster restored = LocalCluster.createFromBackup(
+                directory.resolve("from-archive"), OPTIONS, archive.getRestoreOptions())) {
+            startCluster(restored);
+            checkHistory();
+        }
+
+        try (LocalCluster restored = LocalCluster.createFromBackup(
+                directory.resolve("restored"),
+                OPTIONS,
+                List.of(
+                        "--backup=" + backupDirectory,
+                        archive.getRestoreOptions().getLast()))) {
             startCluster(restored);
             checkHistory();
             assertThat(operator.getResult("POST " + originalPath + "/refunds", "refund", "{'amount':60}")
@@ -62,7 +76,7 @@ class TieredHistoryClusterTest {
                             .asText())
                     .isEqualTo("completed");
 
-            for (Path file : listFiles(archiveDirectory, "\\d+-0-.*pages")) {
+            for (Path file : listFiles(archive.getObjectDirectory(), "\\d+-0-.*pages")) {
                 Files.delete(file);
             }
             JsonNode problem = operator.getBody("GET " + originalPath, null, "");

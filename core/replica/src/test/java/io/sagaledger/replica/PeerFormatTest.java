@@ -33,7 +33,8 @@ class PeerFormatTest {
         assertThat(describeCodes(ForwardRefusal.values()))
                 .isEqualTo("UNAVAILABLE=1 OVERLOADED=2 DESTINATION_BLOCKED=3 NO_CAPACITY=4 KEY_USED=5 UNDECODABLE=6");
         assertThat(describeCodes(Refusal.Kind.values()))
-                .isEqualTo("OVERLOADED=1 NO_QUORUM=2 OUTCOME_UNKNOWN=3 SHARD_NOT_FOUND=4 CONFLICT=5 ARCHIVE_UNAVAILABLE=9");
+                .isEqualTo(
+                        "OVERLOADED=1 NO_QUORUM=2 OUTCOME_UNKNOWN=3 SHARD_NOT_FOUND=4 CONFLICT=5 ARCHIVE_UNAVAILABLE=9");
     }
 
     @Test

@@ -92,7 +92,7 @@ public final class EncryptedObjectStore implements ObjectStore {
                     .formatted(formatUrl(key), keyFile));
         }
         if (!afterEnd) {
-            throw new IOException("archive object %s is damaged at offset=%d".formatted(formatUrl(key), offset));
+            throw new ObjectDamagedException(formatUrl(key), offset);
         }
         // Only an authentic last block proves that the object ends before `offset`.
         long storedSize = store.listObjects(key, "", 1).stream()
@@ -201,7 +201,7 @@ public final class EncryptedObjectStore implements ObjectStore {
             long blockOffset = index * content.length;
             int length = cipher.decryptBlock(index, readStoredBlock(input), content);
             if (length < 0) {
-                throw new IOException("archive object %s is damaged at offset=%d".formatted(objectUrl, blockOffset));
+                throw new ObjectDamagedException(objectUrl, blockOffset);
             }
             if (length < content.length) {
                 endOffset = Math.min(endOffset, blockOffset + length);

@@ -1,10 +1,11 @@
 package io.sagaledger.storage;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.sagaledger.storage.block.OpenBlock;
 import java.lang.management.ManagementFactory;
 
 /**
- * The sizes of files, buffers and snapshot copies. They may differ between nodes and between starts.
+ * The sizes of files, buffers and snapshot copies. All but {@code blockRecordCount} may differ between nodes and between starts.
  *
  * @param walBlockBytes the alignment of WAL writes, a multiple of 64
  * @param walInitialSegmentBytes the size of a WAL segment while the node is nearly idle
@@ -23,6 +24,7 @@ import java.lang.management.ManagementFactory;
  * @param copyBytesPerSecond the limit on the rate at which a node requests snapshot data
  * @param scrubBytesPerSecond the rate at which each replica rereads its files
  * @param scrubPauseSeconds the pause before each pass over a replica's files
+ * @param blockRecordCount the most records of a history block. It determines offsets, so only a simulation lowers it, on all nodes.
  */
 public record StorageSizes(
         int walBlockBytes,
@@ -41,16 +43,37 @@ public record StorageSizes(
         int copyWindowBytes,
         long copyBytesPerSecond,
         int scrubBytesPerSecond,
-        int scrubPauseSeconds) {
+        int scrubPauseSeconds,
+        int blockRecordCount) {
     private static final int KIB = 1 << 10;
     private static final int MIB = 1 << 20;
 
     public static final StorageSizes DEFAULT = createDefault(1 << 16, 256 * MIB);
 
     /** Sizes at which a few hundred records exercise segment reuse, index merges and chunked copies. */
-    public static final StorageSizes SMALL = new StorageSizes(
-            64, 4 * KIB, 16 * KIB, 4 * KIB, 2 * KIB, 2 * KIB, 4, 4, 2, 128, 512, 8 * KIB, KIB, 64 * KIB, 4L * MIB,
-            8 * KIB, 5);
+    public static final StorageSizes SMALL = createSmall(OpenBlock.MAX_RECORD_COUNT);
+
+    public static StorageSizes createSmall(int blockRecordCount) {
+        return new StorageSizes(
+                64,
+                4 * KIB,
+                16 * KIB,
+                4 * KIB,
+                2 * KIB,
+                2 * KIB,
+                4,
+                4,
+                2,
+                128,
+                512,
+                8 * KIB,
+                KIB,
+                64 * KIB,
+                4L * MIB,
+                8 * KIB,
+                5,
+                blockRecordCount);
+    }
 
     /** Shrinks each replica's table of recent keys, whose 24 bytes per key take at most a sixteenth of {@code heapBytesPerReplica}. */
     public static StorageSizes createForHeap(long heapBytesPerReplica, long indexCacheBytes) {
@@ -77,7 +100,8 @@ public record StorageSizes(
                 24 * MIB,
                 150L * MIB,
                 256 * KIB,
-                600);
+                600,
+                OpenBlock.MAX_RECORD_COUNT);
     }
 
     /** The API's connections take up to half of the process's descriptors. */

@@ -82,6 +82,9 @@ final class JavaClientAdapter {
 
     private static RetentionUpdate createRetentionUpdate(JsonNode line) {
         var update = new RetentionUpdate();
+        if (line.has("archive_url")) {
+            update = update.withArchiveUrl(line.get("archive_url").textValue());
+        }
         if (line.has("key_hours")) {
             update = update.withKeyHours(line.get("key_hours").asInt());
         }

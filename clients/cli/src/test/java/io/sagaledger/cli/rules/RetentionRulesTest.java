@@ -76,4 +76,17 @@ class RetentionRulesTest {
                 operator.execute("get_retention", ""), "key_hours: 48, local_history_hours: 72, history_days: 400");
         assertFields(operator.execute("put_retention", "%s", DEFAULTS), DEFAULTS);
     }
+
+    @ParameterizedTest
+    @EnumSource(ApiInterface.class)
+    void showsTheArchiveOnlyToTheOperator(ApiInterface api) throws Exception {
+        ApiUser operator = fixture.getOperator(api);
+        String field = "archive_url: '%s'"
+                .formatted(
+                        fixture.getCluster().getDirectory().resolve("archive").toUri());
+
+        assertFields(operator.execute("put_retention", "archive_url: 'archive'"), "status: 400, field: 'archive_url'");
+        assertFields(operator.execute("put_retention", "%s", field), field);
+        assertFields(operator.createParticipant().execute("get_retention", ""), "key_hours: 24, archive_url: null");
+    }
 }

@@ -1,5 +1,6 @@
 package io.sagaledger.storage.archive;
 
+import io.sagaledger.archive.ObjectDamagedException;
 import io.sagaledger.archive.ObjectNotFoundException;
 import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.codec.ByteReader;
@@ -176,6 +177,8 @@ record ShardObjects(
                 throw new ArchiveException("archive object %s is damaged".formatted(key), true, null);
             }
             return bytes;
+        } catch (ObjectDamagedException cause) {
+            throw new ArchiveException("archive object %s is damaged".formatted(key), true, cause);
         } catch (ObjectNotFoundException cause) {
             throw new ArchiveException("archive object %s is missing".formatted(key), true, cause);
         } catch (IOException cause) {

@@ -19,6 +19,7 @@ public final class HistoryLog {
     private final ShardContext context;
     private final SegmentFiles files;
     private final int bufferBytes;
+    private final int blockRecordCount;
     private final ByteWriter frameHeader = new ByteWriter();
     /** The shards of a worker share an encoder, so that its buffers stay in the cache. */
     private static final ThreadLocal<BlockEncoder> ENCODER = ThreadLocal.withInitial(BlockEncoder::new);
@@ -52,6 +53,7 @@ public final class HistoryLog {
     public HistoryLog(ShardContext context, SegmentFiles files, HistoryState state) {
         this.context = context;
         this.files = files;
+        this.blockRecordCount = context.sizes().blockRecordCount();
         this.bufferBytes = Math.ceilDiv(context.sizes().historyBufferBytes(), Pages.PAGE_BYTES) * Pages.PAGE_BYTES;
         this.firstPage = state.firstPage();
         moveToEnd(state);
@@ -186,7 +188,7 @@ public final class HistoryLog {
             boolean indexed, long keyHash, int rowType, long[] row, int rowWidth, byte[] content, int contentLength) {
         long offset = getNextOffset();
         openBlock.addRecord(indexed, keyHash, rowType, row, rowWidth, content, contentLength);
-        if (openBlock.isFull()) {
+        if (openBlock.isFull() || openBlock.size() == blockRecordCount) {
             storeOpenBlock();
         }
         return offset;

@@ -4,6 +4,7 @@ import io.sagaledger.engine.context.SettingsChannel;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.Retention;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.cluster.SetCapacity;
 import io.sagaledger.model.operation.settings.GetRetention;
@@ -56,6 +57,8 @@ final class SettingsOperations {
 
     ApplyResult getRetention(Caller caller, GetRetention request) {
         Settings excerpt = state.settings.getSettings().createEmptyExcerpt();
-        return new ApplyResult.Ready(new Response.SettingsExcerpt(excerpt.withRetention(state.getRetention())));
+        Retention retention = state.getRetention();
+        return new ApplyResult.Ready(new Response.SettingsExcerpt(
+                excerpt.withRetention(caller.principal().isOperator() ? retention : retention.withArchiveUrl(null))));
     }
 }

@@ -50,6 +50,10 @@ import java.util.function.Function;
 /** One run of a node: the production storage, consensus and shard workers, connected by simulated threads. */
 public final class NodeProcess {
     private static final long LOCAL_HISTORY_MILLIS = 500;
+
+    /** Lets the few transfers of a run fill pages and reach the archive. */
+    private static final int BLOCK_RECORD_COUNT = 16;
+
     private static final long STORAGE_TICK_NANOS = 50 * MILLISECOND;
     private static final long KEY_HASH_SEED = 0x5EED;
 
@@ -205,7 +209,7 @@ public final class NodeProcess {
                 ClusterContext.CLUSTER_ID,
                 node.getId(),
                 bootNonce,
-                StorageSizes.SMALL,
+                StorageSizes.createSmall(BLOCK_RECORD_COUNT),
                 PaymentProtocol.createKeyHashPredictor(KEY_HASH_SEED));
         var ports = new StoragePorts(
                 node.getDisk().mount(tasks::isAlive),

@@ -26,7 +26,7 @@ public record GetRetention(boolean confirmed) implements Request {
             30,
             FeatureLevel.LEVEL_2,
             GetRetention.class,
-            Authorization.OPERATOR,
+            Authorization.ANY_CALLER,
             WorkClass.CONTROL_READ,
             ShardKey.CONTROL,
             Idempotency.NATURAL,
