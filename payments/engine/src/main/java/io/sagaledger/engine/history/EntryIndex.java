@@ -37,7 +37,7 @@ record EntryIndex(KeyHasher hasher, int shard, long account) {
         long high = lastSequence / INTERVAL;
         while (low <= high) {
             long middle = (low + high) >>> 1;
-            EntryRecord record = findEntry(history, middle * INTERVAL);
+            EntryRecord record = findEntry(history, middle * INTERVAL, timeMillis);
             if (record == null || record.entry().timeMillis() < timeMillis) {
                 low = middle + 1;
             } else {
@@ -48,8 +48,8 @@ record EntryIndex(KeyHasher hasher, int shard, long account) {
         return oldest;
     }
 
-    private @Nullable EntryRecord findEntry(HistoryReader history, long sequence) {
-        return history.findNewest(hashKey(hasher, account, sequence), indexed -> {
+    private @Nullable EntryRecord findEntry(HistoryReader history, long sequence, long minTimeMillis) {
+        return history.findNewest(hashKey(hasher, account, sequence), minTimeMillis, indexed -> {
             ByteReader reader = indexed.content();
             EntryRecord record = !indexed.hasRow() && reader.readByte() == TYPE_CODE
                     ? EntryRecord.readFrom(history, shard, reader.readVarLong())
