@@ -418,6 +418,10 @@ paths:
       parameters:
         - $ref: '#/components/parameters/EventCursor'
         - $ref: '#/components/parameters/Follow'
+        - name: include
+          in: query
+          description: Also reports each hold when it becomes held, as a transfer line with that state.
+          schema: {type: string, enum: [holds]}
       responses:
         '200':
           description: Transfer lines, with a cursor line after each group.
@@ -1512,6 +1516,15 @@ components:
           description: Shown to the operator and, for a transfer, hold or refund, to the payer's participant.
         payer: {type: integer, format: int64, nullable: true, description: Null for a deposit or a fee sweep.}
         payee: {type: integer, format: int64, nullable: true, description: Null for a withdrawal.}
+        payer_participant: {type: string, nullable: true, description: Null unless a participant holds the payer.}
+        payee_participant: {type: string, nullable: true, description: Null unless a participant holds the payee and the saga has reached it.}
+        refunded_amount:
+          type: integer
+          format: int64
+          nullable: true
+          description: >-
+            In a read by id or key, the total of the completed refunds, or null if retention has deleted it. Events and the
+            results of writes, retries included, show the transfer as it ended, and so have 0.
         amount: {$ref: '#/components/schemas/Balance'}
         fee: {$ref: '#/components/schemas/Balance'}
         currency: {$ref: '#/components/schemas/Currency'}

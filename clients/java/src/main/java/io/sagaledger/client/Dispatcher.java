@@ -37,11 +37,11 @@ final class Dispatcher implements AutoCloseable {
                 nodes::checkHealth, NodeConnection.TICK_MILLIS, NodeConnection.TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
-    synchronized EventReader openEventReader(@Nullable String cursor) {
+    synchronized EventReader openEventReader(@Nullable String cursor, boolean includeHolds) {
         if (timer.isShutdown()) {
             throw new IllegalStateException("The client is closed.");
         }
-        var reader = new EventReader(this, config.retryTimeout(), cursor);
+        var reader = new EventReader(this, config.retryTimeout(), cursor, includeHolds);
         eventReaders.add(reader);
         reader.startReading();
         return reader;

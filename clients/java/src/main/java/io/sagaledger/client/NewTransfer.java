@@ -1,6 +1,8 @@
 package io.sagaledger.client;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +24,10 @@ public record NewTransfer(
         @Nullable Long timeoutMs,
         @Nullable String reference,
         @Nullable String currency,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, String> metadata,
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+        Map<String, String> metadata,
+
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean voidable) {
     public NewTransfer {
         metadata = Map.copyOf(metadata);

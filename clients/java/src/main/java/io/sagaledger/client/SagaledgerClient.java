@@ -260,10 +260,15 @@ public final class SagaledgerClient implements AutoCloseable {
      * @param targetCount the page ends at the first cursor after this many transfers, so it can have more
      */
     public CompletableFuture<EventPage> listEvents(@Nullable String cursor, int targetCount) {
+        return listEvents(cursor, targetCount, false);
+    }
+
+    /** If {@code includeHolds}, each hold also appears when it becomes held, with that state. */
+    public CompletableFuture<EventPage> listEvents(@Nullable String cursor, int targetCount, boolean includeHolds) {
         if (targetCount < 1) {
             throw new IllegalArgumentException("targetCount=%s must be at least 1".formatted(targetCount));
         }
-        String path = "/v1/events?follow=false" + (cursor == null ? "" : "&cursor=" + ApiUrls.encodeComponent(cursor));
+        String path = EventPage.createPath(cursor, false, includeHolds);
         return dispatcher.submitRequest(
                 "GET", path, NO_BODY, Operation.Kind.READ, parser -> EventPage.readPage(parser, targetCount));
     }
@@ -274,7 +279,12 @@ public final class SagaledgerClient implements AutoCloseable {
      * @param cursor that of the last processed page, {@code now}, or null for the oldest retained transfer
      */
     public EventReader openEventReader(@Nullable String cursor) {
-        return dispatcher.openEventReader(cursor);
+        return openEventReader(cursor, false);
+    }
+
+    /** If {@code includeHolds}, each hold also appears when it becomes held, with that state. */
+    public EventReader openEventReader(@Nullable String cursor, boolean includeHolds) {
+        return dispatcher.openEventReader(cursor, includeHolds);
     }
 
     /** Sums all currencies at one consistent cut; if {@code deep}, from the account and hold records themselves. */

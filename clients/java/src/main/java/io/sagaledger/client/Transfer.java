@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
  * @param payer 0 for a deposit or a fee sweep
  * @param payee 0 for a withdrawal
  * @param state null only if a newer node reports a state that this client does not know
+ * @param refundedAmount the total of the completed refunds in a read, or null if retention has deleted it; 0 in events and the results of writes
  * @param reasonCode that of the verdict or reject that ended the transfer, or else that of a refund
  * @param refundOf the id of the transfer that a refund returns
  * @param groupId the group in which this transfer has the index {@code leg}; shown like {@code key}
- * @param steps empty in events
  */
 public record Transfer(
         String id,
@@ -27,11 +27,14 @@ public record Transfer(
         @JsonInclude @Nullable String key,
         long payer,
         long payee,
+        @JsonInclude @Nullable String payerParticipant,
+        @JsonInclude @Nullable String payeeParticipant,
         long amount,
         long fee,
         String currency,
         State state,
         long capturedAmount,
+        @JsonInclude @Nullable Long refundedAmount,
         @JsonInclude @Nullable String reason,
         @JsonInclude @Nullable String reasonCode,
         @Nullable String deadline,

@@ -21,6 +21,10 @@ import java.util.concurrent.Executor;
 
 /** Answers the requests of {@link WarmUp} with samples, after the encodings that a call to another node uses. */
 final class WarmUpBackend implements Backend {
+    private static final Settings SETTINGS = Settings.EMPTY
+            .withParticipant(new Settings.Participant(1, "payer", null, ""))
+            .withParticipant(new Settings.Participant(2, "payee", null, ""));
+
     @Override
     public RequestChannel openChannel(Executor eventLoop) {
         return (_, request, callback) -> eventLoop.execute(() -> callback.accept(executeRequest(request)));
@@ -65,7 +69,7 @@ final class WarmUpBackend implements Backend {
 
     @Override
     public Settings getSettings() {
-        return Settings.EMPTY;
+        return SETTINGS;
     }
 
     @Override

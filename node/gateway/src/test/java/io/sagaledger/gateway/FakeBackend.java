@@ -73,6 +73,7 @@ class FakeBackend implements Backend {
     static final Settings INITIAL_SETTINGS = Settings.EMPTY
             .withVersion(1)
             .withParticipant(new Settings.Participant(1, "bank", null, "secret"))
+            .withParticipant(new Settings.Participant(2, "payee-bank", null, "secret"))
             .withRetention(Retention.DEFAULT)
             .withTokens(Map.of(
                     Tokens.hashToken(PAYER_TOKEN),

@@ -11,6 +11,7 @@ import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Limits;
 import io.sagaledger.model.Losses;
+import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -140,10 +141,13 @@ class RoutesTest extends GatewayTestBase {
                     "'amount':4",
                     "'create_refund','key':'key'" + ID_FIELD,
                     new CreateRefund(2, "key", 1, 4, TRANSFER_ID, 400, FakeBackend.TIME_MILLIS)),
-            new Example("GET " + TRANSFER_PATH, "", "'get_transfer'" + ID_FIELD, new GetTransfer(TRANSFER_ID, true)),
+            new Example(
+                    "GET " + TRANSFER_PATH, "", "'get_transfer'" + ID_FIELD, new GetTransfer(TRANSFER_ID, true, true)),
             new Example(
                     "GET /v1/transfers?payer=1&key=a;b%2B%C3%A9",
-                    "", "'get_transfer','payer':1,'key':'a;b+é'", new FindTransfer(1, "a;b+é", true)),
+                    "",
+                    "'get_transfer','payer':1,'key':'a;b+é'",
+                    new FindTransfer(1, PackedKey.of("a;b+é"), true, true)),
             new Example("GET /v1/audit?deep=true", "", null, new GetAudit(true)),
             new Example("GET /v1/participants", "", null, new GetSettings(true)),
             new Example("DELETE /v1/participants/bank/tokens/3", "", null, new RevokeToken("bank", 3)),
@@ -237,8 +241,9 @@ class RoutesTest extends GatewayTestBase {
         JsonNode transfer = sendAsOperator("POST /v1/transfers", TRANSFER_BODY).body();
 
         assertThat(transfer.toString()).startsWith(toJson("""
-                {'id':'1-7-0000000000001234','kind':'transfer','key':'key','payer':1,'payee':2,'amount':500,'fee':3,\
-                'currency':'EUR','state':'completed','captured_amount':400,'reason':null,'reason_code':null,\
+                {'id':'1-7-0000000000001234','kind':'transfer','key':'key','payer':1,'payee':2,\
+                'payer_participant':'bank','payee_participant':'payee-bank','amount':500,'fee':3,\
+                'currency':'EUR','state':'completed','captured_amount':400,'refunded_amount':0,'reason':null,'reason_code':null,\
                 'deadline':'2027-01-08T03:04:05.067Z',\
                 'steps':[{'name':'hold','site':'s2','epoch':7,'time':'2027-01-08T03:04:05.067Z'}"""));
     }

@@ -63,6 +63,7 @@ class ValidationTest extends GatewayTestBase {
             GET /v1/accounts/1/entries?cursor=-1 | `` | cursor
             GET /v1/accounts?ids=1,,2 | `` | ids
             GET /v1/events?cursor=abc | `` | cursor
+            GET /v1/events?include=all | `` | include
             PUT /v1/participants/a%20b | `` | name
             PUT /v1/participants/bank | {'approval_url':'approve'} | approval_url
             PUT /v1/fees/EUR | {'fixed':1,'basis_points':10001} | basis_points

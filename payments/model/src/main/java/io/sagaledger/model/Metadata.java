@@ -11,9 +11,6 @@ public final class Metadata {
     /** Limits the UTF-8 bytes of all keys and values together. */
     public static final int MAX_BYTES = 2_048;
 
-    /** Bounds {@link #estimateJsonBytes}: every byte is escaped, and every key but 128 has at least two bytes. */
-    public static final int MAX_JSON_BYTES = 19 << 10;
-
     public static final Metadata EMPTY = of(Map.of());
 
     /** Two quotes, and a colon or a comma. */
@@ -44,6 +41,9 @@ public final class Metadata {
 
     /** Returns an upper bound of the bytes that the pairs take in JSON, which is 0 if there are none. */
     public int estimateJsonBytes() {
+        if (isEmpty()) {
+            return 0;
+        }
         ByteReader reader = new ByteReader(encoded);
         int total = 0;
         for (int stringCount = 2 * reader.readCount(); stringCount > 0; stringCount--) {

@@ -186,6 +186,11 @@ public sealed interface Response extends MachineResponse, View {
             @Nullable ExportCursor nextCursor,
             boolean truncated)
             implements Response {
+        @Override
+        public List<Transfer> listTransfers() {
+            return transfers.stream().map(ExportedTransfer::transfer).toList();
+        }
+
         public ExportPage withEntries(List<ExportedEntry> newEntries) {
             return new ExportPage(transfers, newEntries, viewerId, scannedCount, nextCursor, truncated);
         }
@@ -212,8 +217,25 @@ public sealed interface Response extends MachineResponse, View {
 
     /** {@code checksum} is {@link HistoryReader#computeChecksumBefore} of {@code nextOffset}. */
     record EventPage(List<Transfer> transfers, long nextOffset, int checksum) implements Response {
+        /** A page ends with the transfer whose metadata brings it to this many bytes of JSON. */
+        public static final int MAX_METADATA_BYTES = 128 << 10;
+
         public EventPage(List<Transfer> transfers, long nextOffset) {
             this(transfers, nextOffset, HistoryReader.UNKNOWN_CHECKSUM);
+        }
+
+        /** Returns whether the page ends because of its size, so that more transfers may follow at once. */
+        public boolean isFull(int limit) {
+            return transfers.size() == limit
+                    || transfers.stream()
+                                    .mapToInt(transfer -> transfer.metadata().estimateJsonBytes())
+                                    .sum()
+                            >= MAX_METADATA_BYTES;
+        }
+
+        @Override
+        public List<Transfer> listTransfers() {
+            return transfers;
         }
     }
 
@@ -221,7 +243,12 @@ public sealed interface Response extends MachineResponse, View {
     record AccountPage(List<Account> accounts, long nextCursor) implements Response {}
 
     /** A page of open holds; {@code nextCursor} is 0 after the last. */
-    record HoldPage(List<Transfer> holds, long nextCursor) implements Response {}
+    record HoldPage(List<Transfer> holds, long nextCursor) implements Response {
+        @Override
+        public List<Transfer> listTransfers() {
+            return holds;
+        }
+    }
 
     /** Audit records of one shard, newest first; {@code nextOffset} is 0 after the oldest retained one. */
     record AuditRecords(List<AuditLogRecord> records, long nextOffset) implements Response {}
@@ -314,6 +341,8 @@ public sealed interface Response extends MachineResponse, View {
     }
 
     record MovementsApplied() implements Response {}
+    /** A transfer that may have refunds, whose total the payee's shard keeps under {@code creditId}. */
+    record RefundCandidate(Transfer transfer, TransferId creditId) implements Response {}
 
     record AccruedFees(String currency, long amount) implements Response {}
 

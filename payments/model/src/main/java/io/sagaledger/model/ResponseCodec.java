@@ -26,6 +26,7 @@ public final class ResponseCodec {
     private static final int LOSS_PAGE = 30;
     private static final int LOSS_BOOKING = 31;
     private static final int REFUND_ORIGINAL = 32;
+    private static final int REFUND_CANDIDATE = 60;
     private static final int AUDIT_RECORDS = 40;
     private static final int POSITIONS = 80;
     private static final int ACCOUNT_PAGE = 81;
@@ -69,6 +70,7 @@ public final class ResponseCodec {
             case Response.WithBranches _ -> WITH_BRANCHES;
             case Response.MovementsApplied _ -> MOVEMENTS_APPLIED;
             case Response.RefundOriginal _ -> REFUND_ORIGINAL;
+            case Response.RefundCandidate _ -> REFUND_CANDIDATE;
             case Response.LossBooking _ -> LOSS_BOOKING;
         };
     }
@@ -135,6 +137,10 @@ public final class ResponseCodec {
                 writeTransfer(value.transfer(), writer);
                 writer.writeSignedVarLong(value.payeeGeneration());
             }
+            case Response.RefundCandidate value -> {
+                writeTransfer(value.transfer(), writer);
+                value.creditId().writeTo(writer);
+            }
             case Response.LossBooking value -> {
                 writer.writeVarLong(value.account());
                 writer.writeString(value.key());
@@ -195,6 +201,7 @@ public final class ResponseCodec {
             case MOVEMENTS_APPLIED -> new Response.MovementsApplied();
             case LOSS_PAGE -> new Response.LossPage(reader.readList(Losses.Listing::readFrom), reader.readVarLong());
             case REFUND_ORIGINAL -> new Response.RefundOriginal(readTransfer(reader), reader.readSignedVarLong());
+            case REFUND_CANDIDATE -> new Response.RefundCandidate(readTransfer(reader), TransferId.readFrom(reader));
             case LOSS_BOOKING ->
                 new Response.LossBooking(reader.readVarLong(), reader.readString(), reader.readSignedVarLong());
             case RELEASED_HOLDS -> new Response.ReleasedHolds(reader.readVarLong(), reader.readVarInt());

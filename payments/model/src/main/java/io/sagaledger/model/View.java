@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** What a route answers with: a shard's {@link Response}, or a part of one that only a gateway holds. */
 public sealed interface View
         permits Response,
+                View.RefundedTransfer,
                 View.Participant,
                 View.Participants,
                 View.Operators,
@@ -19,6 +20,22 @@ public sealed interface View
                 View.Fees,
                 View.Currencies,
                 View.RetentionPeriods {
+    /** Returns the transfers that this view contains. */
+    default List<Response.Transfer> listTransfers() {
+        return List.of();
+    }
+
+    /** A transfer with the total of its completed refunds. */
+    record RefundedTransfer(Response.Transfer transfer, long refundedAmount) implements View {
+        /** The history that had the total is deleted. */
+        public static final long UNKNOWN_AMOUNT = -1;
+
+        @Override
+        public List<Response.Transfer> listTransfers() {
+            return List.of(transfer);
+        }
+    }
+
     /** One participant, with its signing secret. */
     record Participant(Settings.Participant participant) implements View {}
 
@@ -35,7 +52,12 @@ public sealed interface View
 
     /** {@code missingLegIndexes} are those whose transfers a forced recovery has lost, or the retention has deleted. */
     record TransferGroup(Response.GroupStatus status, List<Response.Transfer> legs, List<Integer> missingLegIndexes)
-            implements View {}
+            implements View {
+        @Override
+        public List<Response.Transfer> listTransfers() {
+            return legs;
+        }
+    }
 
     record Token(int id, String secret) implements View {}
 

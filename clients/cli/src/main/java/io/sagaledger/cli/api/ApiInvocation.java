@@ -41,7 +41,7 @@ public final class ApiInvocation {
             throws IOException {
         try (SagaledgerClient client = new SagaledgerClient(connection.createConfig())) {
             T result = operation.apply(client).join();
-            System.out.println(json ? ApiJson.format(result) : formatter.apply(result));
+            printResult(result, formatter);
             return isSuccess.test(result) ? 0 : EXIT_NEGATIVE_RESULT;
         } catch (CompletionException exception) {
             if (!(exception.getCause() instanceof SagaledgerException failure)) {
@@ -54,6 +54,10 @@ public final class ApiInvocation {
             System.err.println("error: " + failure.getMessage());
             return failure.isOutcomeUnknown() ? EXIT_OUTCOME_UNKNOWN : EXIT_REFUSED;
         }
+    }
+
+    <T> void printResult(T result, Function<T, String> formatter) {
+        System.out.println(json ? ApiJson.format(result) : formatter.apply(result));
     }
 
     int runTransfer(Function<SagaledgerClient, CompletableFuture<Transfer>> operation) throws IOException {

@@ -7,7 +7,9 @@ import io.sagaledger.client.ClusterStatus;
 import io.sagaledger.client.EntryPage;
 import io.sagaledger.client.HoldPage;
 import io.sagaledger.client.Transfer;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -119,7 +121,23 @@ public final class ResultTables {
                 transfer.currency());
         Table steps = new Table("STEP", "SITE", "EPOCH", "TIME");
         transfer.steps().forEach(step -> steps.addRow(step.name(), step.site(), step.epoch(), step.time()));
-        return summary.formatRows() + "\n\n" + steps.formatRows();
+        return summary.formatRows() + "\n\n" + formatOptionalFields(transfer) + steps.formatRows();
+    }
+
+    private static String formatOptionalFields(Transfer transfer) {
+        Map<String, @Nullable Object> fields = new LinkedHashMap<>();
+        fields.put("payer_participant", transfer.payerParticipant());
+        fields.put("payee_participant", transfer.payeeParticipant());
+        fields.put("reason_code", transfer.reasonCode());
+        fields.put("refunded_amount", Objects.equals(transfer.refundedAmount(), 0L) ? null : transfer.refundedAmount());
+        fields.put("refund_of", transfer.refundOf());
+        fields.put("voidable", transfer.voidable() ? "true" : null);
+        fields.put("reference", transfer.reference());
+        transfer.metadata().forEach((key, value) -> fields.put("metadata." + key, value));
+        fields.values().removeIf(Objects::isNull);
+        Table table = new Table("FIELD", "VALUE");
+        fields.forEach((name, value) -> table.addRow(name, value));
+        return fields.isEmpty() ? "" : table.formatRows() + "\n\n";
     }
 
     public static String formatAudit(Audit audit) {

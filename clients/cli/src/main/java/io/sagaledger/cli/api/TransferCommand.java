@@ -14,7 +14,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code transfer} commands. */
-@Command(name = "transfer", description = "Create, decide, refund and read transfers.")
+@Command(
+        name = "transfer",
+        description = "Create, decide, refund and read transfers.",
+        subcommands = EventsCommand.class)
 public final class TransferCommand {
     static final class TransferOptions {
         @Option(names = "--payer", required = true, paramLabel = "ID", description = "The account to debit.")

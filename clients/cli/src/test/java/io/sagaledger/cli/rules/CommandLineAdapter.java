@@ -27,6 +27,7 @@ final class CommandLineAdapter {
             entry("create_hold", "transfer hold"),
             entry("accept_transfer", "transfer accept {id}"),
             entry("reject_transfer", "transfer reject {id}"),
+            entry("void_transfer", "transfer void {id}"),
             entry("submit_verdict", "transfer verdict {id}"),
             entry("create_refund", "transfer refund {id}"),
             entry("get_transfer", "transfer get {id}"),
@@ -78,6 +79,9 @@ final class CommandLineAdapter {
                     word.startsWith("{")
                             ? line.remove(word.substring(1, word.length() - 1)).asText()
                             : word);
+        }
+        if (line.remove("metadata") instanceof ObjectNode metadata) {
+            metadata.forEachEntry((key, value) -> arguments.add("--metadata=" + key + "=" + value.asText()));
         }
         line.forEachEntry((name, value) -> arguments.add(
                 value.isNull()

@@ -54,11 +54,14 @@ final class JavaClientAdapter {
             case "create_transfer" -> client.createTransfer(parseValue(line, NewTransfer.class));
             case "create_hold" -> client.createHold(parseValue(line, NewTransfer.class));
             case "accept_transfer" -> amount == 0 ? client.acceptHold(id) : client.acceptHold(id, amount);
-            case "reject_transfer" -> client.rejectHold(id);
+            case "reject_transfer" ->
+                client.rejectHold(id, line.path("reason_code").textValue());
+            case "void_transfer" -> client.voidHold(id);
             case "submit_verdict" ->
                 client.submitVerdict(
                         id, line.get("approved").asBoolean(), line.get("epoch").asLong());
-            case "create_refund" -> client.createRefund(id, key, amount);
+            case "create_refund" ->
+                client.createRefund(id, key, amount, line.path("reason_code").textValue());
             case "get_transfer" ->
                 line.has("id")
                         ? client.getTransfer(id)

@@ -76,6 +76,41 @@ class PaymentRulesTest {
     }
 
     @Test
+    void voidsAHoldAndShowsItsFieldsToThePayeesBank() throws Exception {
+        String fields = "metadata: {order: 'a=b, \"é\"', empty: ''}, voidable: true";
+        String request = "key: 'hold', payer: %d, payee: %d, amount: 100, timeout_ms: 600000, currency: '%s', %s";
+        assertFields(
+                payerBank.execute("create_hold", request, payer, payee, "USD", fields),
+                "status: 400, field: 'currency'");
+        JsonNode hold = payerBank.execute("create_hold", request, payer, payee, currency, fields);
+
+        assertFields(
+                payeeBank.getTransfer(hold),
+                "payer_participant: '%s', payee_participant: '%s', %s"
+                        .formatted(payerBank.name(), payeeBank.name(), fields));
+        assertFields(
+                payerBank.execute("create_hold", request, payer, payee, currency, "voidable: true"), "status: 422");
+        assertFields(payeeBank.execute("void_transfer", "id: %s", hold.get("id")), FORBIDDEN);
+        assertFields(payerBank.execute("void_transfer", "id: %s", hold.get("id")), "reason: 'voided', " + fields);
+        assertFields(payerBank.getAccount(payer), "balance: 10000, held: 0");
+    }
+
+    @Test
+    void showsReasonCodesAndTheRefundedAmount() throws Exception {
+        JsonNode hold = payerBank.createHold(payer, payee, 100);
+        JsonNode payment = payerBank.createTransfer(payer, payee, 100);
+
+        assertFields(
+                payeeBank.execute("reject_transfer", "id: %s, reason_code: 'AC04'", hold.get("id")),
+                "reason: 'rejected', reason_code: 'AC04'");
+        assertFields(
+                payeeBank.execute(
+                        "create_refund", "id: %s, key: 'refund', amount: 30, reason_code: 'MD06'", payment.get("id")),
+                "state: 'completed', reason_code: 'MD06'");
+        assertFields(payerBank.getTransfer(payment), "refunded_amount: 30, reason_code: null");
+    }
+
+    @Test
     void revealsNothingToTheBankThatLaterCreatesAMissingPayee() throws Exception {
         long missingId = ApiUser.allocateAccountId();
         JsonNode hold = payerBank.createHold(payer, missingId, 100);

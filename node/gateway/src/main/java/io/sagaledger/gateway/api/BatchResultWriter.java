@@ -59,7 +59,7 @@ final class BatchResultWriter {
         }
         chunk = null;
         // A chunk that waits for the client counts with its capacity.
-        if (exchange.getUnsentBytes() > 0 && content.readableBytes() < CHUNK_CAPACITY_BYTES / 2) {
+        if (exchange.getUnsentBytes() > 0 && content.writableBytes() > CHUNK_CAPACITY_BYTES / 2) {
             exchange.sendContent(content.copy());
             content.release();
         } else {

@@ -31,7 +31,8 @@ final class EventStream implements ExchangeListener {
     private static final int PAGE_TRANSFER_COUNT = 256;
     private static final int ESTIMATED_LINE_BYTES = 700;
     /** A page as objects and as JSON. */
-    private static final long PAGE_MEMORY_BYTES = 3L * PAGE_TRANSFER_COUNT * ESTIMATED_LINE_BYTES;
+    private static final long PAGE_MEMORY_BYTES =
+            3L * PAGE_TRANSFER_COUNT * ESTIMATED_LINE_BYTES + Response.EventPage.MAX_METADATA_BYTES;
     /** Reading further ahead of the client gains nothing. */
     private static final long MAX_UNSENT_BYTES = 1L << 20;
 
@@ -49,6 +50,7 @@ final class EventStream implements ExchangeListener {
     private final Exchange exchange;
     private final Credential credential;
     private final ParticipantQueue queue;
+    private final boolean includesHolds;
     private final long[] offsets;
     private final int[] checksums;
     private final List<ShardPoller> pollers;
@@ -68,7 +70,9 @@ final class EventStream implements ExchangeListener {
             ParticipantQueue queue,
             long[] offsets,
             int[] checksums,
-            long[] endOffsets) {
+            long[] endOffsets,
+            boolean includesHolds) {
+        this.includesHolds = includesHolds;
         this.context = context;
         this.exchange = request.exchange();
         this.credential = request.credential();
@@ -242,7 +246,7 @@ final class EventStream implements ExchangeListener {
         }
 
         private void submitRead() {
-            Request request = new ListEvents(shard, offsets[shard], PAGE_TRANSFER_COUNT, false);
+            Request request = new ListEvents(shard, offsets[shard], PAGE_TRANSFER_COUNT, false, includesHolds);
             context.backendClient().submitRequest(credential.principal(), request, this::onResponse);
         }
 
@@ -256,10 +260,12 @@ final class EventStream implements ExchangeListener {
         }
 
         private void onResponse(Response response) {
-            if (response instanceof Response.EventPage page) {
-                onPage(page);
-            } else {
+            if (!(response instanceof Response.EventPage page)) {
                 onFailure((Response.Problem) response);
+            } else if (context.executor().needsNewerSettings(page)) {
+                context.executor().refreshSettings(() -> onPage(page));
+            } else {
+                onPage(page);
             }
         }
 
@@ -278,12 +284,11 @@ final class EventStream implements ExchangeListener {
                 flush.scheduleFlush();
             }
             firstFailureTick = NOT_FAILING;
-            int intervalTicks = switch (page.transfers().size()) {
-                case PAGE_TRANSFER_COUNT -> 0;
-                case 0 -> pollIntervalTicks + 1;
-                default -> 1;
-            };
-            schedulePoll(intervalTicks);
+            if (page.transfers().isEmpty()) {
+                schedulePoll(pollIntervalTicks + 1);
+            } else {
+                schedulePoll(page.isFull(PAGE_TRANSFER_COUNT) ? 0 : 1);
+            }
         }
 
         private void onFailure(Response.Problem problem) {

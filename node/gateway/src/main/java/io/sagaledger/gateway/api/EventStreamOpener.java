@@ -25,6 +25,7 @@ final class EventStreamOpener {
     private final ApiRequest request;
     private final ParticipantQueue queue;
     private final boolean follow;
+    private final boolean includesHolds;
     private final boolean startsAtEnd;
     private final @Nullable EventCursor resumedCursor;
     private final long[] startOffsets;
@@ -35,13 +36,17 @@ final class EventStreamOpener {
 
     private EventStreamOpener(LoopContext context, ApiRequest request) {
         Fields fields = context.clearFields();
-        fields.putQuery(request.query(), Field.toMask(Field.CURSOR, Field.FOLLOW));
+        fields.putQuery(request.query(), Field.toMask(Field.CURSOR, Field.FOLLOW, Field.INCLUDE));
         String cursor = fields.hasValue(Field.CURSOR) ? fields.getString(Field.CURSOR) : null;
         int shardCount = context.gateway().config().shardCount();
         this.context = context;
         this.request = request;
         this.queue = context.gateway().queues().getQueue(request.credential().principal());
         this.follow = fields.getBooleanOrDefault(Field.FOLLOW, true);
+        this.includesHolds = fields.hasValue(Field.INCLUDE);
+        if (includesHolds && !fields.getString(Field.INCLUDE).equals("holds")) {
+            throw Fields.createViolation(Field.INCLUDE, "must be holds");
+        }
         this.startsAtEnd = CURSOR_NOW.equals(cursor);
         this.resumedCursor = cursor == null || startsAtEnd
                 ? null
@@ -111,7 +116,8 @@ final class EventStreamOpener {
         if (follow) {
             Arrays.fill(endOffsets, EventStream.NO_END_OFFSET);
         }
-        new EventStream(context, request, queue, startOffsets, startChecksums, endOffsets).startStreaming();
+        new EventStream(context, request, queue, startOffsets, startChecksums, endOffsets, includesHolds)
+                .startStreaming();
     }
 
     private @Nullable ApiException findRefusal() {

@@ -6,6 +6,7 @@ import io.sagaledger.gateway.http.FlushQueue;
 import io.sagaledger.gateway.json.FieldParser;
 import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.gateway.json.JsonOutput;
+import io.sagaledger.gateway.json.ParticipantNames;
 import io.sagaledger.gateway.operation.BackendClient;
 import io.sagaledger.gateway.operation.GatewayContext;
 import io.sagaledger.gateway.operation.OperationExecutor;
@@ -27,14 +28,15 @@ record LoopContext(
     static LoopContext create(GatewayContext gateway, EventExecutor eventLoop, FlushQueue flushQueue) {
         BackendClient client = new BackendClient(gateway.backend(), gateway.queues(), eventLoop, flushQueue);
 
-        JsonOutput output = new JsonOutput();
+        ParticipantNames participantNames = new ParticipantNames(gateway.settings()::getNewest);
+        JsonOutput output = new JsonOutput(participantNames);
         return new LoopContext(
                 gateway,
                 eventLoop,
                 flushQueue,
                 client,
                 new Authenticator(gateway.config().operatorTokenHash(), gateway.settings(), client),
-                new OperationExecutor(gateway),
+                new OperationExecutor(gateway, client, participantNames),
                 new FieldParser(),
                 new Fields(gateway.config().shardCount()),
                 output,

@@ -2,6 +2,7 @@ package io.sagaledger.gateway.api;
 
 import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.gateway.operation.Operation;
+import io.sagaledger.model.Metadata;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.operation.audit.ListAuditLog;
@@ -15,12 +16,15 @@ final class ResultSize {
     static final long MIN_BYTES = 640;
 
     private static final long STEPS_BYTES = 640;
-    /** A transfer whose key and reference are not known from the request. */
-    private static final long STORED_TRANSFER_BYTES = 8 << 10;
+    /** The largest metadata as an object. Its JSON can be larger if it is mostly escapes or tiny pairs, which counts once it is written. */
+    private static final long METADATA_BYTES = 2L * Metadata.MAX_BYTES;
+
+    /** A transfer whose key, reference and metadata are not known from the request. */
+    private static final long STORED_TRANSFER_BYTES = (8 << 10) + METADATA_BYTES;
     /** An account in a list, as an object and as JSON. */
     private static final long ELEMENT_BYTES = 512;
 
-    /** A hold with the longest key and reference. A page is selected from up to two pages and one hold per shard. */
+    /** A hold of {@link ListHolds#getWeight} 1. A page is selected from up to two pages and one hold per shard. */
     private static final long HOLD_BYTES = 2_560;
 
     /** An entry with its reference, or an exported transfer with its share of the texts of a page. */

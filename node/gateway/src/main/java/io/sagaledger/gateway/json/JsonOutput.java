@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.io.NumberOutput;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.sagaledger.model.PackedKey;
+import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -22,7 +23,7 @@ public final class JsonOutput {
     public static final byte[] END_OBJECT = encodeTemplate("}");
 
     private static final JsonFactory FACTORY = new JsonFactory().setRootValueSeparator(null);
-    private static final byte[] NULL_LITERAL = encodeTemplate("null");
+    static final byte[] NULL_LITERAL = encodeTemplate("null");
     private static final byte[] LINE_FEED = encodeTemplate("\n");
     private static final int PENDING_CAPACITY_BYTES = 4 << 10;
 
@@ -31,6 +32,7 @@ public final class JsonOutput {
 
     private static final int MAX_PLAIN_STRING_LENGTH = 256;
 
+    private final ParticipantNames participantNames;
     private final TimestampFormatter timestampFormatter = new TimestampFormatter();
 
     /** The end of the current line, which {@code target} has not received yet. */
@@ -50,6 +52,15 @@ public final class JsonOutput {
     @FunctionalInterface
     public interface GeneratorWriter {
         void writeValue(JsonGenerator json) throws IOException;
+    }
+
+    /** Creates an output that knows no participant. */
+    public JsonOutput() {
+        this(new ParticipantNames(() -> Settings.EMPTY));
+    }
+
+    public JsonOutput(ParticipantNames participantNames) {
+        this.participantNames = participantNames;
     }
 
     /** Returns the bytes of {@code text}, in which {@code '} stands for {@code "}. */
@@ -109,6 +120,11 @@ public final class JsonOutput {
             }
             json.writeEndObject();
         });
+    }
+
+    void writeParticipant(byte[] prefix, int participantId) {
+        writeTemplate(prefix);
+        writeTemplate(participantNames.getValue(participantId));
     }
 
     void writeKey(byte[] prefix, @Nullable PackedKey key) throws IOException {

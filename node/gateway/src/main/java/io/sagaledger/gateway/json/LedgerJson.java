@@ -28,6 +28,9 @@ public final class LedgerJson {
     private static final byte[] KEY = encodeTemplate(",'key':");
     private static final byte[] PAYER = encodeTemplate(",'payer':");
     private static final byte[] PAYEE = encodeTemplate(",'payee':");
+    private static final byte[] PAYER_PARTICIPANT = encodeTemplate(",'payer_participant':");
+    private static final byte[] PAYEE_PARTICIPANT = encodeTemplate(",'payee_participant':");
+    private static final byte[] REFUNDED_AMOUNT = encodeTemplate(",'refunded_amount':");
     private static final byte[] AMOUNT = encodeTemplate(",'amount':");
     private static final byte[] FEE = encodeTemplate(",'fee':");
     private static final byte[] CURRENCY = encodeTemplate(",'currency':");
@@ -102,16 +105,29 @@ public final class LedgerJson {
 
     public static void writeTransfer(
             JsonOutput output, Response.Transfer transfer, Principal viewer, boolean includeSteps) throws IOException {
+        writeTransfer(output, transfer, 0, viewer, includeSteps);
+    }
+
+    public static void writeTransfer(
+            JsonOutput output, Response.Transfer transfer, long refundedAmount, Principal viewer, boolean includeSteps)
+            throws IOException {
         output.writeTransferId(START_WITH_ID, transfer.id());
         output.writeTemplate(KINDS[transfer.kind().ordinal()]);
         output.writeKey(KEY, transfer.isKeyVisibleTo(viewer) ? transfer.packedKey() : null);
         writeAccountId(output, PAYER, transfer.payer());
         writeAccountId(output, PAYEE, transfer.payee());
+        output.writeParticipant(PAYER_PARTICIPANT, transfer.payer() == 0 ? 0 : transfer.payerParticipantId());
+        output.writeParticipant(PAYEE_PARTICIPANT, transfer.payee() == 0 ? 0 : transfer.payeeParticipantId());
         output.writeNumber(AMOUNT, transfer.amount());
         output.writeNumber(FEE, transfer.fee());
         output.writeString(CURRENCY, transfer.currency());
         output.writeTemplate(STATES[transfer.state().ordinal()]);
         output.writeNumber(CAPTURED_AMOUNT, transfer.capturedAmount());
+        if (refundedAmount == View.RefundedTransfer.UNKNOWN_AMOUNT) {
+            output.writeString(REFUNDED_AMOUNT, null);
+        } else {
+            output.writeNumber(REFUNDED_AMOUNT, refundedAmount);
+        }
         output.writeTemplate(
                 transfer.reason() == null
                         ? NO_REASON

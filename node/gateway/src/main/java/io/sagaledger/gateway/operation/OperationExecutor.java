@@ -9,6 +9,7 @@ import io.sagaledger.gateway.json.Fields;
 import io.sagaledger.gateway.json.LedgerJson;
 import io.sagaledger.gateway.json.OperatorJson;
 import io.sagaledger.gateway.json.ParticipantJson;
+import io.sagaledger.gateway.json.ParticipantNames;
 import io.sagaledger.gateway.json.Result;
 import io.sagaledger.gateway.json.StatusJson;
 import io.sagaledger.model.Request;
@@ -26,6 +27,8 @@ public final class OperationExecutor {
     public static final Result OVERLOADED = EncodedProblem.encodeProblem(Backend.OVERLOADED);
 
     private final GatewayContext gateway;
+    private final BackendClient backendClient;
+    private final ParticipantNames participantNames;
 
     /** Receives results on the event loop. */
     @FunctionalInterface
@@ -33,8 +36,25 @@ public final class OperationExecutor {
         void onResult(long index, Result result);
     }
 
-    public OperationExecutor(GatewayContext gateway) {
+    public OperationExecutor(GatewayContext gateway, BackendClient backendClient, ParticipantNames participantNames) {
         this.gateway = gateway;
+        this.backendClient = backendClient;
+        this.participantNames = participantNames;
+    }
+
+    /** Returns whether {@link #refreshSettings} must precede the encoding of {@code view}, because it has a new participant. */
+    public boolean needsNewerSettings(View view) {
+        return !participantNames.containsAll(view);
+    }
+
+    /** Runs {@code action} after a confirmed read of the settings, even a failed one, so that a committed result is still sent. */
+    public void refreshSettings(Runnable action) {
+        backendClient.submitRequest(Principal.OPERATOR, gateway.settings().createRefreshRequest(), response -> {
+            if (response instanceof Response.CurrentSettings current) {
+                gateway.settings().recordSettings(current.settings());
+            }
+            action.run();
+        });
     }
 
     /**
@@ -70,6 +90,9 @@ public final class OperationExecutor {
         return switch (view) {
             case Response.Transfer transfer ->
                 (output, includeSteps) -> LedgerJson.writeTransfer(output, transfer, viewer, includeSteps);
+            case View.RefundedTransfer(Response.Transfer transfer, long refundedAmount) ->
+                (output, includeSteps) ->
+                        LedgerJson.writeTransfer(output, transfer, refundedAmount, viewer, includeSteps);
             case Response.Account account -> (output, _) -> LedgerJson.writeAccount(output, account);
             case Response.Problem problem -> problem.equals(Backend.OVERLOADED) ? OVERLOADED : ApiException.of(problem);
             case Response.EntryPage page -> (output, _) -> LedgerJson.writeEntries(output, page);
@@ -144,6 +167,14 @@ public final class OperationExecutor {
 
         @Override
         public void sendView(View view) {
+            if (needsNewerSettings(view)) {
+                refreshSettings(() -> finishOperation(view));
+            } else {
+                finishOperation(view);
+            }
+        }
+
+        private void finishOperation(View view) {
             queue.releaseOperation();
             listener.onResult(index, toResult(view, principal));
         }

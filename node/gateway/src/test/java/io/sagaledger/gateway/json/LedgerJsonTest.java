@@ -13,6 +13,7 @@ import io.sagaledger.model.Limits;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
@@ -39,15 +40,17 @@ class LedgerJsonTest {
     private static final TransferId ID = new TransferId(42, 500, 0x09c3e1d27b6a5f80L);
     private static final ObjectMapper REFERENCE_WRITER = new ObjectMapper();
 
-    private final JsonOutput output = new JsonOutput();
+    private final JsonOutput output = new JsonOutput(
+            new ParticipantNames(() -> Settings.EMPTY.withParticipant(new Settings.Participant(1, "bank", null, ""))));
 
     @Example
     void writesEveryFieldOfATransfer() {
         assertThat(formatLine(
                         _ -> LedgerJson.writeTransfer(output, createTransfer(ID, "a\"é"), Principal.OPERATOR, true)))
                 .isEqualTo("""
-                {"id":"2a-1f4-09c3e1d27b6a5f80","kind":"transfer","key":"a\\"é","payer":7,"payee":null,"amount":500,"fee":3,\
-                "currency":"EUR","state":"completed","captured_amount":400,"reason":"insufficient_funds","reason_code":null,\
+                {"id":"2a-1f4-09c3e1d27b6a5f80","kind":"transfer","key":"a\\"é","payer":7,"payee":null,\
+                "payer_participant":"bank","payee_participant":null,"amount":500,"fee":3,\
+                "currency":"EUR","state":"completed","captured_amount":400,"refunded_amount":0,"reason":"insufficient_funds","reason_code":null,\
                 "deadline":"2027-01-08T03:04:05.067Z","reference":"invoice","refund_of":"0-1-0000000000000000","steps":[\
                 {"name":"hold","site":"s1","epoch":1,"time":"2027-01-08T03:04:05.067Z"},\
                 {"name":"resolve_payee","site":"s5","epoch":12,"time":"2027-01-09T03:04:05.067Z"}]}

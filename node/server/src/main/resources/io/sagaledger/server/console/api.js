@@ -13,7 +13,8 @@
  * @typedef {{id: string, kind: string, key: string | null, payer: number | null, payee: number | null, amount: number,
  *   captured_amount: number, fee: number, currency: string, state: string, reason: string | null,
  *   deadline: string, reference?: string, refund_of?: string, group_id?: string, leg?: number,
- *   steps: Step[]}} Transfer
+ *   payer_participant: string | null, payee_participant: string | null, refunded_amount: number | null,
+ *   reason_code: string | null, metadata?: Record<string, string>, voidable?: boolean, steps: Step[]}} Transfer
  * @typedef {{id: string, state: string, reason: string | null, failed_leg: number | null,
  *   legs: Transfer[]}} TransferGroup
  * @typedef {{id: number, currency: string, status: string, balance: number, held: number,

@@ -35,6 +35,7 @@ const REASON_DESCRIPTIONS = {
   currency_mismatch: "The accounts have different currencies.",
   declined: "The payer's bank declined the payment.",
   rejected: "The payee or the operator rejected the hold.",
+  voided: "The payer's bank or the operator voided the hold.",
   expired: "The deadline passed without a decision.",
   group_failed: "Another leg of the group failed.",
   capacity_exceeded: "A shard had no capacity or quota for its part of the group.",
@@ -49,20 +50,26 @@ export function createTransferDetails(transfer) {
   const { state, reason, currency } = transfer;
   const stateDescription =
     state === "held" && transfer.group_id !== undefined ? WAITING_LEG_DESCRIPTION : STATE_DESCRIPTIONS[state];
+  const participants = [transfer.payer_participant, transfer.payee_participant];
   return [
     createSummary(transfer.kind, transfer),
     createElement("p.explanation", [REASON_DESCRIPTIONS[reason ?? ""], stateDescription].join(" ").trim()),
     createDescriptionList({
       Accounts: createElement("span", createSearchLink(transfer.payer), " → ", createSearchLink(transfer.payee)),
+      ...(participants.some((name) => name) ? { Participants: participants.map((name) => name ?? UNKNOWN_VALUE).join(" → ") } : {}),
       Amount: formatAmount(transfer.amount, currency),
       Captured: formatAmount(transfer.captured_amount, currency),
+      ...(transfer.refunded_amount ? { Refunded: formatAmount(transfer.refunded_amount, currency) } : {}),
       Fee: formatAmount(transfer.fee, currency),
       Deadline: formatTime(transfer.deadline),
       ...(transfer.refund_of === undefined ? {} : { "Refund of": createSearchLink(transfer.refund_of) }),
       ...(transfer.group_id === undefined ? {} : { Group: createSearchLink(transfer.group_id) }),
       Key: transfer.key ?? UNKNOWN_VALUE,
       ...(transfer.reference === undefined ? {} : { Reference: transfer.reference }),
+      ...(transfer.reason_code ? { "Reason code": transfer.reason_code } : {}),
+      ...(transfer.voidable ? { Voidable: "yes" } : {}),
     }),
+    ...(transfer.metadata === undefined ? [] : [createTable(["Metadata", "Value"], Object.entries(transfer.metadata))]),
     createStepTable(transfer.steps),
   ];
 }

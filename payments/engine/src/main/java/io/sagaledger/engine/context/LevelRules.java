@@ -118,6 +118,11 @@ public enum LevelRules {
         return isAtLeast(LEVEL_3);
     }
 
+    /** Returns whether the history has a record of each hold that becomes held. */
+    public boolean recordsHoldNotices() {
+        return isAtLeast(LEVEL_3);
+    }
+
     // Recovery
 
     /** Returns whether a lost credit is repeated, and every loss is remembered, without a limit of count or age, until it is repaired. */

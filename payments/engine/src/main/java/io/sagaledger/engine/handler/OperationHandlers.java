@@ -47,6 +47,7 @@ import io.sagaledger.model.operation.transfer.FindRefundPayer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.GetRefundOriginal;
 import io.sagaledger.model.operation.transfer.GetRefundTotal;
+import io.sagaledger.model.operation.transfer.GetRefundedAmount;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.model.operation.transfer.ListHolds;
@@ -125,6 +126,7 @@ public final class OperationHandlers {
         addHandler(FindTransfer.SPEC, transfers::findTransfer);
         addHandler(FindRefundPayer.SPEC, refunds::findRefundPayer);
         addHandler(GetRefundTotal.SPEC, refunds::getRefundTotal);
+        addHandler(GetRefundedAmount.SPEC, refunds::getRefundedAmount);
         addHandler(ListEvents.SPEC, transfers::listEvents);
         addHandler(ListHolds.SPEC, transfers::listHolds);
         addHandler(ListLosses.SPEC, losses::listLosses);

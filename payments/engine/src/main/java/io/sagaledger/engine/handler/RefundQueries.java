@@ -10,6 +10,7 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.operation.transfer.FindRefundPayer;
 import io.sagaledger.model.operation.transfer.GetRefundTotal;
+import io.sagaledger.model.operation.transfer.GetRefundedAmount;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.ReconciledGenerations;
@@ -29,26 +30,39 @@ final class RefundQueries {
         return new ApplyResult.GenerationRead(
                 generations -> request.reconciledGeneration() < generations.getGeneration(state.context.getShard())
                         ? new ApplyResult.Ready(RefundOriginals.RECONCILIATION_IN_PROGRESS)
-                        : readTotal(request, findMinTotalMillis(request, generations)));
+                        : readTotal(request.original(), request.creditedAtMillis(), generations));
+    }
+
+    ApplyResult getRefundedAmount(Caller caller, GetRefundedAmount request) {
+        return new ApplyResult.GenerationRead(generations -> {
+            RefundTotalRecord total = state.refunds.findTotal(request.original());
+            if (total == null) {
+                // A counter leaves memory only while it has no refund in flight.
+                return readTotal(request.original(), request.creditedAtMillis(), generations);
+            }
+            long completedAmount = total.amount() - state.refunds.getInFlightAmount(request.original());
+            return new ApplyResult.Ready(
+                    new Response.RefundTotal(total.payer(), completedAmount, state.refunds.getVersion()));
+        });
     }
 
     /** A total follows the original's credit, whose time is reliable unless a recovery of either shard can have repeated it. */
-    private long findMinTotalMillis(GetRefundTotal request, ReconciledGenerations generations) {
-        TransferId original = request.original();
-        long minMillis = request.creditedAtMillis() - CreditWindow.TIME_MARGIN_MILLIS;
+    private long findMinTotalMillis(TransferId original, long creditedAtMillis, ReconciledGenerations generations) {
+        long minMillis = creditedAtMillis - CreditWindow.TIME_MARGIN_MILLIS;
         boolean followsRecoveries = minMillis > generations.getGeneration(state.context.getShard())
                 && original.sequence()
                         > generations.getGeneration(original.shard()) * MachineState.SEQUENCES_PER_MILLISECOND;
         return followsRecoveries ? minMillis : Long.MIN_VALUE;
     }
 
-    private ApplyResult readTotal(GetRefundTotal request, long minTotalMillis) {
+    private ApplyResult readTotal(TransferId original, long creditedAtMillis, ReconciledGenerations generations) {
         long version = state.refunds.getVersion();
-        RefundTotalRecord inMemory = state.refunds.findTotal(request.original());
+        RefundTotalRecord inMemory = state.refunds.findTotal(original);
         if (inMemory != null) {
             return createTotal(inMemory, version);
         }
-        Function<HistoryReader, @Nullable RefundTotalRecord> lookup = createLookup(request.original(), minTotalMillis);
+        Function<HistoryReader, @Nullable RefundTotalRecord> lookup =
+                createLookup(original, findMinTotalMillis(original, creditedAtMillis, generations));
         return new ApplyResult.Deferred(history -> {
             RefundTotalRecord stored = lookup.apply(history);
             if (stored != null) {
@@ -56,7 +70,7 @@ final class RefundQueries {
             }
             // A total follows the original's credit in this shard's history, and the operator may have had both
             // deleted.
-            boolean complete = TimeSearch.isRetainedFrom(history, request.creditedAtMillis());
+            boolean complete = TimeSearch.isRetainedFrom(history, creditedAtMillis);
             return new ApplyResult.Ready(
                     complete ? new Response.RefundTotal(0, 0, version) : Problems.TRANSFER_NOT_FOUND);
         });

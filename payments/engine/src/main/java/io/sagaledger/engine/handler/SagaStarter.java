@@ -26,6 +26,7 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.operation.fee.SweepFees;
 import io.sagaledger.model.operation.transfer.CreateRefund;
@@ -221,7 +222,9 @@ final class SagaStarter {
 
     private void setPaymentTerms(Saga saga, String currency, long payee, long deadlineMillis) {
         saga.setPayee(payee);
-        state.capacity.recordTransfer(saga.getPayerParticipantId(), saga.getDetailBytes());
+        boolean hasNotice =
+                saga.getKind() == TransferKind.HOLD && state.context.getRules().recordsHoldNotices();
+        state.capacity.recordTransfer(saga.getPayerParticipantId(), (hasNotice ? 2 : 1) * saga.getDetailBytes());
         saga.setDeadlineMillis(deadlineMillis);
         if (saga.getDefinition().isMetered()) {
             saga.setFeeSchedule(state.settings.getFeeSchedule(currency));

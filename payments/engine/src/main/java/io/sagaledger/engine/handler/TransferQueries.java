@@ -41,6 +41,11 @@ final class TransferQueries {
     }
 
     ApplyResult getTransfer(Caller caller, GetTransfer request) {
+        ApplyResult result = readById(caller, request);
+        return request.detectsRefunds() ? RefundOriginals.detectRefunds(result, state, request.id()::keyHash) : result;
+    }
+
+    private ApplyResult readById(Caller caller, GetTransfer request) {
         Principal principal = caller.principal();
         Saga saga = state.sagas.findById(request.id());
         if (saga == null) {
@@ -76,6 +81,13 @@ final class TransferQueries {
     }
 
     ApplyResult findTransfer(Caller caller, FindTransfer request) {
+        ApplyResult result = readByKey(request);
+        return request.detectsRefunds()
+                ? RefundOriginals.detectRefunds(result, state, () -> keys.hashKey(request))
+                : result;
+    }
+
+    private ApplyResult readByKey(FindTransfer request) {
         return keys.findTransfer(
                 request,
                 transfer -> new ApplyResult.Ready(
@@ -118,12 +130,15 @@ final class TransferQueries {
                 : settings.getParticipant(name).id();
         var filter = new PartyFilter(request.account(), participantId, true);
         List<Response.Transfer> holds = new ArrayList<>();
-        int slot = state.sagas.scanHolds(
-                request.firstSlot(),
-                filter,
-                MAX_HOLD_SCAN_COST,
-                match -> holds.size() < request.limit()
-                        && holds.add(state.sagas.loadSaga(match).toResponse()));
+        int[] remainingWeight = {request.limit()};
+        int slot = state.sagas.scanHolds(request.firstSlot(), filter, MAX_HOLD_SCAN_COST, match -> {
+            if (remainingWeight[0] <= 0) {
+                return false;
+            }
+            holds.add(state.sagas.loadSaga(match).toResponse());
+            remainingWeight[0] -= ListHolds.getWeight(holds.getLast());
+            return true;
+        });
         return new ApplyResult.Ready(new Response.HoldPage(
                 holds, slot == SlotTable.NO_SLOT ? 0 : ShardListCall.encodeCursor(request.shard(), slot)));
     }

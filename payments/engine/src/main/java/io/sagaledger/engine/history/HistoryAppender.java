@@ -49,7 +49,18 @@ public final class HistoryAppender {
             Level2HistoryFormat.writeTransfer(transfer, record);
             return appendIndexedRecord(transfer.getKeyHash());
         }
-        int rowType = StoredTransferRow.fillRow(transfer.values, transferRow);
+        return appendTransferRow(transfer, StoredTransferRow.fillRow(transfer.values, transferRow));
+    }
+
+    /** Records for the event stream that {@code hold} has become held. */
+    public void appendHoldNotice(TransferRecord hold) {
+        if (context.getRules().recordsHoldNotices()) {
+            appendTransferRow(
+                    hold, StoredTransferRow.toHoldNoticeType(StoredTransferRow.fillRow(hold.values, transferRow)));
+        }
+    }
+
+    private long appendTransferRow(TransferRecord transfer, int rowType) {
         int width = StoredTransferRow.getWidth(transferRow);
         byte[] details = Objects.requireNonNullElse(transfer.details, NO_DETAILS);
         long offset = history.appendIndexedRow(transfer.getKeyHash(), rowType, transferRow, width, details);

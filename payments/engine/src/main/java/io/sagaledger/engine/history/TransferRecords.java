@@ -12,6 +12,7 @@ import io.sagaledger.replica.machine.HistoryRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -73,23 +74,44 @@ public final class TransferRecords {
                         transfer -> transfer.getId().equals(id)));
     }
 
+    /** Returns null unless {@code request} lists {@code record}. */
+    private static @Nullable TransferRecord readEvent(ListEvents request, HistoryRecord record) {
+        if (request.includesHolds() && StoredTransferRow.isHoldNotice(record.rowType())) {
+            TransferRecord hold = readStoredRow(request.shard(), record);
+            hold.setState(TransferState.HELD);
+            return hold;
+        }
+        return isTransfer(record) ? readTransfer(request.shard(), record) : null;
+    }
+
     /** Scans on past other indexed records, because an event stream pauses after a page that is not full. */
     public static Response listEvents(HistoryReader history, ListEvents request) {
         try {
             List<Response.Transfer> transfers = new ArrayList<>();
             long offset = request.offset();
+            int freeMetadataBytes = Response.EventPage.MAX_METADATA_BYTES;
             for (int scanCount = 0; scanCount < MAX_SCANS_PER_PAGE; scanCount++) {
                 int missingCount = request.limit() - transfers.size();
                 HistoryReader.Scan scan = history.scanIndexed(offset, missingCount);
                 if (scan == null) {
                     return Problems.createCursorExpired(request.offset());
                 }
-                scan.records().stream()
-                        .filter(TransferRecords::isTransfer)
-                        .forEach(record -> transfers.add(
-                                readTransfer(request.shard(), record).toResponse()));
-                offset = scan.nextOffset();
-                if (transfers.size() == request.limit() || scan.records().size() < missingCount) {
+                int readCount = 0;
+                while (readCount < scan.records().size() && freeMetadataBytes > 0) {
+                    TransferRecord event = readEvent(request, scan.records().get(readCount++));
+                    if (event != null) {
+                        transfers.add(event.toResponse());
+                        freeMetadataBytes -= transfers.getLast().metadata().estimateJsonBytes();
+                    }
+                }
+                // Only a scan tells the offset after a record.
+                offset = readCount == scan.records().size()
+                        ? scan.nextOffset()
+                        : Objects.requireNonNull(history.scanIndexed(offset, readCount))
+                                .nextOffset();
+                if (freeMetadataBytes <= 0
+                        || transfers.size() == request.limit()
+                        || scan.records().size() < missingCount) {
                     break;
                 }
             }

@@ -2,13 +2,17 @@ package io.sagaledger.engine.reconciliation;
 
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.engine.table.Loss;
+import io.sagaledger.engine.table.RefundFilter;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferState;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.ReconciledGenerations;
 import io.sagaledger.replica.machine.Sharding;
+import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what a refund refers to if its original lost one side. A retried transfer has two ids, which share one refund total. */
@@ -39,6 +43,27 @@ public final class RefundOriginals {
         var credit = new CreditStatus(
                 creditId, state.losses.findLoss(recordId, false), state.context.getSharding(), generations);
         return mapTransfer(transferReader.apply(recordId), credit::describeOriginal);
+    }
+
+    /** Replaces the transfer in {@code result} with a {@link Response.RefundCandidate} if it may have refunds. */
+    public static ApplyResult detectRefunds(ApplyResult result, MachineState state, LongSupplier keyHash) {
+        List<Loss> losses = state.losses.isEmpty() ? List.of() : state.losses.listByKeyHash(keyHash.getAsLong());
+        RefundFilter filter = state.sagas.getRefundFilter();
+        return mapTransfer(result, transfer -> {
+            if (transfer.state() != TransferState.COMPLETED || transfer.payer() == 0 || transfer.payee() == 0) {
+                return transfer;
+            }
+            for (Loss loss : losses) {
+                if (loss.state() == Loss.State.RETRIED
+                        && loss.stateValue() == transfer.id().sequence()) {
+                    return new Response.RefundCandidate(
+                            transfer, loss.transfer().id());
+                }
+            }
+            return filter.mayHaveRefund(transfer.payer(), transfer.id().sequence())
+                    ? new Response.RefundCandidate(transfer, transfer.id())
+                    : transfer;
+        });
     }
 
     /** What the apply thread knew of the credit {@code id}. */

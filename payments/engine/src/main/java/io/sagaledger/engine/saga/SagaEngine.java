@@ -10,6 +10,7 @@ import io.sagaledger.engine.table.PartialReplies;
 import io.sagaledger.ledger.table.SlotTable;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Step;
+import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.replica.machine.Effect;
 import java.util.ArrayList;
@@ -116,7 +117,15 @@ public final class SagaEngine {
         if (!(definition.getStep(definition.getStepIndex(request.getStep())).action() instanceof RemoteAction action)) {
             throw new MalformedDataException("step=%s of %s is not remote".formatted(request.getStep(), definition));
         }
-        context.sendMessage(sourceShard, action.executeRequest(sourceShard, request, stepContext));
+        context.sendMessage(sourceShard, executeRequest(definition, action, sourceShard, request));
+    }
+
+    private StepReply executeRequest(
+            SagaDefinition definition, RemoteAction action, int sourceShard, StepRequest request) {
+        if (definition.getKind() == TransferKind.REFUND) {
+            sagas.getRefundFilter().recordRefund(request.getPayee(), sagas.getLastSequence());
+        }
+        return action.executeRequest(sourceShard, request, stepContext);
     }
 
     /** Sends again the requests that {@code shard} has not answered, after its channels were reset. */
@@ -197,8 +206,8 @@ public final class SagaEngine {
         saga.setPendingReplyCount(shards.length);
         for (int shard : shards) {
             if (shard == context.getShard()) {
-                StepResult result =
-                        countReply(saga, shard, action.executeRequest(shard, createRequest(saga), stepContext));
+                StepResult result = countReply(
+                        saga, shard, executeRequest(saga.getDefinition(), action, shard, createRequest(saga)));
                 if (result != StepResult.Progress.WAITING) {
                     return result;
                 }

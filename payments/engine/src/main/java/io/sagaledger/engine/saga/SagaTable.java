@@ -12,6 +12,7 @@ import io.sagaledger.engine.history.SagaDetails;
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.history.TransferRow;
 import io.sagaledger.engine.table.RefundCounters;
+import io.sagaledger.engine.table.RefundFilter;
 import io.sagaledger.engine.table.UsageCounter;
 import io.sagaledger.ledger.DeepAudit;
 import io.sagaledger.ledger.Ledger;
@@ -44,6 +45,7 @@ public final class SagaTable {
     private final MachineContext context;
     private final Ledger ledger;
     private final RefundCounters refunds;
+    private final RefundFilter refundFilter = new RefundFilter();
     private final SlotTable rows = new SlotTable(SagaRow.COLUMN_COUNT);
     private BlobTable details = new BlobTable();
     private final SagaKeyIndex keyIndex = new SagaKeyIndex(rows);
@@ -94,6 +96,11 @@ public final class SagaTable {
 
     public void skipSequencesThrough(long sequence) {
         lastSequence = Math.max(lastSequence, sequence);
+        refundFilter.markUnknownThrough(lastSequence);
+    }
+
+    public RefundFilter getRefundFilter() {
+        return refundFilter;
     }
 
     public UsageCounter getSagaCounts() {
@@ -386,6 +393,7 @@ public final class SagaTable {
     private ByteReader restoreCounters(ChunkReader chunks) {
         ByteReader counters = chunks.beginItem();
         lastSequence = counters.readVarLong();
+        refundFilter.markUnknownThrough(lastSequence);
         stateCounts = counters.readVarLongs();
         return counters;
     }
@@ -433,7 +441,7 @@ public final class SagaTable {
         TransferId original =
                 saga.getKind() == TransferKind.REFUND ? saga.getDetails().refundOf() : null;
         if (original != null) {
-            refunds.countInFlight(original, sign);
+            refunds.countInFlight(original, sign * saga.getAmount());
         }
     }
 

@@ -1,6 +1,6 @@
 package io.sagaledger.engine.table;
 
-import com.carrotsearch.hppc.LongIntHashMap;
+import com.carrotsearch.hppc.LongLongHashMap;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.ChunkReader;
@@ -56,8 +56,8 @@ public final class RefundCounters {
     private final SlotTable expiringKeys = new SlotTable(1);
     private final DeadlineQueue expiries = new DeadlineQueue();
 
-    /** The refunds in flight by counter key. Their compensation needs the counter in memory. It follows from the saga table. */
-    private final LongIntHashMap inFlightCounts = new LongIntHashMap();
+    /** The total of the refunds in flight, by counter key. Their compensation needs the counter in memory. It follows from the saga table. */
+    private final LongLongHashMap inFlightAmounts = new LongLongHashMap();
 
     /** Counts the changes of all counters from level 2 on. Log time would not do, because it stands still on an idle shard. */
     private long version;
@@ -146,10 +146,15 @@ public final class RefundCounters {
         }
     }
 
-    /** Counts a refund of {@code original} that enters or leaves the saga table. */
-    public void countInFlight(TransferId original, int delta) {
-        if (inFlightCounts.addTo(getKey(original), delta) == 0) {
-            inFlightCounts.remove(getKey(original));
+    /** Returns the part of the counter of {@code original} whose refunds have not completed. */
+    public long getInFlightAmount(TransferId original) {
+        return inFlightAmounts.get(getKey(original));
+    }
+
+    /** Counts the amount of a refund of {@code original} that enters or leaves the saga table. */
+    public void countInFlight(TransferId original, long delta) {
+        if (inFlightAmounts.addTo(getKey(original), delta) == 0) {
+            inFlightAmounts.remove(getKey(original));
         }
     }
 
@@ -160,7 +165,7 @@ public final class RefundCounters {
             long key = expiringKeys.get(slot).get(COUNTER_KEY);
             Row counter = Objects.requireNonNull(counters.findRow(key));
 
-            if (inFlightCounts.containsKey(key)
+            if (inFlightAmounts.containsKey(key)
                     || context.getTimeMillis() < counter.get(LAST_USE_MILLIS) + IDLE_TIMEOUT_MILLIS) {
                 postponeEviction(slot);
             } else {

@@ -54,6 +54,7 @@ import io.sagaledger.model.operation.transfer.FindRefundPayer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.GetRefundOriginal;
 import io.sagaledger.model.operation.transfer.GetRefundTotal;
+import io.sagaledger.model.operation.transfer.GetRefundedAmount;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.model.operation.transfer.ListHolds;
@@ -79,6 +80,7 @@ public final class Operations {
             AcceptHold.SPEC,
             RejectHold.SPEC,
             VoidHold.SPEC,
+            GetRefundedAmount.SPEC,
             SubmitVerdict.SPEC,
             PutParticipant.SPEC,
             UpdateParticipant.SPEC,

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -15,19 +16,32 @@ import org.jspecify.annotations.Nullable;
  * exactly once.
  *
  * <p>A page starts with the cursor's shard, which often fills it. Each further round divides one page size among the shards that can
- * still contribute. The call therefore elements at most two pages and one element per shard, and takes a logarithmic number of rounds. A
+ * still contribute. The call therefore holds at most two pages and one element per shard, and takes a logarithmic number of rounds. A
  * shard bounds the work of one read, so it may return a cursor with fewer elements than were requested, which takes a further round.
  */
 public final class ShardListCall<P extends Response, T> {
     /** Slots start at 1, so no cursor is 0. */
     private static final int FIRST_SLOT = 1;
 
-    /** Takes apart and creates the responses of type {@code P}, which are pages of {@code T}. */
+    /**
+     * Takes apart and creates the responses of type {@code P}, which are pages of {@code T}.
+     *
+     * @param weight how much of the page size an element uses, at least 1
+     */
     public record PageType<P, T>(
             Class<P> type,
             Function<P, List<T>> elements,
             ToLongFunction<P> nextCursor,
-            BiFunction<List<T>, Long, P> factory) {}
+            BiFunction<List<T>, Long, P> factory,
+            ToIntFunction<T> weight) {
+        public PageType(
+                Class<P> type,
+                Function<P, List<T>> elements,
+                ToLongFunction<P> nextCursor,
+                BiFunction<List<T>, Long, P> factory) {
+            this(type, elements, nextCursor, factory, _ -> 1);
+        }
+    }
 
     /** Creates the read of one shard. */
     @FunctionalInterface
@@ -138,14 +152,15 @@ public final class ShardListCall<P extends Response, T> {
         int remainingCount = pageSize;
         for (int index = 0; index < parts.size(); index++) {
             Part part = parts.get(index);
-            boolean exceedsPage =
-                    part.elements.size() + (part.queried && part.nextCursor != 0 ? 1 : 0) > remainingCount;
+            int weight = part.elements.stream().mapToInt(pageType.weight()).sum();
+            boolean exceedsPage = weight + (part.queried && part.nextCursor != 0 ? 1 : 0) > remainingCount;
             if (part.elements.size() > remainingCount) {
                 // Only the shard knows the cursor of an element within a part.
                 part.elements.clear();
+                weight = 0;
                 part.nextCursor = part.startCursor;
             }
-            remainingCount -= part.elements.size();
+            remainingCount = Math.max(0, remainingCount - weight);
             part.maxAddedCount = remainingCount;
             if (part.nextCursor != 0 && (remainingCount > 0 || !part.queried)) {
                 unfinishedParts.add(part);

@@ -41,6 +41,7 @@ final class ResponseChecker {
             case Response.Accounts accounts -> checkCut(operation, new AccountCut(ledger, accounts));
             case Response.EntryPage page -> checkEntries(operation, page.entries());
             case Response.Audit audit -> audit.currencies().values().forEach(totals -> checkTotals(operation, totals));
+            case Response.RefundCandidate candidate -> checkTransfer(operation, candidate.transfer());
             case Response.HoldPage page -> page.holds().forEach(hold -> checkTransfer(operation, hold));
             case Response.CurrentSettings _,
                     Response.SettingsExcerpt _,

@@ -17,8 +17,9 @@ import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
 
-/** Reads the transfer of a key that has not expired. In a batch, it is {@code get_transfer} without an id. */
-public record FindTransfer(long account, PackedKey packedKey, boolean confirmed) implements Request.ForKey {
+/** Like {@link GetTransfer}, for the transfer of a key that has not expired. In a batch, it is {@code get_transfer} without an id. */
+public record FindTransfer(long account, PackedKey packedKey, boolean confirmed, boolean detectsRefunds)
+        implements Request.ForKey {
     public static final OperationSpec<FindTransfer> SPEC = new OperationSpec<>(
             18,
             FeatureLevel.LEVEL_1,
@@ -34,10 +35,10 @@ public record FindTransfer(long account, PackedKey packedKey, boolean confirmed)
                     Field.toMask(Field.PAYER, Field.KEY, Field.CONSISTENCY),
                     Field.toMask(),
                     ResultShape.STORED_OBJECT,
-                    ApiRoute.submitParsed(FindTransfer::parseFields))));
+                    (fields, call) -> TransferReadCall.readTransfer(parseFields(fields), call))));
 
     public FindTransfer(long account, String key, boolean confirmed) {
-        this(account, PackedKey.of(key), confirmed);
+        this(account, PackedKey.of(key), confirmed, false);
     }
 
     @Override
@@ -47,7 +48,10 @@ public record FindTransfer(long account, PackedKey packedKey, boolean confirmed)
 
     private static FindTransfer parseFields(RequestFields fields) {
         return new FindTransfer(
-                fields.getPositiveInteger(Field.PAYER), fields.getKeySpelling(), FieldParsers.parseConfirmed(fields));
+                fields.getPositiveInteger(Field.PAYER),
+                PackedKey.of(fields.getKeySpelling()),
+                FieldParsers.parseConfirmed(fields),
+                true);
     }
 
     @Override
@@ -65,9 +69,11 @@ public record FindTransfer(long account, PackedKey packedKey, boolean confirmed)
         writer.writeVarLong(account);
         packedKey.writeTo(writer);
         writer.writeBoolean(confirmed);
+        writer.writeBoolean(detectsRefunds);
     }
 
     private static FindTransfer readFields(ByteReader reader) {
-        return new FindTransfer(reader.readVarLong(), PackedKey.readFrom(reader), reader.readBoolean());
+        return new FindTransfer(
+                reader.readVarLong(), PackedKey.readFrom(reader), reader.readBoolean(), reader.readBoolean());
     }
 }

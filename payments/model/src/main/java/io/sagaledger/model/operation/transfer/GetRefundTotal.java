@@ -36,11 +36,16 @@ public record GetRefundTotal(
 
     /** Returns a local read for a completed {@code original}. The shard checks at the refund that the result is recent enough. */
     public static GetRefundTotal of(Response.Transfer original, long reconciledGeneration) {
-        Step credit = original.steps().stream()
+        return new GetRefundTotal(
+                original.payee(), original.id(), getCreditMillis(original), reconciledGeneration, false);
+    }
+
+    static long getCreditMillis(Response.Transfer original) {
+        return original.steps().stream()
                 .filter(step -> step.name() == Step.Name.CREDIT)
                 .findFirst()
-                .orElseThrow();
-        return new GetRefundTotal(original.payee(), original.id(), credit.timeMillis(), reconciledGeneration, false);
+                .orElseThrow()
+                .timeMillis();
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.sagaledger.model.operation.transfer;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.api.ApiRoute;
 import io.sagaledger.model.api.Authorization;
@@ -17,8 +18,12 @@ import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
 
-/** Reads a transfer that the caller may see. */
-public record GetTransfer(TransferId id, boolean confirmed) implements Request.ForTransfer {
+/**
+ * Reads a transfer that the caller may see.
+ *
+ * @param detectsRefunds whether a transfer that may have refunds is answered as a {@link Response.RefundCandidate}
+ */
+public record GetTransfer(TransferId id, boolean confirmed, boolean detectsRefunds) implements Request.ForTransfer {
     public static final OperationSpec<GetTransfer> SPEC = new OperationSpec<>(
             17,
             FeatureLevel.LEVEL_1,
@@ -34,11 +39,15 @@ public record GetTransfer(TransferId id, boolean confirmed) implements Request.F
                     Field.toMask(Field.ID, Field.CONSISTENCY),
                     Field.toMask(),
                     ResultShape.STORED_OBJECT,
-                    ApiRoute.submitParsed(GetTransfer::parseFields))));
+                    (fields, call) -> TransferReadCall.readTransfer(parseFields(fields), call))));
+
+    public GetTransfer(TransferId id, boolean confirmed) {
+        this(id, confirmed, false);
+    }
 
     private static GetTransfer parseFields(RequestFields fields) {
         boolean confirmed = FieldParsers.parseConfirmed(fields);
-        return new GetTransfer(FieldParsers.parseTransferId(fields), confirmed);
+        return new GetTransfer(FieldParsers.parseTransferId(fields), confirmed, true);
     }
 
     @Override
@@ -50,9 +59,10 @@ public record GetTransfer(TransferId id, boolean confirmed) implements Request.F
     public void writeFields(ByteWriter writer) {
         id.writeTo(writer);
         writer.writeBoolean(confirmed);
+        writer.writeBoolean(detectsRefunds);
     }
 
     private static GetTransfer readFields(ByteReader reader) {
-        return new GetTransfer(TransferId.readFrom(reader), reader.readBoolean());
+        return new GetTransfer(TransferId.readFrom(reader), reader.readBoolean(), reader.readBoolean());
     }
 }

@@ -11,8 +11,9 @@ import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
 
-/** Lists terminal transfers in log order from the untrusted history {@code offset}; 0 is the oldest retained. The gateway removes those that the caller may not see. */
-public record ListEvents(int shard, long offset, int limit, boolean confirmed) implements Request.ForShard {
+/** Lists terminal transfers, and optionally hold notices, in log order from the untrusted history {@code offset}; 0 is the oldest retained. The gateway removes those that the caller may not see. */
+public record ListEvents(int shard, long offset, int limit, boolean confirmed, boolean includesHolds)
+        implements Request.ForShard {
     public static final OperationSpec<ListEvents> SPEC = new OperationSpec<>(
             19,
             FeatureLevel.LEVEL_1,
@@ -24,6 +25,10 @@ public record ListEvents(int shard, long offset, int limit, boolean confirmed) i
             ListEvents::readFields,
             List.of());
     public static final long END_OF_HISTORY = -1;
+
+    public ListEvents(int shard, long offset, int limit, boolean confirmed) {
+        this(shard, offset, limit, confirmed, false);
+    }
 
     /** Returns a confirmed read whose page is empty, with the end of the history as its next offset. */
     public static ListEvents createEndQuery(int shard) {
@@ -41,10 +46,15 @@ public record ListEvents(int shard, long offset, int limit, boolean confirmed) i
         writer.writeSignedVarLong(offset);
         writer.writeVarLong(limit);
         writer.writeBoolean(confirmed);
+        writer.writeBoolean(includesHolds);
     }
 
     private static ListEvents readFields(ByteReader reader) {
         return new ListEvents(
-                reader.readVarInt(), reader.readSignedVarLong(), reader.readVarInt(), reader.readBoolean());
+                reader.readVarInt(),
+                reader.readSignedVarLong(),
+                reader.readVarInt(),
+                reader.readBoolean(),
+                reader.readBoolean());
     }
 }

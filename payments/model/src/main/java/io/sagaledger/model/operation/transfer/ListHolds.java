@@ -35,6 +35,9 @@ public record ListHolds(
         boolean confirmed) implements Request.ForShard {
     public static final int MAX_PAGE_SIZE = 200;
 
+    /** Exceeds the JSON of the largest metadata, unless that has many escapes or pairs. */
+    private static final int METADATA_BYTES_PER_WEIGHT = 2_304;
+
     public static final OperationSpec<ListHolds> SPEC = new OperationSpec<>(
             26,
             FeatureLevel.LEVEL_2,
@@ -60,7 +63,8 @@ public record ListHolds(
                 Response.HoldPage.class,
                 Response.HoldPage::holds,
                 Response.HoldPage::nextCursor,
-                Response.HoldPage::new);
+                Response.HoldPage::new,
+                ListHolds::getWeight);
         new ShardListCall<>(
                         fields,
                         call,
@@ -69,6 +73,11 @@ public record ListHolds(
                         (shard, firstSlot, limit) ->
                                 new ListHolds(shard, firstSlot, limit, account, participant, confirmed))
                 .buildPage();
+    }
+
+    /** Returns how much of a page's limit {@code hold} uses, so that the limit also bounds the page's bytes. */
+    public static int getWeight(Response.Transfer hold) {
+        return 1 + hold.metadata().estimateJsonBytes() / METADATA_BYTES_PER_WEIGHT;
     }
 
     @Override

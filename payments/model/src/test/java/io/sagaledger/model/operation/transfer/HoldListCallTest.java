@@ -2,6 +2,7 @@ package io.sagaledger.model.operation.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.model.Metadata;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -19,6 +20,7 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -27,6 +29,28 @@ import net.jqwik.api.Property;
 
 class HoldListCallTest {
     private static final int SHARD_COUNT = 60;
+
+    @Property(tries = 20)
+    void listsEachHoldOnceInPagesThatEscapedMetadataShortens(@ForAll Random random) {
+        var attributes = TransferAttributes.of(Metadata.of(Map.of("k", "\u0001".repeat(2_000))), false);
+        int[] holdCounts = random.ints(SHARD_COUNT, 0, 5).toArray();
+        int pageSize = 1 + random.nextInt(40);
+
+        List<Response.Transfer> listed = new ArrayList<>();
+        long cursor = 0;
+        do {
+            var call = new FakeCall(holdCounts, pageSize);
+            call.attributes = attributes;
+            Response.HoldPage page = call.readPage(cursor, random);
+            cursor = page.nextCursor();
+            assertThat(page.holds()).hasSizeLessThanOrEqualTo(2 * Math.ceilDiv(pageSize, 6));
+            listed.addAll(page.holds());
+        } while (cursor != 0);
+
+        assertThat(listed)
+                .doesNotHaveDuplicates()
+                .hasSize(IntStream.of(holdCounts).sum());
+    }
 
     @Property(tries = 200)
     void listsEachHoldOnceInFullPagesWithBoundedReads(@ForAll Random random) {
@@ -48,11 +72,12 @@ class HoldListCallTest {
         assertThat(listed)
                 .isEqualTo(IntStream.range(0, SHARD_COUNT)
                         .boxed()
-                        .flatMap(shard -> listHolds(shard, 1, holdCounts[shard]).stream())
+                        .flatMap(shard -> listHolds(shard, 1, holdCounts[shard], TransferAttributes.NONE).stream())
                         .toList());
     }
 
-    private static List<Response.Transfer> listHolds(int shard, int firstSlot, int lastSlot) {
+    private static List<Response.Transfer> listHolds(
+            int shard, int firstSlot, int lastSlot, TransferAttributes attributes) {
         return IntStream.rangeClosed(firstSlot, lastSlot)
                 .mapToObj(slot -> new Response.Transfer(
                         new TransferId(shard, slot, 0),
@@ -72,7 +97,7 @@ class HoldListCallTest {
                         null,
                         null,
                         List.of(),
-                        TransferAttributes.NONE,
+                        attributes,
                         false))
                 .toList();
     }
@@ -86,6 +111,7 @@ class HoldListCallTest {
         private final List<Runnable> replies = new ArrayList<>();
         private int requestedCount;
         private View result;
+        private TransferAttributes attributes = TransferAttributes.NONE;
 
         FakeCall(int[] holdCounts, int pageSize) {
             this.holdCounts = holdCounts;
@@ -128,11 +154,13 @@ class HoldListCallTest {
         public void submitRequest(Principal principal, Request request, Consumer<Response> callback) {
             ListHolds read = (ListHolds) request;
             requestedCount += read.limit();
-            int lastSlot = Math.min(holdCounts[read.shard()], read.firstSlot() + read.limit() - 1);
+            int weight = ListHolds.getWeight(listHolds(0, 1, 1, attributes).getFirst());
+            int lastSlot =
+                    Math.min(holdCounts[read.shard()], read.firstSlot() + Math.ceilDiv(read.limit(), weight) - 1);
             long nextCursor =
                     lastSlot < holdCounts[read.shard()] ? ShardListCall.encodeCursor(read.shard(), lastSlot + 1) : 0;
-            replies.add(() -> callback.accept(
-                    new Response.HoldPage(listHolds(read.shard(), read.firstSlot(), lastSlot), nextCursor)));
+            replies.add(() -> callback.accept(new Response.HoldPage(
+                    listHolds(read.shard(), read.firstSlot(), lastSlot, attributes), nextCursor)));
         }
 
         @Override

@@ -1,0 +1,37 @@
+package io.sagaledger.model.operation.transfer;
+
+import io.sagaledger.model.Problems;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.View;
+import io.sagaledger.model.api.RouteCall;
+
+/** Executes the read of a transfer. If it may have refunds, a second read gets their total from the payee's shard. */
+public final class TransferReadCall {
+    private TransferReadCall() {}
+
+    /** {@code read} is a {@link GetTransfer} or a {@link FindTransfer} that detects refunds. */
+    public static void readTransfer(Request read, RouteCall call) {
+        call.submitRequest(call.getPrincipal(), read, response -> {
+            if (response instanceof Response.RefundCandidate(Response.Transfer transfer, TransferId creditId)) {
+                call.submitRequest(
+                        call.getPrincipal(),
+                        new GetRefundedAmount(
+                                transfer.payee(), creditId, GetRefundTotal.getCreditMillis(transfer), read.confirmed()),
+                        total -> call.sendView(createView(transfer, total)));
+            } else {
+                call.sendView(response);
+            }
+        });
+    }
+
+    private static View createView(Response.Transfer transfer, Response response) {
+        if (response instanceof Response.RefundTotal total) {
+            return new View.RefundedTransfer(transfer, total.amount());
+        }
+        return Problems.isTransferNotFound(response)
+                ? new View.RefundedTransfer(transfer, View.RefundedTransfer.UNKNOWN_AMOUNT)
+                : response;
+    }
+}
