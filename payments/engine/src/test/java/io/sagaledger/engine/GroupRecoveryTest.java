@@ -4,11 +4,16 @@ import static io.sagaledger.engine.GroupFixture.PAYEES;
 import static io.sagaledger.engine.GroupFixture.PAYERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.model.Losses;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.View;
+import io.sagaledger.model.api.Field;
 import io.sagaledger.model.operation.cluster.GetAudit;
+import io.sagaledger.model.operation.group.GetTransferGroup;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -104,6 +109,42 @@ class GroupRecoveryTest {
         assertThat(fixture.listLegs(group))
                 .extracting(Response.Transfer::state)
                 .containsExactly(TransferState.COMPENSATED, TransferState.COMPLETED);
+    }
+
+    @Test
+    void reportsALegThatExpiredAfterItsGroupHadCompleted() {
+        TransferId id = fixture.startGroup("key", CROSSING_LEGS);
+        fixture.deliverUntil(() -> cluster.getAccount(PAYERS[1]).held() > 0);
+        Runnable rollback = cluster.prepareRollback(1);
+        fixture.awaitOutcome(id);
+        recoverCluster(rollback);
+
+        assertThat(readGroup(id).status())
+                .extracting(Response.GroupStatus::reason, Response.GroupStatus::failedLegIndex)
+                .containsExactly(Reason.LOST_IN_RECOVERY, 1);
+    }
+
+    @Test
+    void listsALegThatWasLostAfterItsGroupHadEnded() {
+        Runnable rollback = cluster.prepareRollback(1);
+        Response.GroupStatus group = fixture.runGroup("key", CROSSING_LEGS);
+        recoverCluster(rollback);
+
+        assertThat(readGroup(group.id()).missingLegIndexes()).containsExactly(1);
+        assertThat(((Response.Audit) cluster.queryCut(new GetAudit(true)))
+                        .losses()
+                        .transfers())
+                .extracting(Losses.Transfer::id)
+                .containsExactly(group.legIds().get(1));
+    }
+
+    private View.TransferGroup readGroup(TransferId id) {
+        return (View.TransferGroup) new TestRouteCall(
+                        cluster,
+                        fixture.bank,
+                        GetTransferGroup.SPEC,
+                        Map.of(Field.ID, id.toApiString(), Field.CONSISTENCY, false))
+                .awaitResult();
     }
 
     static Stream<Arguments> listRollbacks() {

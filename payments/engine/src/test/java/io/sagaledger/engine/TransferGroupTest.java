@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Limits;
+import io.sagaledger.model.Patch;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
@@ -21,6 +23,7 @@ import io.sagaledger.model.operation.cluster.SetCapacity;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.group.GetTransferGroup;
 import io.sagaledger.model.operation.settings.PutFee;
+import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.GetTransfer;
@@ -171,6 +174,16 @@ class TransferGroupTest {
     }
 
     @Test
+    void showsALegToItsPayeesParticipantAsSoonAsItIsCredited() {
+        fixture.startGroup("key", THREE_SHARDS);
+        fixture.deliverUntil(() -> cluster.getAccount(PAYEES[1]).balance() > 0);
+        TransferId credited = cluster.listEntries(PAYEES[1]).getLast().transferId();
+
+        assertThat(cluster.awaitResponse(fixture.shop, new GetTransfer(credited, true)))
+                .isInstanceOf(Response.Transfer.class);
+    }
+
+    @Test
     void refusesAPayerOfAnotherParticipantUnlessTheOperatorSendsIt() {
         CreateTransferGroup request = fixture.createRequest("key", PAYERS[0], PAYEES[1], 10, PAYEES[1], PAYERS[0], 10);
 
@@ -188,6 +201,39 @@ class TransferGroupTest {
 
         assertCompensated(fixture.awaitOutcome(open.id()), Reason.DECLINED, 2);
         assertThat(cluster.getOwner(1).machine.listEndpointCalls()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void asksBothBanksAboutEachLegAndTellsThePayeesBankTheOutcome(boolean lastApproved) {
+        Response.GroupStatus open = startApprovingGroup();
+        cluster.changeSettings(new PutParticipant(
+                "shop", Patch.ofAbsent(), Patch.ofAbsent(), "secret", Patch.of("http://shop.example/approve")));
+        for (ApprovalRole role : List.of(ApprovalRole.PAYER, ApprovalRole.PAYEE)) {
+            for (TransferId leg : open.legIds()) {
+                cluster.advanceTime(1);
+                cluster.changeOwners();
+                boolean approved = lastApproved
+                        || role == ApprovalRole.PAYER
+                        || !leg.equals(open.legIds().getLast());
+                cluster.awaitResponse(
+                        role == ApprovalRole.PAYER ? fixture.bank : fixture.shop,
+                        new SubmitVerdict(leg, role, approved, cluster.getEpoch(), approved ? null : "AC04"));
+            }
+        }
+
+        assertOutcome(
+                fixture.awaitOutcome(open.id()),
+                lastApproved ? null : Reason.PAYEE_DECLINED,
+                lastApproved ? Response.GroupStatus.NO_LEG : 2);
+        assertThat(cluster.getOwner(1).tasks)
+                .filteredOn(task -> task.role() == ApprovalRole.PAYEE && task.isNotice())
+                .singleElement()
+                .satisfies(notice -> {
+                    assertThat(notice.description().reason()).isEqualTo(lastApproved ? null : Reason.GROUP_FAILED);
+                    assertThat(notice.description().details().attributes().getReasonCode())
+                            .isNull();
+                });
     }
 
     @Test
@@ -253,12 +299,17 @@ class TransferGroupTest {
         assertThat(fixture.listBalances(PAYERS)).containsOnly(GroupFixture.OPENING_BALANCE);
     }
 
-    private Response.GroupStatus startGroupWithUnapprovedLeg(int legIndex) {
+    private Response.GroupStatus startApprovingGroup() {
         fixture = new GroupFixture("http://bank.example/approve");
         cluster = fixture.cluster;
         var open = (Response.GroupStatus) cluster.awaitResponse(
                 fixture.bank, new GetTransferGroup(fixture.startGroup("key", THREE_SHARDS), false, true));
         assertThat(open.state()).isEqualTo(TransferState.APPROVING);
+        return open;
+    }
+
+    private Response.GroupStatus startGroupWithUnapprovedLeg(int legIndex) {
+        Response.GroupStatus open = startApprovingGroup();
         for (TransferId leg : open.legIds()) {
             if (!leg.equals(open.legIds().get(legIndex))) {
                 cluster.awaitResponse(fixture.bank, new SubmitVerdict(leg, true, cluster.getEpoch()));

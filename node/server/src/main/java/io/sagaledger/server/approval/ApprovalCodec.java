@@ -9,6 +9,7 @@ import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.engine.table.ApprovalTask;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.CurrencyCodes;
+import io.sagaledger.model.GroupMembership;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -84,6 +85,11 @@ final class ApprovalCodec {
         generator.writeEndObject();
         if (role == ApprovalRole.PAYER) {
             generator.writeStringField("key", details.key().toString());
+            GroupMembership group = details.attributes().group();
+            if (group != null) {
+                generator.writeStringField("group_id", group.groupId().toApiString());
+                generator.writeNumberField("leg", group.legIndex());
+            }
         }
         if (details.refundOf() != null) {
             generator.writeStringField("refund_of", details.refundOf().toApiString());

@@ -186,7 +186,7 @@ final class SagaDecisions {
                                     ? checkSuspension(saga)
                                     : request.role().getDeclineReason()));
         }
-        if (saga.isWaitingFor(StepKind.CALL_ENDPOINT)) {
+        if (saga.isWaitingFor(StepKind.CALL_ENDPOINT) || saga.getDefinition().isLeg()) {
             // One participant's request does not wait for the other's verdict.
             return TransferResults.awaitState(caller, saga, _ -> true);
         }

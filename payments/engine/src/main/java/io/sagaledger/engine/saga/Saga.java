@@ -132,9 +132,11 @@ public final class Saga extends TransferRecord {
         return !getState().isTerminal() && getCurrentStep().kind() == kind;
     }
 
-    /** Returns whether a reply that is on its way can tell who holds the payee. */
+    /** Returns whether a reply that is on its way can tell who holds the payee, or that a leg has reached it. */
     public boolean isResolvingPayee() {
-        return getPayeeParticipantId() == Response.Transfer.UNKNOWN_PARTICIPANT && isWaitingFor(StepKind.REMOTE);
+        return isWaitingFor(StepKind.REMOTE)
+                && (getPayeeParticipantId() == Response.Transfer.UNKNOWN_PARTICIPANT
+                        || getDefinition().isLeg());
     }
 
     /** Returns the stamp since which an active saga has not been waiting for a decision. */

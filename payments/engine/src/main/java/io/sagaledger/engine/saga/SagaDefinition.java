@@ -44,7 +44,8 @@ public final class SagaDefinition implements Coded {
                         .skip(pivotIndex + 1L)
                         .anyMatch(step -> step.kind() != StepKind.LOCAL && step.kind() != StepKind.REMOTE)
                 || Arrays.stream(steps)
-                                .filter(step -> step.kind() != StepKind.LOCAL)
+                                .filter(step -> step.kind() != StepKind.LOCAL
+                                        && step.action().isListed())
                                 .count()
                         > SagaRow.MAX_WAIT_COUNT) {
             throw new IllegalArgumentException(

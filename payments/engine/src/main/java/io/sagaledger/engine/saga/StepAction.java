@@ -5,4 +5,9 @@ package io.sagaledger.engine.saga;
 public interface StepAction {
     /** Executes a local step, or begins any other by returning {@code WAITING}. */
     StepResult executeStep(Saga saga, StepContext context);
+
+    /** Returns whether a transfer lists the step, whose stamp then takes space in its row. */
+    default boolean isListed() {
+        return true;
+    }
 }

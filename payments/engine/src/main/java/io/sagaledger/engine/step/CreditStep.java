@@ -12,6 +12,7 @@ import io.sagaledger.engine.saga.StepKind;
 import io.sagaledger.engine.saga.StepResult;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.model.AccountEntry;
+import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Step;
@@ -88,8 +89,9 @@ public final class CreditStep implements RemoteAction {
         Account payer = context.getAccount(saga.getPayer());
         // The operator's freeze ends approving sagas, but could not end this one while its credit request was
         // unanswered.
+        boolean closed = payer.getOperatorControls().status() == AccountStatus.CLOSED;
         return payer.isLockedByOperator() && !saga.isExemptFromFreeze()
-                ? new StepResult.Refused(Objects.requireNonNull(payer.checkDebit(0, false)), false)
+                ? new StepResult.Refused(closed ? Reason.PAYER_CLOSED : Reason.PAYER_FROZEN, false)
                 : Objects.requireNonNull(approvalRedirection);
     }
 }

@@ -109,7 +109,8 @@ public final class SagaDefinitions {
                 CheckPayerStep.STEP,
                 HoldFundsStep.STEP,
                 ApproveStep.STEP,
-                ResolvePayeeStep.STEP,
+                ResolveLegPayeeStep.STEP,
+                ApproveStep.PAYEE_STEP,
                 CommitStep.STEP,
                 CreditLegStep.STEP,
                 SettleStep.STEP);

@@ -29,6 +29,7 @@ public record ApprovalTask(
     private static final int FIXED_LINE_BYTES = 560;
 
     private static final int JSON_ESCAPE_BYTES = 6;
+    private static final int GROUP_FIELDS_BYTES = 64;
 
     public enum Type {
         /** Asks for a verdict. */
@@ -73,6 +74,7 @@ public record ApprovalTask(
         return FIXED_LINE_BYTES
                 + estimateTextBytes(details.key().text())
                 + estimateTextBytes(details.reference())
+                + (details.attributes().group() == null ? 0 : GROUP_FIELDS_BYTES)
                 + details.attributes().metadata().estimateJsonBytes();
     }
 

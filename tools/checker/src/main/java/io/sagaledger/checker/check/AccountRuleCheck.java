@@ -25,7 +25,7 @@ final class AccountRuleCheck implements Check {
                     || transfer.findStep("accept").isPresent()
                     || transfer.findStep("resolve_payee").isPresent()) {
                 violations.requireThat(
-                        transfer.findStep("resolve_payee").isPresent()
+                        (transfer.findStep("resolve_payee").isPresent() || transfer.groupId() != null)
                                 && history.setup.getGroup(transfer.payer()).containsAccount(transfer.payee()),
                         "a hold was held without a confirmed, valid payee",
                         call,

@@ -135,11 +135,11 @@ final class ApiContractCheck implements Check {
 
     private static boolean mayBeInFlight(Request request, Transfer transfer) {
         return switch (request.operation()) {
-            case TRANSFER -> "accepted".equals(request.query().get("wait"));
+            case TRANSFER, TRANSFER_GROUP -> "accepted".equals(request.query().get("wait"));
             case HOLD ->
                 "accepted".equals(request.query().get("wait"))
                         || !transfer.state().equals("approving");
-            case VERDICT, GET_TRANSFER, FIND_TRANSFER, LIST_HOLDS -> true;
+            case VERDICT, GET_TRANSFER, GET_TRANSFER_GROUP, FIND_TRANSFER, LIST_HOLDS -> true;
             default -> false;
         };
     }

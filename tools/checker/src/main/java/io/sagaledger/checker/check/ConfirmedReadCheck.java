@@ -7,9 +7,11 @@ import io.sagaledger.checker.history.Result;
 import io.sagaledger.checker.history.ScopedKey;
 import io.sagaledger.checker.history.Transfer;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** P6: a confirmed read is at least as new as every response, from any site, that arrived before it started. */
 final class ConfirmedReadCheck implements Check {
@@ -38,6 +40,7 @@ final class ConfirmedReadCheck implements Check {
                                 minimum));
                 if (call.request().operation() == Operation.GET_ACCOUNTS) {
                     checkCut(
+                            history,
                             call,
                             account,
                             history.getFinalEntries(account).tailMap(minimum).values(),
@@ -48,18 +51,37 @@ final class ConfirmedReadCheck implements Check {
     }
 
     /** A cut has no sequence, and omits from held what is already credited, so it is matched by value. */
-    private static void checkCut(Call call, long accountId, Collection<Entry> candidates, Violations violations) {
+    private static void checkCut(
+            History history, Call call, long accountId, Collection<Entry> candidates, Violations violations) {
         for (Result.Account account : call.result().accounts()) {
             if (account.id() == accountId) {
                 violations.requireThat(
-                        candidates.stream()
-                                .anyMatch(entry ->
-                                        entry.balance() == account.balance() && entry.held() >= account.held()),
+                        matchesAnyEntry(history, call, account, List.copyOf(candidates)),
                         "a cut matches no current entry",
                         call,
                         account);
             }
         }
+    }
+
+    /** The balance can include later credits of groups that had started, which the cut counts from their commit. */
+    private static boolean matchesAnyEntry(History history, Call cut, Result.Account account, List<Entry> entries) {
+        Set<Long> laterCreditSums = new HashSet<>(Set.of(0L));
+        for (Entry entry : entries.reversed()) {
+            if (laterCreditSums.contains(account.balance() - entry.balance()) && entry.held() >= account.held()) {
+                return true;
+            }
+            Transfer credited = entry.type().equals("credit") ? history.finalTransfers.get(entry.transferId()) : null;
+            if (credited != null
+                    && credited.groupId() != null
+                    && history.listAttempts(credited.toScopedKey()).stream()
+                            .anyMatch(attempt -> attempt.startMicros() <= cut.endMicros())) {
+                laterCreditSums.addAll(laterCreditSums.stream()
+                        .map(sum -> sum + entry.amount())
+                        .toList());
+            }
+        }
+        return false;
     }
 
     private static void checkTransferReads(History history, List<Call> confirmedCalls, Violations violations) {
@@ -74,7 +96,7 @@ final class ConfirmedReadCheck implements Check {
                 case GET_TRANSFER, ACCEPT, REJECT, VERDICT ->
                     versionsById.getMarkBefore(call.request().transferId(), call.startMicros());
                 // A retry must return the current state of its transfer.
-                case FIND_TRANSFER, TRANSFER, HOLD, REFUND, DEPOSIT, WITHDRAWAL, FEE_SWEEP ->
+                case FIND_TRANSFER, TRANSFER, HOLD, TRANSFER_GROUP, REFUND, DEPOSIT, WITHDRAWAL, FEE_SWEEP ->
                     versionsByKey.getMarkBefore(call.request().toScopedKey(), call.startMicros());
                 default -> 0;
             };

@@ -31,6 +31,9 @@ final class ConservationCheck implements Check {
         }
         AccountGroup closedGroup = history.setup.closedGroup();
         for (Call call : history.listSuccesses(Operation.GET_ACCOUNTS)) {
+            if (GroupAtomicityCheck.readsOnlyMirroredAccounts(history.setup, call)) {
+                continue;
+            }
             long sum = sumAccounts(List.of(call), closedGroup);
             violations.requireThat(
                     sum == closedGroup.sumOpeningBalances(),

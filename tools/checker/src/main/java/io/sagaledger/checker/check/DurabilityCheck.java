@@ -5,6 +5,7 @@ import io.sagaledger.checker.history.Operation;
 import io.sagaledger.checker.history.Transfer;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** P1: every transfer that any response showed is in the final state of every site, with the steps that it showed. */
@@ -18,8 +19,10 @@ final class DurabilityCheck implements Check {
     public void checkHistory(History history, Violations violations) {
         for (String site : history.setup.sites()) {
             Map<String, Transfer> stored = new HashMap<>();
-            for (Call call : history.listFinalReads(site, Operation.FIND_TRANSFER)) {
-                call.result().transfers().forEach(transfer -> stored.put(transfer.id(), transfer));
+            for (Operation read : List.of(Operation.FIND_TRANSFER, Operation.GET_TRANSFER_GROUP)) {
+                for (Call call : history.listFinalReads(site, read)) {
+                    call.result().transfers().forEach(transfer -> stored.put(transfer.id(), transfer));
+                }
             }
             history.forEachObservation((call, observed) -> {
                 Transfer actual = stored.get(observed.id());

@@ -32,7 +32,7 @@ final class History {
     final Setup setup;
     /** As the responses showed them. */
     final List<Call> recordedCalls;
-    /** With the key of each transfer, also where a response hid it from its caller. */
+    /** With the key and group of each transfer, also where a response hid them from its caller. */
     final List<Call> calls;
 
     final List<ApprovalCall> approvalCalls;
@@ -62,7 +62,9 @@ final class History {
         failures = selectEvents(events, RunFailure.class).toList();
         attemptsByKey = calls.stream()
                 .filter(call -> call.request().operation().isCreation())
-                .collect(Collectors.groupingBy(call -> call.request().toScopedKey()));
+                .flatMap(call -> call.request().listCreatedKeys().stream().map(key -> Map.entry(key, call)))
+                .collect(Collectors.groupingBy(
+                        Map.Entry::getKey, Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
         callsByTransferId = calls.stream()
                 .collect(Collectors.groupingBy(call -> call.request().transferId()));
         calls.stream().filter(Call::finalRead).forEach(this::addFinalState);
@@ -79,14 +81,20 @@ final class History {
     }
 
     private static List<Call> fillInHiddenKeys(List<Call> calls) {
-        Map<String, String> keysById = new HashMap<>();
+        Map<String, Transfer> senderViewsById = new HashMap<>();
         calls.forEach(call -> call.result()
                 .transfers()
-                .forEach(transfer -> keysById.computeIfAbsent(transfer.id(), _ -> transfer.key())));
+                .forEach(transfer ->
+                        senderViewsById.computeIfAbsent(transfer.id(), _ -> transfer.key() == null ? null : transfer)));
         List<Call> filled = new ArrayList<>();
         for (Call call : calls) {
             List<Transfer> transfers = call.result().transfers().stream()
-                    .map(transfer -> transfer.key() == null ? transfer.withKey(keysById.get(transfer.id())) : transfer)
+                    .map(transfer -> {
+                        Transfer sent = transfer.key() == null
+                                ? senderViewsById.getOrDefault(transfer.id(), transfer)
+                                : transfer;
+                        return transfer.withSenderFields(sent.key(), sent.groupId(), sent.leg());
+                    })
                     .toList();
             filled.add(call.withResult(call.result().withTransfers(transfers)));
         }

@@ -21,6 +21,7 @@ public final class HistoryChecker {
             new AccountControlsCheck(),
             new FeeCheck(),
             new PositionCheck(),
+            new GroupAtomicityCheck(),
             new VisibilityCheck(),
             new EventStreamCheck(),
             new LogTimeCheck(),

@@ -56,6 +56,8 @@ final class OutcomeCauses {
             // FencingCheck compares this step with the verdicts of its epoch.
             case "declined" -> transfer.findStep("approve").isPresent();
             case "payee_declined" -> transfer.findStep("payee_approve").isPresent();
+            // GroupAtomicityCheck requires a cause among the other legs.
+            case "group_failed" -> transfer.groupId() != null;
             case "payer_frozen" -> mayHaveBeenFrozen(transfer);
             case "limit_exceeded" ->
                 transfer.isMetered()

@@ -53,6 +53,8 @@ final class VisibilityCheck implements Check {
         for (Transfer transfer : call.result().transfers()) {
             boolean visible = transfer.isKeyVisibleTo(call.request().caller());
             violations.requireThat(
+                    transfer.groupId() == null || visible, "a response shows another party's group", call, transfer);
+            violations.requireThat(
                     transfer.key() != null || !visible, "a response hides a key from its sender", call, transfer);
             violations.requireThat(
                     transfer.key() == null || visible || call.request().operation() == Operation.FIND_TRANSFER,

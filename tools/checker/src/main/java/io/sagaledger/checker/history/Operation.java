@@ -4,6 +4,8 @@ package io.sagaledger.checker.history;
 public enum Operation {
     TRANSFER("POST", "/v1/transfers"),
     HOLD("POST", "/v1/holds"),
+    TRANSFER_GROUP("POST", "/v1/transfer-groups"),
+    GET_TRANSFER_GROUP("GET", "/v1/transfer-groups/{transfer}"),
     REFUND("POST", "/v1/transfers/{transfer}/refunds"),
     DEPOSIT("POST", "/v1/accounts/{account}/deposits"),
     WITHDRAWAL("POST", "/v1/accounts/{account}/withdrawals"),
@@ -45,7 +47,7 @@ public enum Operation {
     /** Returns whether the operation creates a transfer under an idempotency key. */
     public boolean isCreation() {
         return switch (this) {
-            case TRANSFER, HOLD, REFUND, DEPOSIT, WITHDRAWAL, FEE_SWEEP -> true;
+            case TRANSFER, HOLD, TRANSFER_GROUP, REFUND, DEPOSIT, WITHDRAWAL, FEE_SWEEP -> true;
             default -> false;
         };
     }

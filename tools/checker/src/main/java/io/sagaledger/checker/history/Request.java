@@ -1,10 +1,12 @@
 package io.sagaledger.checker.history;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * An API request. A component that the operation does not use is 0 or empty.
@@ -111,6 +113,17 @@ public record Request(
 
     public ScopedKey toScopedKey() {
         return new ScopedKey(account, key);
+    }
+
+    /** Returns the key of each transfer that a creation asks for. */
+    public List<ScopedKey> listCreatedKeys() {
+        JsonNode legs = body.path("legs");
+        return legs.isEmpty()
+                ? List.of(toScopedKey())
+                : IntStream.range(0, legs.size())
+                        .mapToObj(index ->
+                                ScopedKey.ofLeg(legs.path(index).path("payer").asLong(), key, index))
+                        .toList();
     }
 
     public boolean allowsStaleResult() {

@@ -18,7 +18,27 @@ public record Result(
         long accruedFees,
         String cursor,
         String error,
-        List<Position> positions) {
+        List<Position> positions,
+        @Nullable Group group) {
+    private Result(
+            List<Transfer> transfers,
+            List<Account> accounts,
+            List<Entry> entries,
+            Map<String, Totals> currencies,
+            long accruedFees,
+            String cursor,
+            String error,
+            List<Position> positions) {
+        this(transfers, accounts, entries, currencies, accruedFees, cursor, error, positions, null);
+    }
+
+    /** A transfer group, whose legs are the result's transfers. */
+    public record Group(
+            String id,
+            String state,
+            @Nullable String reason,
+            @Nullable Integer failedLeg) {}
+
     /** An account; {@code sequence} is 0 in a multi-account read. */
     public record Account(
             long id,
@@ -64,6 +84,10 @@ public record Result(
         return new Result(transfers, List.of(), List.of(), Map.of(), 0, cursor, "", List.of());
     }
 
+    public static Result ofGroup(Group group, List<Transfer> legs) {
+        return new Result(legs, List.of(), List.of(), Map.of(), 0, "", "", List.of(), group);
+    }
+
     public static Result ofAccounts(List<Account> accounts) {
         return new Result(List.of(), accounts, List.of(), Map.of(), 0, "", "", List.of());
     }
@@ -81,10 +105,10 @@ public record Result(
     }
 
     public Result withTransfers(List<Transfer> newTransfers) {
-        return new Result(newTransfers, accounts, entries, currencies, accruedFees, cursor, error, positions);
+        return new Result(newTransfers, accounts, entries, currencies, accruedFees, cursor, error, positions, group);
     }
 
     public Result withError(String newError) {
-        return new Result(transfers, accounts, entries, currencies, accruedFees, cursor, newError, positions);
+        return new Result(transfers, accounts, entries, currencies, accruedFees, cursor, newError, positions, group);
     }
 }

@@ -12,6 +12,9 @@ import java.util.List;
 public record Setup(
         long seed, List<String> sites, AccountGroup closedGroup, AccountGroup openGroup, long outageAllowanceSeconds)
         implements Event {
+    public static final int ORDINARY_ACCOUNT_COUNT = 16;
+    public static final int MIRRORED_ACCOUNT_COUNT = 4;
+
     /** The limit per transfer that the operator sets on the limited account. */
     public static final long OPERATOR_LIMIT = 60;
 
@@ -35,6 +38,18 @@ public record Setup(
     /** Returns the account of the approving bank that only the operator, or only that bank, freezes. */
     public long selectFreezableAccount(boolean byOperator) {
         return (openGroup.firstAccount() | 1) + (byOperator ? 0 : 2);
+    }
+
+    /** Returns accounts of {@code closedGroup} that only transfer groups use, and always with an equal amount for each. */
+    public List<Long> listMirroredAccounts() {
+        return closedGroup.listAccounts().stream().skip(ORDINARY_ACCOUNT_COUNT).toList();
+    }
+
+    /** Returns those of {@code accounts} that any payment may use. */
+    public List<Long> selectOrdinaryAccounts(List<Long> accounts) {
+        return accounts.stream()
+                .filter(account -> !listMirroredAccounts().contains(account))
+                .toList();
     }
 
     public List<AccountGroup> listGroups() {

@@ -1,5 +1,6 @@
 package io.sagaledger.checker.history;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -19,7 +20,42 @@ public record Transfer(
         @Nullable String reason,
         String deadline,
         @Nullable String refundOf,
-        List<Step> steps) {
+        List<Step> steps,
+        @Nullable String groupId,
+        int leg) {
+    /** Creates a transfer that is no leg of a group. */
+    public Transfer(
+            String id,
+            String kind,
+            @Nullable String key,
+            long payer,
+            long payee,
+            long amount,
+            long fee,
+            String state,
+            long capturedAmount,
+            @Nullable String reason,
+            String deadline,
+            @Nullable String refundOf,
+            List<Step> steps) {
+        this(
+                id,
+                kind,
+                key,
+                payer,
+                payee,
+                amount,
+                fee,
+                state,
+                capturedAmount,
+                reason,
+                deadline,
+                refundOf,
+                steps,
+                null,
+                0);
+    }
+
     /** A committed step, with the site and epoch of the owner that executed it. */
     public record Step(String name, String site, long epoch, String time) {
         public long parseTimeMicros() {
@@ -79,12 +115,31 @@ public record Transfer(
     }
 
     public Transfer withKey(@Nullable String newKey) {
+        return withSenderFields(newKey, groupId, leg);
+    }
+
+    /** Replaces the fields that only the payer's participant sees. */
+    public Transfer withSenderFields(@Nullable String newKey, @Nullable String newGroupId, int newLeg) {
         return new Transfer(
-                id, kind, newKey, payer, payee, amount, fee, state, capturedAmount, reason, deadline, refundOf, steps);
+                id,
+                kind,
+                newKey,
+                payer,
+                payee,
+                amount,
+                fee,
+                state,
+                capturedAmount,
+                reason,
+                deadline,
+                refundOf,
+                steps,
+                newGroupId,
+                newLeg);
     }
 
     public ScopedKey toScopedKey() {
-        return new ScopedKey(payer == 0 ? payee : payer, Objects.requireNonNullElse(key, ""));
+        return ScopedKey.ofLeg(payer == 0 ? payee : payer, Objects.requireNonNullElse(key, ""), leg);
     }
 
     public Optional<Step> findStep(String name) {
@@ -97,6 +152,13 @@ public record Transfer(
 
     /** Returns whether {@code request} asks for exactly this transfer. */
     public boolean matchesRequest(Request request) {
+        if (groupId != null) {
+            JsonNode terms = request.body().path("legs").path(leg);
+            return request.key().equals(key)
+                    && terms.path("payer").asLong() == payer
+                    && terms.path("payee").asLong() == payee
+                    && terms.path("amount").asLong() == amount;
+        }
         return request.operation().name().equalsIgnoreCase(kind)
                 && request.toScopedKey().equals(toScopedKey())
                 && (isFeeSweep() || request.getNumber("amount") == amount)

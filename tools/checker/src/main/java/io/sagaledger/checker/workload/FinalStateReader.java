@@ -25,14 +25,17 @@ import java.util.stream.Gatherers;
 final class FinalStateReader {
     private static final int BATCH_SIZE = 250;
     private static final int PAGE_SIZE = 200;
+    private static final int GROUP_READER_COUNT = 8;
 
     private final HttpApi api;
+    private final HistoryFile history;
     private final RecordingClient client;
 
     private final Random random;
 
     FinalStateReader(HttpApi api, HistoryFile history, Random random) {
         this.api = api;
+        this.history = history;
         this.client = new RecordingClient(api, history, true);
         this.random = random;
     }
@@ -42,7 +45,21 @@ final class FinalStateReader {
                 keys.stream().gather(Gatherers.windowFixed(BATCH_SIZE)).toList()) {
             readTransfers(site, batch);
         }
+        try (TaskGroup tasks = new TaskGroup(history)) {
+            List<String> allIds = client.listGroupIds();
+            for (List<String> groupIds : allIds.stream()
+                    .gather(Gatherers.windowFixed(1 + allIds.size() / GROUP_READER_COUNT))
+                    .toList()) {
+                tasks.startTask(() -> readGroups(site, groupIds));
+            }
+        }
         readRequired(site, Request.create(Operation.AUDIT).withQuery("deep", true));
+    }
+
+    private void readGroups(String site, List<String> groupIds) throws IOException, InterruptedException {
+        for (String id : groupIds) {
+            readRequired(site, Request.create(Operation.GET_TRANSFER_GROUP).withTransferId(id));
+        }
     }
 
     void readAccruedFees(String site, String currency) throws IOException, InterruptedException {

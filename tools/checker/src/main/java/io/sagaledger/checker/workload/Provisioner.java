@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /** Creates the participants, tokens, fee schedule and accounts of a run, apart from any other data in the cluster. */
 final class Provisioner {
-    private static final int ACCOUNTS_PER_GROUP = 16;
+
     /** A few transfers' worth, so that debits compete. */
     private static final long OPENING_BALANCE = 250;
 
@@ -48,8 +48,10 @@ final class Provisioner {
     }
 
     Setup createAccounts(long seed, long outageAllowanceSeconds) throws IOException, InterruptedException {
-        AccountGroup closedGroup = createGroup(firstAccount, 0, 0);
-        AccountGroup openGroup = createGroup(firstAccount + ACCOUNTS_PER_GROUP, FIXED_FEE, FEE_BASIS_POINTS);
+        AccountGroup closedGroup =
+                createGroup(firstAccount, Setup.ORDINARY_ACCOUNT_COUNT + Setup.MIRRORED_ACCOUNT_COUNT, 0, 0);
+        AccountGroup openGroup = createGroup(
+                firstAccount + closedGroup.accountCount(), Setup.ORDINARY_ACCOUNT_COUNT, FIXED_FEE, FEE_BASIS_POINTS);
         Setup setup = new Setup(seed, api.listSites(), closedGroup, openGroup, outageAllowanceSeconds);
         createAccount(setup.selectClosedPayee(), openGroup.currency(), 0);
         sendRequest("PATCH", "/v1/accounts/" + setup.selectClosedPayee(), Map.of("status", "closed"));
@@ -74,10 +76,10 @@ final class Provisioner {
         return token.path("id").asLong();
     }
 
-    private AccountGroup createGroup(long firstId, long fixedFee, long basisPoints)
+    private AccountGroup createGroup(long firstId, int accountCount, long fixedFee, long basisPoints)
             throws IOException, InterruptedException {
-        AccountGroup group = new AccountGroup(
-                chooseUnusedCurrency(), firstId, ACCOUNTS_PER_GROUP, OPENING_BALANCE, fixedFee, basisPoints);
+        AccountGroup group =
+                new AccountGroup(chooseUnusedCurrency(), firstId, accountCount, OPENING_BALANCE, fixedFee, basisPoints);
         sendRequest("PUT", "/v1/currencies/" + group.currency(), Map.of());
         sendRequest("PUT", "/v1/fees/" + group.currency(), Map.of("fixed", fixedFee, "basis_points", basisPoints));
         for (long account : group.listAccounts()) {

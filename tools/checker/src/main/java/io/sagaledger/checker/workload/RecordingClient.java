@@ -8,12 +8,14 @@ import io.sagaledger.checker.history.Request;
 import io.sagaledger.checker.history.Result;
 import io.sagaledger.checker.history.RunFailure;
 import io.sagaledger.checker.history.ScopedKey;
+import io.sagaledger.checker.history.Transfer;
 import io.sagaledger.devcluster.ClusterFile;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -27,12 +29,17 @@ final class RecordingClient {
     private final HistoryFile history;
     private final boolean finalReads;
     private final Set<ScopedKey> usedKeys = ConcurrentHashMap.newKeySet();
+    private final Set<String> groupIds = ConcurrentHashMap.newKeySet();
     private final Map<String, Long> payeesByTransferId = new ConcurrentHashMap<>();
 
     RecordingClient(HttpApi api, HistoryFile history, boolean finalReads) {
         this.sender = new RequestSender(api);
         this.history = history;
         this.finalReads = finalReads;
+    }
+
+    List<String> listGroupIds() {
+        return List.copyOf(groupIds);
     }
 
     List<ScopedKey> listUsedKeys() {
@@ -87,6 +94,10 @@ final class RecordingClient {
         Call call =
                 new Call(request, node.site(), node.id(), startMicros, Micros.readClock(), status, result, finalReads);
         history.appendEvent(call);
+        result.transfers().stream()
+                .map(Transfer::groupId)
+                .filter(Objects::nonNull)
+                .forEach(groupIds::add);
         result.transfers().forEach(transfer -> payeesByTransferId.put(transfer.id(), transfer.payee()));
         return call;
     }

@@ -36,6 +36,10 @@ final class ResultParser {
                 Result.ofAccruedFees(
                         Json.MAPPER.readValue(text, AccruedFees.class).amount());
             case GET_POSITIONS -> parsePositions(text);
+            case TRANSFER_GROUP, GET_TRANSFER_GROUP ->
+                Result.ofGroup(
+                        Json.MAPPER.readValue(text, Result.Group.class),
+                        Json.MAPPER.readValue(text, LegList.class).legs());
             case LIST_HOLDS -> {
                 HoldPage page = Json.MAPPER.readValue(text, HoldPage.class);
                 yield Result.ofTransfers(page.holds(), Objects.requireNonNullElse(page.nextCursor(), ""));
@@ -85,6 +89,8 @@ final class ResultParser {
         }
         return Result.ofTransfers(transfers.subList(0, coveredCount), cursor).withError(error);
     }
+
+    record LegList(List<Transfer> legs) {}
 
     record AccountList(List<Result.Account> accounts) {}
 

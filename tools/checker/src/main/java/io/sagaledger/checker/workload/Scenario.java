@@ -27,6 +27,11 @@ final class Scenario {
     private static final int DEADLINE_RACE_MILLIS = 300;
 
     private static final int MAX_PAGE_SIZE = 20;
+    private static final int MAX_LEG_COUNT = 4;
+    private static final int MAX_LEG_AMOUNT = 20;
+    private static final int CUTS_PER_GROUP = 4;
+
+    record Leg(long payer, long payee, long amount) {}
 
     private final HttpApi api;
     private final HistoryFile history;
@@ -46,6 +51,8 @@ final class Scenario {
         List<TaskGroup.Task> weighted = new ArrayList<>();
         weighted.addAll(Collections.nCopies(30, this::runTransfer));
         weighted.addAll(Collections.nCopies(25, this::runHold));
+        weighted.addAll(Collections.nCopies(6, () -> runGroup(createRandomLegs())));
+        weighted.addAll(Collections.nCopies(6, this::runMirroredGroup));
         weighted.addAll(Collections.nCopies(6, this::sendKeyToAllSites));
         weighted.addAll(Collections.nCopies(8, this::changeIssuance));
         weighted.addAll(Collections.nCopies(15, () -> readAccount(chooseElement(setup.listAccounts()))));
@@ -108,6 +115,65 @@ final class Scenario {
                         .toList());
             }
             readEffects(hold);
+        }
+    }
+
+    private List<Leg> createRandomLegs() {
+        return Stream.generate(() -> createSagaRequest(Operation.TRANSFER))
+                .limit(random.nextInt(2, MAX_LEG_COUNT + 1))
+                .map(transfer ->
+                        new Leg(transfer.account(), transfer.getNumber("payee"), 1 + random.nextLong(MAX_LEG_AMOUNT)))
+                .toList();
+    }
+
+    /** Moves one amount to or from every mirrored account, and meanwhile reads pairs of them, often without the coordinator's shard. */
+    private void runMirroredGroup() throws InterruptedException {
+        long other =
+                chooseElement(setup.selectOrdinaryAccounts(setup.closedGroup().listAccounts()));
+        long amount = 1 + random.nextLong(MAX_LEG_AMOUNT);
+        // The mirrored accounts pay more often, because an approval fails more of those groups.
+        boolean split = sampleChance(40);
+        List<Long> mirrored = new ArrayList<>(setup.listMirroredAccounts());
+        Collections.shuffle(mirrored, random);
+        List<Leg> legs = mirrored.stream()
+                .map(account -> split ? new Leg(other, account, amount) : new Leg(account, other, amount))
+                .toList();
+        try (TaskGroup tasks = new TaskGroup(history)) {
+            tasks.startTask(() -> runGroup(legs));
+            for (int count = 0; count < CUTS_PER_GROUP; count++) {
+                Thread.sleep(random.nextInt(DEADLINE_RACE_MILLIS));
+                Collections.shuffle(mirrored, random);
+                Request cut = Request.createCut(mirrored.subList(0, 2));
+                tasks.startTask(() -> sendOnce(cut));
+            }
+        }
+    }
+
+    private void runGroup(List<Leg> legs) throws InterruptedException {
+        long firstPayer = legs.getFirst().payer();
+        boolean hasOneBank = legs.stream().allMatch(leg -> Caller.getOwner(leg.payer()) == Caller.getOwner(firstPayer));
+        Request request = Request.create(Operation.TRANSFER_GROUP, firstPayer)
+                .withKey(createKey())
+                .withKeyForm(chooseElement(List.of(KeyForm.values())))
+                .withField("legs", legs);
+        if (!hasOneBank) {
+            sendOnce(request.withUnauthorizedCaller(request.caller()));
+            request = request.withCaller(Caller.OPERATOR);
+        }
+        List<Transfer> transfers = submitCreation(sampleChance(25) ? request.withQuery("wait", "accepted") : request);
+        if (transfers.isEmpty()) {
+            return;
+        }
+        Transfer leg = chooseElement(transfers);
+        Request read = Request.create(Operation.GET_TRANSFER_GROUP).withTransferId(String.valueOf(leg.groupId()));
+        readAsPayee(leg);
+        sendOnce(
+                sampleChance(75)
+                        ? read.withCaller(request.caller())
+                        : read.withUnauthorizedCaller(Caller.getNonOwner(firstPayer)));
+        if (leg.hasCompleted()
+                && Collections.disjoint(setup.listMirroredAccounts(), List.of(leg.payer(), leg.payee()))) {
+            sendOnce(createRefund(leg));
         }
     }
 
@@ -292,12 +358,12 @@ final class Scenario {
     }
 
     private Request createSagaRequest(Operation operation) {
-        return createSagaRequest(operation, chooseElement(setup.listAccounts()));
+        return createSagaRequest(operation, chooseElement(setup.selectOrdinaryAccounts(setup.listAccounts())));
     }
 
     private Request createSagaRequest(Operation operation, long payer) {
-        List<Long> payees = new ArrayList<>(
-                sampleChance(5) ? setup.listAccounts() : setup.getGroup(payer).listAccounts());
+        List<Long> payees = new ArrayList<>(setup.selectOrdinaryAccounts(
+                sampleChance(5) ? setup.listAccounts() : setup.getGroup(payer).listAccounts()));
         payees.remove(payer);
         List<Long> invalidPayees = List.of(setup.selectMissingPayee(), setup.selectClosedPayee());
         Request request = createKeyedRequest(operation, payer, MAX_AMOUNT)

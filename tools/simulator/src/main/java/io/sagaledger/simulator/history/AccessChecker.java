@@ -7,6 +7,7 @@ import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.group.GetTransferGroup;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.ListHolds;
 import io.sagaledger.replica.machine.Principal;
@@ -32,7 +33,9 @@ final class AccessChecker {
             Invariant.VISIBILITY.checkCondition(
                     isVisible(transfer, operation.getPrincipal()), "%s reveals %s", operation, transfer);
         }
-        if (operation.getRequest() instanceof Request.ForTransfer request && operation.hasResult()) {
+        if (operation.getRequest() instanceof Request.ForTransfer request
+                && !(request instanceof GetTransferGroup)
+                && operation.hasResult()) {
             checkAnswer(operation, ledger.getTransfer(request.id()));
         } else if (operation.getRequest() instanceof ListHolds request
                 && operation.getResponse() instanceof Response.HoldPage page) {

@@ -39,6 +39,7 @@ final class AccountCut {
         return ledger.getTransfers().stream()
                 .filter(transfer -> transfer.state() == TransferState.COMPLETED
                         && transfer.kind() != TransferKind.WITHDRAWAL
+                        && !GroupChecker.isLeg(transfer)
                         && transfer.payer() == payer
                         && !accountsById.containsKey(transfer.payee()))
                 .filter(transfer -> includesStep(transfer, AccountEntry.Type.HOLD)

@@ -20,6 +20,7 @@ final class FinalLedger {
 
     private final Map<Long, List<AccountEntry>> entriesByAccount;
     private final Map<TransferId, Response.Transfer> transfersById = new LinkedHashMap<>();
+    private final Map<TransferId, List<Response.Transfer>> legsByGroupId = new LinkedHashMap<>();
     private final Map<ScopedKey, Response.Transfer> transfersByKey = new HashMap<>();
     private final Map<TransferId, List<Posting>> postingsByTransfer = new HashMap<>();
 
@@ -35,6 +36,11 @@ final class FinalLedger {
                     sameId);
             Response.Transfer sameKey = transfersByKey.put(ScopedKey.of(transfer), transfer);
             Invariant.P8_IDEMPOTENCY.checkCondition(sameKey == null, "%s has the key of %s", transfer, sameKey);
+            if (GroupChecker.isLeg(transfer)) {
+                legsByGroupId
+                        .computeIfAbsent(GroupChecker.getMembership(transfer).groupId(), _ -> new ArrayList<>())
+                        .add(transfer);
+            }
         }
         entriesByAccount.forEach(
                 (account, entries) -> entries.forEach(entry -> addPosting(new Posting(account, entry))));
@@ -63,6 +69,10 @@ final class FinalLedger {
 
     Response.@Nullable Transfer findTransfer(ScopedKey key) {
         return transfersByKey.get(key);
+    }
+
+    Map<TransferId, List<Response.Transfer>> getLegsByGroupId() {
+        return legsByGroupId;
     }
 
     Set<Long> getAccounts() {

@@ -65,6 +65,12 @@ public final class HistoryChecker {
                         .map(GetAccruedFees::new)
                         .toList(),
                 Response.AccruedFees.class);
+        for (Response.GroupStatus group : client.executeAll(
+                node, GroupChecker.createOutcomeReads(ledger.getTransfers()), Response.GroupStatus.class)) {
+            cluster.getTrace()
+                    .recordEvent(
+                            group.reason() == null ? TraceEvent.GROUP_COMPLETED : TraceEvent.GROUP_COMPENSATED, group);
+        }
         checkOperations(client.awaitAllResponses(), ledger);
         for (Response.Transfer transfer : ledger.getTransfers()) {
             boolean completed = transfer.state() == TransferState.COMPLETED;
@@ -86,6 +92,8 @@ public final class HistoryChecker {
         Response.Audit audit = readAudit(node);
         FinalLedgerReader.SiteLedger ledger = new FinalLedgerReader(cluster, client, survivingAccounts).readAllSites();
         LossChecker.checkLosses(ledger, audit);
+        // Every group must end, unless its coordinator has lost it.
+        client.executeAll(node, GroupChecker.createOutcomeReads(ledger.transfers()), Response.class);
         readPositions();
         client.awaitAllResponses().forEach(PositionChecker::checkZeroSum);
         LossChecker.listRepeatedCredits(ledger)
@@ -117,6 +125,13 @@ public final class HistoryChecker {
         var changes = new ChangeLog(operations);
         operations.forEach(new ResponseChecker(ledger)::checkResponse);
         ledger.getTransfers().forEach(new OutcomeChecker(writes)::checkOutcome);
+        new GroupChecker(ledger, writes).checkGroups(operations);
+        operations.stream()
+                .filter(read -> read.getResponse() instanceof Response.Accounts cut
+                        && !new GroupCut(ledger, cut.accounts())
+                                .getRequiredPostings()
+                                .isEmpty())
+                .forEach(read -> cluster.getTrace().recordEvent(TraceEvent.GROUP_CROSSED_CUT, read));
         new ReadOrderChecker(ledger).checkOrder(operations);
         operations.forEach(new AccessChecker(ledger, observations, writes)::checkAccess);
         var settings = new SettingsChecker(changes, writes);

@@ -45,7 +45,8 @@ final class OutcomeChecker {
         boolean valid = switch (step.name()) {
             case APPROVE, RESOLVE_PAYEE, PAYEE_APPROVE, ACCEPT -> !overdue;
             case RELEASE -> overdue || transfer.reason() != Reason.EXPIRED;
-            case HOLD, CHECK, COLLECT_FEES, COMMIT, CREDIT, SETTLE -> true;
+            case COMMIT -> !overdue || GroupChecker.getMembership(transfer).legIndex() > 0;
+            case HOLD, CHECK, COLLECT_FEES, CREDIT, SETTLE -> true;
         };
         Invariant.P4_HOLD_DEADLINE.checkCondition(
                 valid, "%s is on the wrong side of the deadline of %s", step, transfer);

@@ -1,11 +1,13 @@
 package io.sagaledger.simulator.history;
 
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.GroupLeg;
 import io.sagaledger.model.Quotas;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.simulator.runtime.Invariant;
 import java.util.HashMap;
@@ -40,8 +42,8 @@ final class QuotaChecker {
             }
             if (operation.hasError(ErrorCode.QUOTA_EXCEEDED)) {
                 Invariant.SETTINGS_ENFORCED.checkCondition(
-                        operation.getRequest() instanceof Request.Payment payment
-                                && quotasByParticipantId.containsKey(getParticipantId(payment.account())),
+                        listPayers(operation.getRequest()).stream()
+                                .anyMatch(payer -> quotasByParticipantId.containsKey(getParticipantId(payer))),
                         "no quota applies to %s",
                         operation);
             }
@@ -71,7 +73,12 @@ final class QuotaChecker {
         for (Response.Transfer saga : ledger.getTransfers()) {
             long startTime = writes.getCreationDeadline(saga);
             long endTime = lastOpenTimes.getOrDefault(saga.id(), 0L);
-            if (startTime < endTime && saga.payer() != 0 && getParticipantId(saga.payer()) == participantId) {
+            // A group is admitted whole, so its further legs can exceed the quota.
+            if (startTime < endTime
+                    && (!GroupChecker.isLeg(saga)
+                            || GroupChecker.getMembership(saga).legIndex() == 0)
+                    && saga.payer() != 0
+                    && getParticipantId(saga.payer()) == participantId) {
                 countChanges.merge(startTime, 1, Integer::sum);
                 countChanges.merge(endTime, -1, Integer::sum);
             }
@@ -91,5 +98,14 @@ final class QuotaChecker {
 
     private int getParticipantId(long account) {
         return Objects.requireNonNull(observations.findAccount(account)).participantId();
+    }
+
+    private static List<Long> listPayers(Request request) {
+        return switch (request) {
+            case Request.Payment payment -> List.of(payment.account());
+            case CreateTransferGroup group ->
+                group.legs().stream().map(GroupLeg::payer).toList();
+            default -> List.of();
+        };
     }
 }

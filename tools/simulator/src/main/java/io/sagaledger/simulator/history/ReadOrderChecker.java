@@ -90,9 +90,14 @@ final class ReadOrderChecker {
         if (operation.getResponse() instanceof Response.Accounts accounts) {
             // The read excluded credited amounts from the holds, so it must have waited for their settlement.
             AccountCut cut = new AccountCut(ledger, accounts);
-            return cut.listInternalTransfers().stream()
-                    .filter(transfer -> cut.includesStep(transfer, AccountEntry.Type.CREDIT))
-                    .flatMap(this::streamEntryVersions);
+            return Stream.concat(
+                    cut.listInternalTransfers().stream()
+                            .filter(transfer -> cut.includesStep(transfer, AccountEntry.Type.CREDIT))
+                            .flatMap(this::streamEntryVersions),
+                    new GroupCut(ledger, cut.getAccounts())
+                            .getRequiredPostings().stream()
+                                    .map(posting -> new Version(
+                                            posting.account(), posting.entry().sequence())));
         }
         return operation.getResponse() instanceof Response.Transfer transfer
                 ? streamEntryVersions(transfer)

@@ -5,6 +5,7 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.ListEntries;
+import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
@@ -16,6 +17,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 
 /** Checks that each response shows a state that the final ledger passed through. */
 final class ResponseChecker {
@@ -107,7 +109,7 @@ final class ResponseChecker {
         boolean mayBeInFlight = switch (operation.getRequest()) {
             case CreateTransfer request ->
                 !request.waitForOutcome() || (request.hold() && transfer.state() != TransferState.APPROVING);
-            case SubmitVerdict _ -> true;
+            case SubmitVerdict _, CreateTransferGroup _ -> true;
             default -> !operation.isWrite();
         };
         Invariant.VALID_RESPONSE.checkCondition(
@@ -117,7 +119,7 @@ final class ResponseChecker {
     private void checkAccount(Operation operation, Response.Account account, long creditedAmount) {
         AccountEntry entry = ledger.getEntry(account.id(), account.sequence());
         Invariant.P5_CONSERVATION.checkCondition(
-                account.balance() == entry.balance() && account.held() == entry.held() - creditedAmount,
+                matchesEntry(account, creditedAmount),
                 "%s contradicts %s of account=%s with creditedAmount=%s",
                 operation,
                 entry,
@@ -136,18 +138,36 @@ final class ResponseChecker {
                     "%s includes a step of %s without the previous step",
                     operation,
                     transfer);
-            if (credited && !settled) {
+            if (credited && !settled && !GroupChecker.isLeg(transfer)) {
                 creditedAmounts.merge(transfer.payer(), transfer.capturedAmount(), Long::sum);
             }
         }
-        for (Response.Account account : cut.getAccounts()) {
+        ToLongFunction<Response.Account> creditedAmountOf = account -> {
             long minCreditedAmount = creditedAmounts.getOrDefault(account.id(), 0L);
             // The read does not show whether a payee outside it has been credited.
             long maxCreditedAmount = minCreditedAmount + cut.sumUnsettledExternalAmounts(account.id());
             long omittedAmount =
                     ledger.getEntry(account.id(), account.sequence()).held() - account.held();
-            checkAccount(operation, account, Math.clamp(omittedAmount, minCreditedAmount, maxCreditedAmount));
+            return Math.clamp(omittedAmount, minCreditedAmount, maxCreditedAmount);
+        };
+        Map<Long, GroupCut.Change> changes = new GroupCut(ledger, cut.getAccounts())
+                .findChanges(operation, (shown, change) -> {
+                    Response.Account account = revertChange(shown, change);
+                    return matchesEntry(account, creditedAmountOf.applyAsLong(account));
+                });
+        for (Response.Account shown : cut.getAccounts()) {
+            Response.Account account = revertChange(shown, changes.getOrDefault(shown.id(), GroupCut.Change.NONE));
+            checkAccount(operation, account, creditedAmountOf.applyAsLong(account));
         }
+    }
+
+    private static Response.Account revertChange(Response.Account account, GroupCut.Change change) {
+        return account.withAmounts(account.balance() - change.credited(), account.held() + change.settled());
+    }
+
+    private boolean matchesEntry(Response.Account account, long creditedAmount) {
+        AccountEntry entry = ledger.getEntry(account.id(), account.sequence());
+        return account.balance() == entry.balance() && entry.held() - creditedAmount == account.held();
     }
 
     private void checkEntries(Operation operation, List<AccountEntry> entries) {

@@ -1,5 +1,6 @@
 package io.sagaledger.simulator.history;
 
+import io.sagaledger.model.GroupMembership;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 
@@ -10,7 +11,16 @@ record ScopedKey(long account, String key) {
         return new ScopedKey(request.account(), request.key().replace("\"", ""));
     }
 
+    /** Only the first leg has the key of its group. */
+    static ScopedKey ofLeg(long payer, String groupKey, int legIndex) {
+        return new ScopedKey(payer, legIndex == 0 ? groupKey : groupKey + "#" + legIndex);
+    }
+
     static ScopedKey of(Response.Transfer transfer) {
+        GroupMembership group = transfer.attributes().group();
+        if (group != null) {
+            return ofLeg(transfer.payer(), transfer.key(), group.legIndex());
+        }
         return new ScopedKey(transfer.payer() == 0 ? transfer.payee() : transfer.payer(), transfer.key());
     }
 }

@@ -1,12 +1,14 @@
 package io.sagaledger.simulator.history;
 
 import io.sagaledger.model.ApprovalRole;
+import io.sagaledger.model.GroupLeg;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.Withdraw;
+import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
@@ -26,9 +28,10 @@ final class WriteIndex {
         this.observations = observations;
         for (Operation operation : operations) {
             if (operation.mayHaveEffect() && operation.getRequest() instanceof Request.KeyedWrite write) {
-                creationsByKey
-                        .computeIfAbsent(ScopedKey.of(write), _ -> new ArrayList<>())
-                        .add(operation);
+                listKeys(write)
+                        .forEach(key -> creationsByKey
+                                .computeIfAbsent(key, _ -> new ArrayList<>())
+                                .add(operation));
             } else if (operation.mayHaveEffect()
                     && operation.isWrite()
                     && operation.getRequest() instanceof Request.ForTransfer decision) {
@@ -87,12 +90,18 @@ final class WriteIndex {
     }
 
     static boolean isResultOf(Request.KeyedWrite write, Response.Transfer transfer) {
-        return ScopedKey.of(write).equals(ScopedKey.of(transfer))
+        return listKeys(write).contains(ScopedKey.of(transfer))
+                && (write instanceof CreateTransferGroup) == GroupChecker.isLeg(transfer)
                 && switch (write) {
                     case Deposit deposit ->
                         transfer.kind() == TransferKind.DEPOSIT && transfer.amount() == deposit.amount();
                     case Withdraw withdrawal ->
                         transfer.kind() == TransferKind.WITHDRAWAL && transfer.amount() == withdrawal.amount();
+                    case CreateTransferGroup group -> {
+                        GroupLeg leg = group.legs()
+                                .get(GroupChecker.getMembership(transfer).legIndex());
+                        yield transfer.payee() == leg.payee() && transfer.amount() == leg.amount();
+                    }
                     case CreateRefund refund ->
                         refund.original().equals(transfer.refundOf()) && transfer.amount() == refund.amount();
                     case CreateTransfer request ->
@@ -101,5 +110,14 @@ final class WriteIndex {
                                 && transfer.amount() == request.amount();
                     default -> transfer.kind() == TransferKind.FEE_SWEEP;
                 };
+    }
+
+    private static List<ScopedKey> listKeys(Request.KeyedWrite write) {
+        ScopedKey key = ScopedKey.of(write);
+        return write instanceof CreateTransferGroup group
+                ? group.legs().stream()
+                        .map(leg -> ScopedKey.ofLeg(leg.payer(), key.key(), leg.index()))
+                        .toList()
+                : List.of(key);
     }
 }

@@ -7,6 +7,7 @@ import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ApprovalRole;
+import io.sagaledger.model.GroupMembership;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
@@ -21,6 +22,8 @@ import io.sagaledger.model.operation.account.Withdraw;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.fee.GetAccruedFees;
 import io.sagaledger.model.operation.fee.SweepFees;
+import io.sagaledger.model.operation.group.CreateTransferGroup;
+import io.sagaledger.model.operation.group.GetTransferGroup;
 import io.sagaledger.model.operation.settings.CreateToken;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.GetTransfer;
@@ -36,6 +39,7 @@ import io.sagaledger.simulator.runtime.Randoms;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -47,6 +51,8 @@ public final class RandomWorkload {
     private static final long MAX_RETRY_DELAY_NANOS = SECOND;
     private static final long MAX_VERDICT_DELAY_NANOS = 3 * SECOND;
     private static final long DECISION_SPREAD_NANOS = 200 * MILLISECOND;
+
+    private static final int CUTS_PER_GROUP = 4;
 
     private final SimulatedCluster cluster;
     private final RecordingClient client;
@@ -98,6 +104,13 @@ public final class RandomWorkload {
             scheduleRequest(random.nextLong(DECISION_SPREAD_NANOS), new GetAudit(random.nextBoolean()));
             scheduleRequest(random.nextLong(DECISION_SPREAD_NANOS), new GetAccruedFees(sweep.currency()));
         }
+        if (request instanceof CreateTransferGroup group) {
+            for (int count = 0; count < CUTS_PER_GROUP; count++) {
+                scheduleRequest(
+                        Randoms.generateLogUniform(random, 10 * MILLISECOND, 2 * SECOND),
+                        generator.createGroupCut(group));
+            }
+        }
         if (request instanceof Request.KeyedWrite && random.nextInt(8) == 0) {
             cluster.getNodes().subList(0, NodeIds.SITE_COUNT).forEach(node -> submitRequest(node, request));
         } else {
@@ -131,7 +144,7 @@ public final class RandomWorkload {
         return switch (request) {
             case Deposit _, Withdraw _, SweepFees _ -> Principal.OPERATOR;
             case Request.ForAccount forAccount -> fixture.choosePrincipal(forAccount.account());
-            case GetTransfer _, GetPositions _, ListHolds _ ->
+            case GetTransfer _, GetTransferGroup _, GetPositions _, ListHolds _ ->
                 random.nextInt(3) == 0 ? Principal.OPERATOR : fixture.chooseAnyToken();
             default -> Principal.OPERATOR;
         };
@@ -153,6 +166,18 @@ public final class RandomWorkload {
             }
         } else if (operation.isWrite() && operation.getResponse() instanceof Response.Transfer transfer) {
             onTransferWritten(transfer);
+        } else if (operation.getResponse() instanceof Response.GroupStatus group) {
+            scheduleRequest(
+                    0,
+                    Principal.OPERATOR,
+                    new GetTransfer(Randoms.chooseElement(random, group.legIds()), true),
+                    read -> {
+                        if (read.getResponse() instanceof Response.Transfer leg
+                                && leg.state() == TransferState.COMPLETED
+                                && random.nextInt(4) == 0) {
+                            scheduleRequest(0, generator.createRefund(leg));
+                        }
+                    });
         } else if (request instanceof CreateToken token
                 && operation.getResponse() instanceof Response.SettingsExcerpt(Settings settings)) {
             fixture.addToken(token, settings);
@@ -160,6 +185,10 @@ public final class RandomWorkload {
     }
 
     private void onTransferWritten(Response.Transfer transfer) {
+        GroupMembership group = transfer.attributes().group();
+        if (group != null) {
+            scheduleRequest(0, new GetTransferGroup(group.groupId(), random.nextBoolean(), true));
+        }
         if (transfer.payer() != 0 && transfer.payee() != 0) {
             scheduleProbe(transfer);
         }
@@ -238,8 +267,17 @@ public final class RandomWorkload {
     private ApprovalBatch.Verdict decideApproval(ApprovalBatch.Line line) {
         TransferId id = line.task().id();
         ApprovalRole role = line.task().role();
-        boolean approved = lastVerdicts.merge(Map.entry(id, role), random.nextInt(4) != 0, (previous, _) -> !previous);
-        if (random.nextBoolean()) {
+        // A group needs every verdict of its legs in time, so those are less often negative or late.
+        int rarityFactor = Objects.requireNonNull(line.task().description())
+                                .details()
+                                .attributes()
+                                .group()
+                        == null
+                ? 1
+                : 4;
+        boolean approved = lastVerdicts.merge(
+                Map.entry(id, role), random.nextInt(4 * rarityFactor) != 0, (previous, _) -> !previous);
+        if (random.nextInt(2 * rarityFactor) != 0) {
             return approved ? ApprovalBatch.Verdict.APPROVED : ApprovalBatch.Verdict.DECLINED;
         }
         scheduleDecision(

@@ -1,7 +1,9 @@
 package io.sagaledger.simulator.workload;
 
 import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.GroupLeg;
 import io.sagaledger.model.Limits;
+import io.sagaledger.model.Metadata;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
@@ -18,6 +20,7 @@ import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.cluster.GetStatus;
 import io.sagaledger.model.operation.fee.GetAccruedFees;
 import io.sagaledger.model.operation.fee.SweepFees;
+import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.settings.CreateToken;
 import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.model.operation.settings.PutFee;
@@ -35,6 +38,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Generates requests. Each seed has its own mix, in which some kinds of request are absent. */
 final class RequestGenerator {
@@ -42,6 +46,7 @@ final class RequestGenerator {
     private static final long MAX_TIMEOUT_MILLIS = 5000;
 
     private static final int HOLD_PAGE_SIZE = 100;
+    private static final int MAX_LEG_COUNT = 4;
     private static final List<Limits> LIMITS = List.of(
             Limits.NONE, new Limits(40, Limits.UNLIMITED), new Limits(50, Limits.UNLIMITED), new Limits(50, 400));
 
@@ -64,6 +69,7 @@ final class RequestGenerator {
 
     private void addOptionalWrites() {
         addOptionalFactory(16, () -> createTransfer(true));
+        addOptionalFactory(8, this::createGroup);
         addOptionalFactory(2, () -> new Withdraw(fixture.chooseAccount(), createKey(), generateAmount()));
         addOptionalFactory(6, () -> deriveFromEarlierWrite(this::createRetry));
         addOptionalFactory(2, () -> new SweepFees(fixture.chooseAccount(), createKey(), WorkloadFixture.CURRENCY));
@@ -175,6 +181,42 @@ final class RequestGenerator {
                 random.nextBoolean() ? null : "invoice " + keyCount,
                 hold,
                 random.nextInt(4) != 0);
+    }
+
+    /** Returns a split, or legs between any accounts. */
+    private Request createGroup() {
+        boolean split = random.nextInt(3) == 0;
+        int legCount = random.nextInt(CreateTransferGroup.MIN_LEG_COUNT, MAX_LEG_COUNT + 1);
+        List<GroupLeg> legs = new ArrayList<>();
+        for (long payer = fixture.chooseAccount();
+                legs.size() < legCount;
+                payer = split ? payer : fixture.chooseAccount()) {
+            legs.add(new GroupLeg(
+                    legs.size(),
+                    payer,
+                    fixture.choosePayee(payer),
+                    Math.ceilDiv(generateAmount(), legCount),
+                    WorkloadFixture.CURRENCY,
+                    fixture.chooseOwner(payer).participantId()));
+        }
+        return new CreateTransferGroup(
+                chooseSpelling(createKey()),
+                legs,
+                random.nextLong(MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS),
+                null,
+                Metadata.EMPTY);
+    }
+
+    /** Returns a read of some accounts of {@code group}, which need not include its coordinator's shard. */
+    GetAccounts createGroupCut(CreateTransferGroup group) {
+        List<Long> accounts = group.legs().stream()
+                .flatMap(leg -> Stream.of(leg.payer(), leg.payee()))
+                .filter(fixture::containsAccount)
+                .distinct()
+                .toList();
+        return new GetAccounts(Randoms.chooseElements(random, accounts, 1 + random.nextInt(accounts.size())).stream()
+                .mapToLong(Long::longValue)
+                .toArray());
     }
 
     private Request deriveFromEarlierWrite(Function<Request.KeyedWrite, Request> factory) {

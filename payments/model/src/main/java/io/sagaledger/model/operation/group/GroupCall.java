@@ -3,6 +3,7 @@ package io.sagaledger.model.operation.group;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.GroupLeg;
 import io.sagaledger.model.Problems;
+import io.sagaledger.model.Reason;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
@@ -121,12 +122,33 @@ public final class GroupCall {
                 }
             }
             if (status.state().isTerminal() || legs.stream().allMatch(GroupCall::isUndecided)) {
-                call.sendView(new View.TransferGroup(status, legs, missingLegIndexes));
+                call.sendView(new View.TransferGroup(reportDifferingLegs(status, legs), legs, missingLegIndexes));
             } else {
                 // The group was decided between the reads, so only some legs show the outcome.
                 readGroup(new GetTransferGroup(status.id(), true, confirmed));
             }
         });
+    }
+
+    /** A forced recovery can roll a leg back after its group has ended, and the leg can then end differently. */
+    private static Response.GroupStatus reportDifferingLegs(Response.GroupStatus status, List<Response.Transfer> legs) {
+        for (Response.Transfer leg : legs) {
+            if (status.reason() != Reason.LOST_IN_RECOVERY
+                    && leg.state().isTerminal()
+                    && leg.state() != status.state()) {
+                int failedLegIndex = leg.reason() == null
+                        ? status.failedLegIndex()
+                        : Objects.requireNonNull(leg.attributes().group()).legIndex();
+                return new Response.GroupStatus(
+                        status.id(),
+                        status.participantId(),
+                        TransferState.COMPENSATED,
+                        Reason.LOST_IN_RECOVERY,
+                        failedLegIndex,
+                        status.legIds());
+            }
+        }
+        return status;
     }
 
     private static boolean isUndecided(Response.Transfer leg) {
