@@ -21,6 +21,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -57,6 +58,7 @@ class ContinuousBackupTest {
     /** Fills a history block in every shard, so that the bases have history. */
     private static final int TRANSFERS_BEFORE_ARCHIVING = 1_500;
 
+    private static final int LOCAL_HISTORY_SECONDS = 12;
     private static final ClusterOptions RESTORED_OPTIONS = new ClusterOptions(1, SHARD_COUNT, NetworkProfile.NONE);
     private static final List<String> SURVIVING_SITES = List.of("s2", "s3", "s4", "s5");
 
@@ -78,6 +80,7 @@ class ContinuousBackupTest {
         try (LocalCluster source = LocalCluster.create(
                 directory.resolve("source"), new ClusterOptions(1, SHARD_COUNT, NetworkProfile.WAN))) {
             archive = new TestArchive(directory, source);
+            source.setLocalHistorySeconds(LOCAL_HISTORY_SECONDS);
             source.startNodes();
             runUnderLoad(source);
             source.getFaults().killNodes(SURVIVING_SITES);
@@ -121,7 +124,11 @@ class ContinuousBackupTest {
             survivors.add(
                     new ApiCaller(List.of(node.url()), source.readClusterFile().getOperatorToken()));
         }
+        // The file delays the first bases until they can refer to archived history.
+        Path blockingFile = Files.createFile(archive.getObjectDirectory().resolve("backup"));
         archive.enableArchiving(survivors.getFirst());
+        waitUntil(() -> readMetric(survivors, "archived_history_bytes").allMatch(byteCount -> byteCount > 0));
+        Files.delete(blockingFile);
         archive.waitForCut();
         signingSecret = survivors
                 .getFirst()
@@ -205,6 +212,7 @@ class ContinuousBackupTest {
                     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
                             .isEqualTo("rw-------");
                     assertThat(Files.readString(file, StandardCharsets.ISO_8859_1))
+                            .startsWith("SLCRYPT1")
                             .doesNotContain(signingSecret, "key_hash_seed");
                 });
         assertThatThrownBy(() -> ArchivedCut.findCut(ObjectStore.open(archive.getUrl()), null, null))
@@ -212,7 +220,7 @@ class ContinuousBackupTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"backup/bases,''", "backup/parts,checkpoint-0", "backup/parts,history-0", "backup/logs,''"})
+    @CsvSource({"backup/bases,''", "backup/parts,checkpoint-0", "backup/logs,''"})
     void namesDamagedOrMissingObject(String kind, String suffix, @TempDir Path directory) throws Exception {
         Path copy = directory.resolve("copy");
         FileTrees.copyTree(archive.getObjectDirectory(), copy);
@@ -238,6 +246,26 @@ class ContinuousBackupTest {
         Files.delete(object);
         assertThatThrownBy(restore::call).hasMessageContaining(object + " is missing");
         assertThat(FileTrees.listTree(target)).isSubsetOf(List.of(target));
+    }
+
+    @Test
+    void namesDamagedHistoryWithUnexpiredKeys(@TempDir Path directory) throws Exception {
+        Path object = objectsOfSource.stream()
+                .filter(path -> path.toString().endsWith(".pages"))
+                .sorted()
+                .findFirst()
+                .orElseThrow();
+        RestoreCommand restore = CommandLine.populateCommand(
+                new RestoreCommand(),
+                archive.getRestoreOptions("--directory=" + directory).toArray(String[]::new));
+        byte[] content = Files.readAllBytes(object);
+        Files.write(object, Arrays.copyOf(content, content.length / 2));
+        try {
+            assertThatThrownBy(restore::call).hasMessageContaining(object.getFileName() + " is damaged");
+        } finally {
+            Files.write(object, content);
+        }
+        assertThat(directory).isEmptyDirectory();
     }
 
     private void assertStateAtCut(SagaledgerClient restoredClient, Instant cutTime) throws Exception {

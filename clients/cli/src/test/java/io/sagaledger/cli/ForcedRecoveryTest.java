@@ -32,10 +32,13 @@ class ForcedRecoveryTest {
     private static final ClusterOptions OPTIONS = new ClusterOptions(1, SHARD_COUNT, NetworkProfile.NONE, 0, false);
 
     private LocalCluster cluster;
+    private TestArchive archive;
 
     @BeforeEach
-    void startCluster() throws Exception {
-        cluster = LocalCluster.startTemporary(OPTIONS);
+    void startCluster(@TempDir Path archiveDirectory) throws Exception {
+        cluster = LocalCluster.createTemporary(OPTIONS);
+        archive = new TestArchive(archiveDirectory, cluster);
+        cluster.startNodes();
     }
 
     @AfterEach
@@ -49,6 +52,7 @@ class ForcedRecoveryTest {
         for (int account = 1; account <= ACCOUNT_COUNT; account++) {
             createCaller("s1").getResult("POST /v1/accounts", null, "{'id':%d,'currency':'EUR'}".formatted(account));
         }
+        archive.enableArchiving(createCaller("s1"));
         JsonNode revokedToken = createParticipant("s4", "old");
         assertBalances("s4", 0);
         faults.killNodes(List.of("s4", "s5"));
@@ -56,6 +60,8 @@ class ForcedRecoveryTest {
         assertBalances("s2", 100);
         String lostToken = createParticipant("s1", "lost").get("token").asText();
         createCaller("s1").getResult("DELETE /v1/participants/old/tokens/" + revokedToken.get("id"), null, "");
+        // The archive keeps the log entries that the cluster is about to lose.
+        archive.waitForCut();
         // The gateway of s1 keeps its cache of the lost settings.
         faults.pauseNodes(List.of("s1"));
         faults.killNodes(List.of("s2", "s3"));
@@ -153,19 +159,23 @@ class ForcedRecoveryTest {
                 .isEqualTo("unauthorized");
     }
 
-    /** Replaces the cluster by one that is restored from its backup. */
+    /** Replaces the cluster by one that is restored from its full backup, and then from its archive. */
     private void assertBackupRestoresWithHigherEpochs(Path directory) throws Exception {
         Path backupDirectory = directory.resolve("backup");
         assertThat(Main.executeCommand("backup", "--cluster=" + cluster.getDirectory(), "--output=" + backupDirectory))
                 .isZero();
         long lastSourceEpoch = Collections.max(listEpochs());
-        cluster.close();
+        archive.waitForCut();
 
-        cluster = LocalCluster.createFromBackup(directory.resolve("restored"), OPTIONS, backupDirectory);
-        cluster.startNodes();
+        for (List<String> source :
+                List.of(List.of("--backup=" + backupDirectory, archive.getKeyOption()), archive.getRestoreOptions())) {
+            cluster.close();
+            cluster = LocalCluster.createFromBackup(directory.resolve("restored"), OPTIONS, source);
+            cluster.startNodes();
 
-        assertBalances("s1", 7);
-        assertThat(listEpochs()).hasSize(SHARD_COUNT).allMatch(epoch -> epoch > lastSourceEpoch);
+            assertBalances("s1", 7);
+            assertThat(listEpochs()).hasSize(SHARD_COUNT).allMatch(epoch -> epoch > lastSourceEpoch);
+        }
     }
 
     /** Returns a token of the new participant. */

@@ -44,8 +44,12 @@ final class TestArchive {
         return objectDirectory;
     }
 
+    String getKeyOption() {
+        return "--key-file=" + keyFile;
+    }
+
     List<String> getRestoreOptions(String... others) {
-        return Stream.concat(Stream.of("--archive=" + getUrl(), "--key-file=" + keyFile), Stream.of(others))
+        return Stream.concat(Stream.of("--archive=" + getUrl(), getKeyOption()), Stream.of(others))
                 .toList();
     }
 

@@ -71,6 +71,9 @@ public interface ShardStore extends HistoryWriter {
     /** Exports {@code snapshot} with the history so far, which retention keeps until the export is closed. */
     void createExport(LogPosition position, Snapshot snapshot, Consumer<ShardExport> onCreated, Runnable onFailure);
 
+    /** Returns the size of the newest history pages, which this cluster has not archived at {@code url}. */
+    long countUnarchivedBytes(String url);
+
     /** Returns whether the latest checkpoint no longer verifies, so that the replica must write another. */
     boolean isCheckpointDamaged();
 

@@ -175,7 +175,7 @@ public final class Node implements AutoCloseable {
         health = new HealthMonitor(config, threads, descriptions, requests, membership, watchdog);
         audit = new BackgroundAudit(topology.sharding().getControlShard(), health, requests);
         incidents = new IncidentTimeline(node);
-        backup = new ContinuousBackup(config, threads, logClock::getTimeMillis);
+        backup = new ContinuousBackup(config, threads, archivePorts, logClock::getTimeMillis);
         latencies = new LatencyCollector(node, createSender(Lane.CONSOLE), health::getClusterView);
         UpgradeFinalizer finalizer = new UpgradeFinalizer(
                 descriptions,

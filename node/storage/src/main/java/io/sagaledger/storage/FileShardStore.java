@@ -306,6 +306,12 @@ final class FileShardStore implements ShardStore, Closeable {
     }
 
     @Override
+    public long countUnarchivedBytes(String url) {
+        long firstPage = Math.max(expiry.findFirstKeptPage(), archiver.getUploadedEndPage(url));
+        return (Pages.getPage(history.createLocalView().getStreamEndOffset()) - firstPage) * Pages.PAGE_BYTES;
+    }
+
+    @Override
     public boolean isCheckpointDamaged() {
         return scrubber.isCheckpointDamaged();
     }

@@ -8,5 +8,7 @@ import io.sagaledger.consensus.LogPosition;
  * @param timeline the sum of the generations of all shards, as far as this shard has reconciled with them. Within one timeline, an
  *     index identifies an entry, and the shards' states at one cut number are consistent.
  * @param cutTimeMillis the log time at which the shard reached {@code cutNumber}, or an earlier time
+ * @param unarchivedBytes the size of the newest history pages, which the archive lacks
  */
-public record BackupPosition(long timeline, LogPosition applied, long cutNumber, long cutTimeMillis) {}
+public record BackupPosition(
+        long timeline, LogPosition applied, long cutNumber, long cutTimeMillis, long unarchivedBytes) {}

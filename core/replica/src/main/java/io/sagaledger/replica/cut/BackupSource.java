@@ -71,7 +71,7 @@ public final class BackupSource {
     }
 
     /** Returns null unless this replica owns the shard and is reconciled with all other shards. */
-    public @Nullable BackupPosition findOwnerPosition() {
+    public @Nullable BackupPosition findOwnerPosition(String archiveUrl) {
         ChannelSuspensions suspensions = state.get().getChannels().getSuspensions();
         if (!replica.isOwner() || suspensions.findSuspendedPeer(0) >= 0) {
             return null;
@@ -79,7 +79,12 @@ public final class BackupSource {
         long timeline = IntStream.range(0, context.getTopology().sharding().getGroupCount())
                 .mapToLong(suspensions.captureGenerations(replica.getShard())::getGeneration)
                 .sum();
-        return new BackupPosition(timeline, state.get().getPosition(), getCutNumber(), cutTimeMillis);
+        return new BackupPosition(
+                timeline,
+                state.get().getPosition(),
+                getCutNumber(),
+                cutTimeMillis,
+                store.countUnarchivedBytes(archiveUrl));
     }
 
     /** Exports the present state. The caller closes the export. */

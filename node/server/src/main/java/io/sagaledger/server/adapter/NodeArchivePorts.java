@@ -1,13 +1,12 @@
 package io.sagaledger.server.adapter;
 
 import io.sagaledger.archive.ObjectStore;
+import io.sagaledger.archive.ObjectStoreCache;
 import io.sagaledger.server.config.NodeConfig;
 import io.sagaledger.storage.archive.ArchivePorts;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -20,13 +19,14 @@ public final class NodeArchivePorts implements ArchivePorts.StoreProvider, Close
     private static final long IDLE_TIMEOUT_SECONDS = 60;
 
     private final NodeConfig config;
-    private final Map<String, ObjectStore> storesByUrl = new HashMap<>();
+    private final ObjectStoreCache stores;
     private final ExecutorService uploads = createPool("archive-upload-", 1);
     private final ExecutorService reads = createPool("archive-read-", READ_THREAD_COUNT);
     private final ExecutorService requests = createPool("archive-request-", REQUEST_THREAD_COUNT);
 
     public NodeArchivePorts(NodeConfig config) {
         this.config = config;
+        stores = new ObjectStoreCache(config.archive().keyFile());
     }
 
     public ArchivePorts createPorts() {
@@ -34,13 +34,8 @@ public final class NodeArchivePorts implements ArchivePorts.StoreProvider, Close
     }
 
     @Override
-    public synchronized ObjectStore getStore(String url) throws IOException {
-        ObjectStore store = storesByUrl.get(url);
-        if (store == null) {
-            store = config.archive().openStore(url);
-            storesByUrl.put(url, store);
-        }
-        return store;
+    public ObjectStore getStore(String url) throws IOException {
+        return stores.getStore(url);
     }
 
     @Override
@@ -63,10 +58,8 @@ public final class NodeArchivePorts implements ArchivePorts.StoreProvider, Close
 
     /** Waits for no task, because an archive can block one indefinitely. */
     @Override
-    public synchronized void close() throws IOException {
+    public void close() throws IOException {
         List.of(uploads, reads, requests).forEach(ExecutorService::shutdown);
-        for (ObjectStore store : storesByUrl.values()) {
-            store.close();
-        }
+        stores.close();
     }
 }

@@ -2,6 +2,7 @@ package io.sagaledger.server.backup;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sagaledger.archive.KeyRing;
+import io.sagaledger.archive.ObjectStoreCache;
 import io.sagaledger.consensus.Generations;
 import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.consensus.NodeIds;
@@ -16,8 +17,10 @@ import io.sagaledger.server.config.ArchiveConfig;
 import io.sagaledger.server.config.CarriedSettings;
 import io.sagaledger.server.config.ClusterIdentity;
 import io.sagaledger.server.config.ClusterInitializer;
+import io.sagaledger.storage.archive.RestoredCatalog;
 import io.sagaledger.storage.backup.ShardArchive;
 import io.sagaledger.storage.file.StorageFileSystem;
+import io.sagaledger.storage.history.ArchiveCatalog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,11 +30,13 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /** Creates a cluster with a new identity whose replicas all start from a backup. */
 public final class ClusterRestorer implements ClusterInitializer.InitialData {
     private static final Duration MAX_CLOCK_ERROR = Duration.ofMinutes(1);
     private static final String KEY_FILE_NAME = "archive.key";
+    private static final int VERIFICATION_THREAD_COUNT = 8;
 
     private final Path backupDirectory;
     private final RestoreOptions options;
@@ -40,6 +45,7 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
     private final long epoch;
     private final long settingsVersion;
     private final Retention retention;
+    private final List<ArchiveCatalog> catalogs;
     private final List<Long> historyEndOffsets = new ArrayList<>();
 
     /** Verifies the whole backup, and that {@code now} is not before it. */
@@ -91,6 +97,24 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
                             manifest, settings.retention(), Duration.ofMillis(oldestFileAgeMillis))
                     .continueAfterRestore(earliestCutMillis, restoreMillis);
             retention = options.archiveUrl() == null ? continued : continued.withArchiveUrl(options.archiveUrl());
+        }
+        catalogs = computeCatalogs(restoreMillis);
+    }
+
+    private List<ArchiveCatalog> computeCatalogs(long restoreMillis) throws IOException {
+        long historyCutoffMillis = retention.historyHours() == Retention.FOREVER
+                ? Long.MIN_VALUE
+                : restoreMillis - TimeUnit.HOURS.toMillis(retention.historyHours());
+        try (ObjectStoreCache stores = new ObjectStoreCache(options.keyFile())) {
+            return BlockingTasks.runInParallel(sharding.getGroupCount(), VERIFICATION_THREAD_COUNT, shard -> {
+                try (ShardArchive archive = openArchive(shard)) {
+                    return new RestoredCatalog(stores::getStore, retention.archiveUrl(), shard)
+                            .computeCatalog(
+                                    archive.getHistory().catalog(),
+                                    retention.getKeyCutoffMillis(restoreMillis),
+                                    historyCutoffMillis);
+                }
+            });
         }
     }
 
@@ -155,7 +179,11 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
             state.getMachine().replaceRetention(retention);
             LogPosition cut = archive.getPosition();
             archive.writeReplica(
-                    fileSystem, clusterId, new LogPosition(cut.index(), epoch, cut.timeMillis()), state.takeSnapshot());
+                    fileSystem,
+                    clusterId,
+                    new LogPosition(cut.index(), epoch, cut.timeMillis()),
+                    state.takeSnapshot(),
+                    catalogs.get(shard));
         }
     }
 

@@ -1,8 +1,6 @@
 package io.sagaledger.server.config;
 
-import io.sagaledger.archive.EncryptedObjectStore;
 import io.sagaledger.archive.KeyRing;
-import io.sagaledger.archive.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,10 +40,6 @@ public record ArchiveConfig(
         } catch (IOException error) {
             throw new ConfigException("%s: %s".formatted(KEY_FILE, error.getMessage()), error);
         }
-    }
-
-    public ObjectStore openStore(String url) throws IOException {
-        return EncryptedObjectStore.open(url, keyFile);
     }
 
     public boolean isWritable(String url) {

@@ -102,6 +102,14 @@ public final class Archiver {
                         : catalog.locations().getLast().url());
     }
 
+    /** Returns the page before which this cluster will upload nothing more to {@code url}. */
+    public long getUploadedEndPage(String url) {
+        return history.getCatalog()
+                .selectLocation(new ArchiveLocation(url, archive.getClusterId()))
+                .bounds()
+                .endPage();
+    }
+
     /** Call it once per second. */
     public void advanceSecond() {
         taskDue = true;

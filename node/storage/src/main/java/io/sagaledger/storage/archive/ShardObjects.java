@@ -73,7 +73,7 @@ record ShardObjects(
         return range;
     }
 
-    private List<ArchivedRange> getChildren(ArchivedRange parent) {
+    List<ArchivedRange> getChildren(ArchivedRange parent) {
         String key = formatChildrenKey(parent);
         List<ArchivedRange> children = archive.findCachedChildren(key);
         if (children == null) {

@@ -20,6 +20,7 @@ import io.sagaledger.storage.file.Directory;
 import io.sagaledger.storage.file.LocalFileSystem;
 import io.sagaledger.storage.file.StorageFile;
 import io.sagaledger.storage.file.StorageFileSystem;
+import io.sagaledger.storage.history.ArchiveCatalog;
 import io.sagaledger.storage.history.HistoryState;
 import io.sagaledger.storage.history.Pages;
 import io.sagaledger.storage.history.SegmentFiles;
@@ -69,6 +70,10 @@ public final class ShardArchive implements Closeable {
         return checkpoint.metadata().position();
     }
 
+    public HistoryState getHistory() {
+        return checkpoint.metadata().history();
+    }
+
     public long getHistoryEndOffset() {
         return checkpoint.metadata().history().getEndOffset();
     }
@@ -102,11 +107,16 @@ public final class ShardArchive implements Closeable {
         readHistory((_, _, _) -> {});
     }
 
-    /** Durably creates a replica with this history and {@code snapshot}. Its node builds the key index at the first start. */
-    public void writeReplica(StorageFileSystem fileSystem, String clusterId, LogPosition position, Snapshot snapshot)
+    /** Durably creates a replica with these history pages, {@code snapshot} and {@code catalog}. Its node builds the key index at the first start. */
+    public void writeReplica(
+            StorageFileSystem fileSystem,
+            String clusterId,
+            LogPosition position,
+            Snapshot snapshot,
+            ArchiveCatalog catalog)
             throws IOException {
         StorageSizes sizes = StorageSizes.DEFAULT;
-        HistoryState history = checkpoint.metadata().history();
+        HistoryState history = getHistory().withCatalog(catalog);
         try (Directory target = Directory.open(fileSystem, NodeStorage.getShardPath(shard), clusterId)) {
             SegmentFiles segments =
                     SegmentFiles.open(target, new DescriptorCache(sizes.cachedDescriptorCount()), sizes, history);

@@ -4,6 +4,7 @@ import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.replica.ShardExport;
 import io.sagaledger.replica.machine.Sharding;
 import io.sagaledger.server.backup.BackupManifest;
+import io.sagaledger.server.backup.BlockingTasks;
 import io.sagaledger.storage.backup.ShardArchive;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -49,7 +50,7 @@ public final class ArchivedCut {
     public static ArchivedCut findCut(ObjectStore store, @Nullable String clusterId, @Nullable Instant time)
             throws IOException {
         long endMillis = time == null ? Long.MAX_VALUE : time.toEpochMilli();
-        Map<String, String> baseKeys = ShardObjects.findBaseKeysByCluster(store);
+        Map<String, String> baseKeys = BackupObjects.findBaseKeysByCluster(store);
         if (baseKeys.isEmpty() || (clusterId != null && !baseKeys.containsKey(clusterId))) {
             throw new IOException("%s has no backup%s"
                     .formatted(
@@ -61,13 +62,13 @@ public final class ArchivedCut {
         List<List<ShardCatalog>> clusters = new ArrayList<>();
         for (Map.Entry<String, String> entry : baseKeys.entrySet()) {
             if (clusterId == null || clusterId.equals(entry.getKey())) {
-                int groupCount = new Sharding(ShardObjects.readManifest(store, entry.getValue())
+                int groupCount = new Sharding(BackupObjects.readManifest(store, entry.getValue())
                                 .shardCount())
                         .getGroupCount();
                 clusters.add(BlockingTasks.runInParallel(
                         groupCount,
                         LISTING_THREAD_COUNT,
-                        shard -> new ShardCatalog(new ShardObjects(store, entry.getKey(), shard), endMillis)));
+                        shard -> new ShardCatalog(new BackupObjects(store, entry.getKey(), shard), endMillis)));
             }
         }
         return findClusterCut(selectCluster(clusters, endMillis), endMillis);
@@ -183,8 +184,8 @@ public final class ArchivedCut {
      */
     public void writeBackup(Path directory, IntConsumer onProgress) throws IOException {
         List<BackupManifest> manifests = BlockingTasks.runInParallel(catalogs.size(), LISTING_THREAD_COUNT, shard -> {
-            ShardObjects objects = catalogs.get(shard).getObjects();
-            return ShardObjects.readManifest(
+            BackupObjects objects = catalogs.get(shard).getObjects();
+            return BackupObjects.readManifest(
                     objects.store(), objects.getBaseKey(chains.get(shard).base()));
         });
         Map<String, BackupManifest.FileSummary> files = new ConcurrentSkipListMap<>();

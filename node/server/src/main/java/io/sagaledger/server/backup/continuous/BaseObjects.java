@@ -24,18 +24,21 @@ final class BaseObjects {
     private BaseObjects() {}
 
     /**
-     * Uploads {@code export} and returns its manifest.
+     * Uploads {@code export}, without the history that the archive has, and returns its manifest.
      *
      * @param description the manifest without its time and files
      */
-    static BackupManifest uploadBase(ShardObjects objects, ReplicaAccess.Export export, BackupManifest description)
+    static BackupManifest uploadBase(BackupObjects objects, ReplicaAccess.Export export, BackupManifest description)
             throws IOException {
         BaseName base = BaseName.createAt(export.getPosition());
         Map<String, BackupManifest.FileSummary> summaries = new TreeMap<>();
         for (ShardExport.Part part : ShardExport.Part.values()) {
             long sizeBytes = export.getSizeBytes(part);
-            for (int index = 0; index * PART_BYTES < sizeBytes; index++) {
-                long startOffset = index * PART_BYTES;
+            long omittedBytes = part == ShardExport.Part.HISTORY
+                    ? sizeBytes - export.getPosition().unarchivedBytes()
+                    : 0;
+            for (int index = 0; omittedBytes + index * PART_BYTES < sizeBytes; index++) {
+                long startOffset = omittedBytes + index * PART_BYTES;
                 long length = Math.min(PART_BYTES, sizeBytes - startOffset);
                 String name = getPartName(part, index);
                 MessageDigest digest = BackupManifest.createDigest();
@@ -52,8 +55,8 @@ final class BaseObjects {
     }
 
     /** Writes the verified files of {@code base} to {@code directory}, and returns its manifest. */
-    static BackupManifest downloadBase(ShardObjects objects, BaseName base, Path directory) throws IOException {
-        BackupManifest manifest = ShardObjects.readManifest(objects.store(), objects.getBaseKey(base));
+    static BackupManifest downloadBase(BackupObjects objects, BaseName base, Path directory) throws IOException {
+        BackupManifest manifest = BackupObjects.readManifest(objects.store(), objects.getBaseKey(base));
         for (ShardExport.Part part : ShardExport.Part.values()) {
             try (OutputStream output =
                     Files.newOutputStream(directory.resolve(ShardArchive.getFileName(objects.shard(), part)))) {

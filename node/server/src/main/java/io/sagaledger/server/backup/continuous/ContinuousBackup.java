@@ -1,5 +1,6 @@
 package io.sagaledger.server.backup.continuous;
 
+import io.sagaledger.archive.EncryptedObjectStore;
 import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.Retention;
@@ -7,9 +8,11 @@ import io.sagaledger.model.Settings;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.server.backup.BackupManifest;
+import io.sagaledger.server.config.ArchiveConfig;
 import io.sagaledger.server.config.ClusterIdentity;
 import io.sagaledger.server.config.NodeConfig;
 import io.sagaledger.server.thread.NodeThreads;
+import io.sagaledger.storage.archive.ArchivePorts;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HexFormat;
@@ -57,6 +60,7 @@ public final class ContinuousBackup implements AutoCloseable {
 
     private final NodeConfig config;
     private final NodeThreads threads;
+    private final ArchivePorts.StoreProvider stores;
     private final LongSupplier logClock;
     private final Topology topology;
     private final BackupManifest description;
@@ -73,9 +77,14 @@ public final class ContinuousBackup implements AutoCloseable {
     private volatile Set<Integer> currentShards = Set.of();
     private volatile long nextCutNanos = System.nanoTime();
 
-    public ContinuousBackup(NodeConfig config, NodeThreads threads, LongSupplier logClock) {
+    /** The time at which {@code url} proved unusable, or 0. */
+    private volatile long refusalMillis;
+
+    public ContinuousBackup(
+            NodeConfig config, NodeThreads threads, ArchivePorts.StoreProvider stores, LongSupplier logClock) {
         this.config = config;
         this.threads = threads;
+        this.stores = stores;
         this.logClock = logClock;
         ClusterIdentity cluster = config.cluster();
         topology = cluster.createInitialTopology();
@@ -97,9 +106,10 @@ public final class ContinuousBackup implements AutoCloseable {
     /** Starts the work that is due, without blocking. One thread calls it every {@link #POLL_INTERVAL}. */
     public void pollShards(Settings settings, List<ShardStatus> replicas) {
         Retention retention = settings.retention();
-        selectArchive(retention == null ? null : retention.archiveUrl());
+        String currentUrl = retention == null ? null : retention.archiveUrl();
+        selectArchive(currentUrl);
         ObjectStore currentStore = store;
-        if (currentStore == null) {
+        if (currentUrl == null || currentStore == null) {
             return;
         }
         Set<Integer> shards = replicas.stream()
@@ -114,7 +124,8 @@ public final class ContinuousBackup implements AutoCloseable {
                 .removeIf(entry ->
                         !shards.contains(entry.getKey()) && entry.getValue().isIdle());
         for (int shard : shards) {
-            OwnedShard owned = ownedShards.computeIfAbsent(shard, _ -> createOwnedShard(currentStore, shard));
+            OwnedShard owned =
+                    ownedShards.computeIfAbsent(shard, _ -> createOwnedShard(currentUrl, currentStore, shard));
             owned.logJob().startIfIdle();
             if (owned.uploader().isBaseDue() && !owned.logJob().isFailing()) {
                 owned.baseJob().startIfIdle();
@@ -130,22 +141,39 @@ public final class ContinuousBackup implements AutoCloseable {
             return;
         }
         url = newUrl;
-        closeStore();
+        store = null;
+        refusalMillis = 0;
         ownedShards.clear();
-        if (newUrl != null && config.archive().isWritable(newUrl)) {
+        if (newUrl != null && stores.isWritable(newUrl)) {
             try {
-                store = config.archive().openStore(newUrl);
+                store = checkConfidentiality(stores.getStore(newUrl));
             } catch (IOException error) {
+                refusalMillis = System.currentTimeMillis();
                 failureCount.increment();
-                LOG.error("There is no continuous backup: {}", error.getMessage());
+                LOG.error("There is no continuous backup to archive_url={}: {}", newUrl, error.getMessage());
             }
         }
     }
 
-    private OwnedShard createOwnedShard(ObjectStore currentStore, int shard) {
+    /** A key file, even one that selects no encryption, is the operator's decision. */
+    static ObjectStore checkConfidentiality(ObjectStore candidate) throws IOException {
+        if (candidate.sendsCleartext()) {
+            throw new IOException("it would send the signing secrets in clear text; use an https endpoint, or set "
+                    + ArchiveConfig.KEY_FILE);
+        }
+        if (!(candidate instanceof EncryptedObjectStore)) {
+            LOG.warn(
+                    "Whoever can read the archive can read the signing secrets in its backup. To encrypt it, set {}",
+                    ArchiveConfig.KEY_FILE);
+        }
+        return candidate;
+    }
+
+    private OwnedShard createOwnedShard(String currentUrl, ObjectStore currentStore, int shard) {
         var uploader = new ShardUploader(
-                new ShardObjects(currentStore, config.cluster().id(), shard),
-                new QueuedReplicaAccess(shard, threads.workers.get(topology.getWorker(shard)), threads.consensus),
+                new BackupObjects(currentStore, config.cluster().id(), shard),
+                new QueuedReplicaAccess(
+                        shard, currentUrl, threads.workers.get(topology.getWorker(shard)), threads.consensus),
                 description,
                 config.archive().backupInterval().dividedBy(MAX_UPLOADED_CUTS_PER_INTERVAL),
                 uploadedBytes::add);
@@ -186,7 +214,7 @@ public final class ContinuousBackup implements AutoCloseable {
         return currentShards.stream()
                         .flatMap(shard -> Stream.ofNullable(ownedShards.get(shard)))
                         .mapToLong(owned -> nowMillis - owned.getRecoveryPointMillis())
-                        .reduce(0, Math::max)
+                        .reduce(refusalMillis == 0 ? 0 : System.currentTimeMillis() - refusalMillis, Math::max)
                 / 1000.0;
     }
 
@@ -198,22 +226,10 @@ public final class ContinuousBackup implements AutoCloseable {
         return failureCount.sum();
     }
 
-    private void closeStore() {
-        try {
-            if (store != null) {
-                store.close();
-            }
-        } catch (IOException error) {
-            LOG.warn("Cannot close the archive: {}", error.toString());
-        }
-        store = null;
-    }
-
     /** Call it after the last {@link #pollShards}. */
     @Override
     public void close() {
         logThreads.shutdownNow();
         baseThread.shutdownNow();
-        closeStore();
     }
 }

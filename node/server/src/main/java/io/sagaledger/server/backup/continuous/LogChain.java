@@ -11,7 +11,7 @@ import java.util.List;
  */
 record LogChain(BaseName base, List<LogName> logs, List<LogName> detachedLogs) {
     /** Lists the chain at least up to {@code endMillis}. */
-    static LogChain listChain(ShardObjects objects, BaseName base, long endMillis) throws IOException {
+    static LogChain listChain(BackupObjects objects, BaseName base, long endMillis) throws IOException {
         List<LogName> candidates = objects.listLogs(base.timeMillis(), base.index(), endMillis).stream()
                 .filter(log -> log.timeline() == base.timeline())
                 .toList();

@@ -1,5 +1,6 @@
 package io.sagaledger.server.backup.continuous;
 
+import io.sagaledger.server.backup.BlockingTasks;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Iterator;
@@ -13,12 +14,12 @@ import java.util.concurrent.Future;
 final class LogPrefetcher implements AutoCloseable {
     private static final int MAX_PENDING_READS = 8;
 
-    private final ShardObjects objects;
+    private final BackupObjects objects;
     private final Iterator<LogName> names;
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
     private final Queue<Future<LogObject>> pendingReads = new ArrayDeque<>();
 
-    LogPrefetcher(ShardObjects objects, List<LogName> logs) {
+    LogPrefetcher(BackupObjects objects, List<LogName> logs) {
         this.objects = objects;
         names = logs.iterator();
     }

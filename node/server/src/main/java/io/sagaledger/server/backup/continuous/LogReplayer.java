@@ -16,6 +16,7 @@ import io.sagaledger.storage.StorageConfig;
 import io.sagaledger.storage.StorageListener;
 import io.sagaledger.storage.StoragePorts;
 import io.sagaledger.storage.StorageSizes;
+import io.sagaledger.storage.backup.OmittedHistory;
 import io.sagaledger.storage.backup.ShardArchive;
 import io.sagaledger.storage.file.LocalFileSystem;
 import io.sagaledger.storage.file.Witness;
@@ -45,14 +46,14 @@ final class LogReplayer implements StorageListener {
     private static final int NODE = 0;
     private static final long INDEX_CACHE_BYTES = 32 << 20;
 
-    private final ShardObjects objects;
+    private final BackupObjects objects;
     private final LogChain chain;
     private final Path backupDirectory;
     private final int shard;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private @Nullable Throwable storageError;
 
-    LogReplayer(ShardObjects objects, LogChain chain, Path backupDirectory) {
+    LogReplayer(BackupObjects objects, LogChain chain, Path backupDirectory) {
         this.objects = objects;
         this.chain = chain;
         this.backupDirectory = backupDirectory;
@@ -62,6 +63,13 @@ final class LogReplayer implements StorageListener {
     /** Writes the shard's files at {@code cutNumber} to the backup directory. */
     void replayToCut(long cutNumber) throws IOException {
         BackupManifest manifest = BaseObjects.downloadBase(objects, chain.base(), backupDirectory);
+        var omittedHistory = new OmittedHistory(backupDirectory, objects.clusterId(), shard);
+        omittedHistory.prepareReplay();
+        replaceFiles(manifest, cutNumber);
+        omittedHistory.completeReplay();
+    }
+
+    private void replaceFiles(BackupManifest manifest, long cutNumber) throws IOException {
         Path dataDirectory = backupDirectory.resolve("replay-" + shard);
         long keyHashSeed = HexFormat.fromHexDigitsToLong(manifest.keyHashSeed());
         try (NodeStorage storage = openStorage(new LocalFileSystem(dataDirectory), keyHashSeed)) {
@@ -102,7 +110,12 @@ final class LogReplayer implements StorageListener {
         String clusterId = objects.clusterId();
         NodeStorage.formatDirectory(clusterId, NODE, fileSystem, Witness.NONE);
         try (ShardArchive base = ShardArchive.open(backupDirectory, clusterId, shard)) {
-            base.writeReplica(fileSystem, clusterId, base.getPosition(), base.getSnapshot());
+            base.writeReplica(
+                    fileSystem,
+                    clusterId,
+                    base.getPosition(),
+                    base.getSnapshot(),
+                    base.getHistory().catalog());
         }
         return NodeStorage.open(
                 new StorageConfig(

@@ -5,8 +5,8 @@ import io.sagaledger.consensus.ConsensusNode;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.replica.ShardExport;
 import io.sagaledger.replica.cut.BackupPosition;
-import io.sagaledger.replica.cut.BackupSource;
 import io.sagaledger.replica.host.ShardHost;
+import io.sagaledger.server.backup.BlockingTasks;
 import io.sagaledger.server.thread.Mailbox;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,11 +24,13 @@ final class QueuedReplicaAccess implements ReplicaAccess {
     private static final long TIMEOUT_SECONDS = 60;
 
     private final int shard;
+    private final String archiveUrl;
     private final Mailbox<ShardHost> worker;
     private final Mailbox<ConsensusNode> consensus;
 
-    QueuedReplicaAccess(int shard, Mailbox<ShardHost> worker, Mailbox<ConsensusNode> consensus) {
+    QueuedReplicaAccess(int shard, String archiveUrl, Mailbox<ShardHost> worker, Mailbox<ConsensusNode> consensus) {
         this.shard = shard;
+        this.archiveUrl = archiveUrl;
         this.worker = worker;
         this.consensus = consensus;
     }
@@ -39,7 +41,7 @@ final class QueuedReplicaAccess implements ReplicaAccess {
     }
 
     private Optional<BackupPosition> findPosition(ShardHost host) {
-        return Optional.ofNullable(host.findBackupSource(shard)).map(BackupSource::findOwnerPosition);
+        return Optional.ofNullable(host.findBackupSource(shard)).map(source -> source.findOwnerPosition(archiveUrl));
     }
 
     @Override

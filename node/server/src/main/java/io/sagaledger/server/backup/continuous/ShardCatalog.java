@@ -16,18 +16,18 @@ final class ShardCatalog {
     /** A chain, which restores the cuts above that of its base up to {@code maxCutNumber}. */
     record Coverage(LogChain chain, long maxCutNumber) {}
 
-    private final ShardObjects objects;
+    private final BackupObjects objects;
     private final long endMillis;
     private final List<BaseName> bases;
     private final Map<BaseName, Coverage> coverageByBase = new HashMap<>();
 
-    ShardCatalog(ShardObjects objects, long endMillis) throws IOException {
+    ShardCatalog(BackupObjects objects, long endMillis) throws IOException {
         this.objects = objects;
         this.endMillis = endMillis;
         bases = objects.listBases();
     }
 
-    ShardObjects getObjects() {
+    BackupObjects getObjects() {
         return objects;
     }
 

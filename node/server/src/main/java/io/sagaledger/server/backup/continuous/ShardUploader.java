@@ -23,8 +23,16 @@ final class ShardUploader {
     /** Well below the log that consensus retains after a checkpoint. */
     static final long LOG_OBJECT_BYTES = 1 << 20;
 
-    /** Bounds the replay of a restore to about a minute per shard. */
-    static final long MAX_LOG_BYTES_PER_BASE = 512L << 20;
+    /**
+     * A base is due when the log since the last one is this many times its size, plus {@link #MIN_LOG_BYTES_PER_BASE}. History grows faster than
+     * the log, so that happens just after a segment was archived, when the base has almost no history.
+     */
+    private static final int LOG_BYTES_PER_BASE_BYTE = 4;
+
+    static final long MIN_LOG_BYTES_PER_BASE = 16L << 20;
+
+    /** Two history files. With more, the history's own uploads are still catching up, and a base would only repeat them. */
+    static final long MAX_UNARCHIVED_BYTES = 512L << 20;
 
     static final Duration MAX_BASE_AGE = Duration.ofHours(24);
 
@@ -33,12 +41,12 @@ final class ShardUploader {
 
     private static final Logger LOG = LoggerFactory.getLogger(ShardUploader.class);
 
-    /** The end of the gap-free log in the archive. Only {@code base} and {@code logBytes} change on the thread of the bases. */
+    /** The end of the gap-free log in the archive. The thread of the bases uses only its final and volatile fields. */
     private static final class ChainEnd {
         final long timeline;
         final AtomicLong logBytes = new AtomicLong();
         volatile @Nullable BaseName base;
-        volatile long timeMillis;
+        volatile long checkpointBytes;
 
         @Nullable
         String lastKey;
@@ -59,17 +67,18 @@ final class ShardUploader {
         }
     }
 
-    private final ShardObjects objects;
+    private final BackupObjects objects;
     private final ReplicaAccess replica;
     private final BackupManifest description;
     private final long minCutIntervalMillis;
     private final LongConsumer onBytesUploaded;
     private volatile @Nullable ChainEnd chainEnd;
+    private volatile @Nullable BackupPosition latestPosition;
     private volatile long recoveryPointMillis;
 
     /** A cut that follows an uploaded one within {@code minCutInterval} causes no upload, because reads can take many cuts per second. */
     ShardUploader(
-            ShardObjects objects,
+            BackupObjects objects,
             ReplicaAccess replica,
             BackupManifest description,
             Duration minCutInterval,
@@ -89,6 +98,7 @@ final class ShardUploader {
     /** Uploads the applied entries if they reach a new cut or fill an object. */
     void uploadLog() throws IOException {
         BackupPosition position = replica.findOwnerPosition();
+        latestPosition = position;
         if (position == null) {
             return;
         }
@@ -149,12 +159,14 @@ final class ShardUploader {
         List<BaseName> bases = objects.listBases().stream()
                 .filter(base -> base.timeline() == position.timeline())
                 .toList();
-        if (bases.isEmpty()) {
+        long checkpointBytes = bases.isEmpty() ? 0 : objects.countCheckpointBytes(bases.getLast());
+        if (checkpointBytes == 0) {
             return startChain(position);
         }
         LogChain chain = LogChain.listChain(objects, bases.getLast(), Long.MAX_VALUE);
         var end = new ChainEnd(position, chain.getLastIndex(), chain.getCutNumber(Long.MAX_VALUE));
         end.base = chain.base();
+        end.checkpointBytes = checkpointBytes;
         end.lastKey =
                 chain.logs().isEmpty() ? null : objects.getLogKey(chain.logs().getLast());
         end.logBytes.set(chain.logs().stream().mapToLong(LogName::sizeBytes).sum());
@@ -179,7 +191,6 @@ final class ShardUploader {
 
         onBytesUploaded.accept(content.length);
         end.logBytes.addAndGet(content.length);
-        end.timeMillis = last.timeMillis();
         end.lastKey = key;
         end.lastIndex = last.index();
         end.cutNumber = name.cutNumber();
@@ -190,13 +201,16 @@ final class ShardUploader {
 
     boolean isBaseDue() {
         ChainEnd end = chainEnd;
-        if (end == null) {
+        BackupPosition position = latestPosition;
+        if (end == null || position == null || position.unarchivedBytes() > MAX_UNARCHIVED_BYTES) {
             return false;
         }
         BaseName base = end.base;
         return base == null
-                || end.logBytes.get() >= MAX_LOG_BYTES_PER_BASE
-                || end.timeMillis - base.timeMillis() >= MAX_BASE_AGE.toMillis();
+                || end.logBytes.get()
+                        >= MIN_LOG_BYTES_PER_BASE
+                                + LOG_BYTES_PER_BASE_BYTE * (end.checkpointBytes + position.unarchivedBytes())
+                || position.applied().timeMillis() - base.timeMillis() >= MAX_BASE_AGE.toMillis();
     }
 
     /** Uploads a base if one is due, and then deletes what only cuts older than {@code retention} need. */
@@ -212,8 +226,9 @@ final class ShardUploader {
                 return;
             }
             long replacedLogBytes = end.logBytes.get();
-            onBytesUploaded.accept(
-                    BaseObjects.uploadBase(objects, export, description).countFileBytes());
+            BackupManifest manifest = BaseObjects.uploadBase(objects, export, description);
+            onBytesUploaded.accept(manifest.countFileBytes());
+            end.checkpointBytes = BaseObjects.countCheckpointBytes(manifest);
             base = BaseName.createAt(export.getPosition());
             end.logBytes.addAndGet(-replacedLogBytes);
             end.base = base;

@@ -24,6 +24,7 @@ final class FakeReplica implements ReplicaAccess {
     private long cutTimeMillis;
     private long evictedIndex;
     long timeline;
+    long unarchivedBytes = 2;
     boolean owner = true;
     int exportCount;
     int openExportCount;
@@ -65,7 +66,8 @@ final class FakeReplica implements ReplicaAccess {
                         timeline,
                         new LogPosition(last.index(), last.term(), last.timeMillis()),
                         cutNumber,
-                        cutTimeMillis)
+                        cutTimeMillis,
+                        unarchivedBytes)
                 : null;
     }
 

@@ -3,11 +3,13 @@ package io.sagaledger.server.backup.continuous;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sagaledger.archive.EncryptedObjectStore;
 import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.server.backup.BackupManifest;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -187,7 +189,7 @@ class ShardUploaderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"logs", "bases"})
+    @ValueSource(strings = {"logs", "bases", "parts"})
     void replacesObjectsThatTheArchiveLost(String kind) throws IOException {
         uploadCut(1);
         uploadCut(2);
@@ -197,6 +199,7 @@ class ShardUploaderTest {
         uploadCut(3);
         uploadCut(4);
 
+        assertThat(first.exportCount).isEqualTo(2);
         assertThat(findCutNumber(null)).isEqualTo(4);
     }
 
@@ -213,6 +216,57 @@ class ShardUploaderTest {
         assertThat(ArchivedCut.findCut(store, "restored", null).getCutNumber()).isEqualTo(3);
         assertThatThrownBy(() -> ArchivedCut.findCut(store, "other", null))
                 .hasMessageContaining("no backup of cluster other");
+    }
+
+    @Test
+    void omitsArchivedHistoryFromBase() throws IOException {
+        assertThat(store.readObject(listKeys("parts").getFirst()))
+                .asString(StandardCharsets.UTF_8)
+                .isEqualTo("state at 1");
+        assertThat(store.readObject(listKeys("parts").getLast()))
+                .asString(StandardCharsets.UTF_8)
+                .isEqualTo(" 1");
+    }
+
+    @Test
+    void defersNextBaseUntilItsHistoryIsArchived() throws IOException {
+        first.unarchivedBytes = ShardUploader.MIN_LOG_BYTES_PER_BASE;
+        first.appendEntry(new byte[(int) ShardUploader.MIN_LOG_BYTES_PER_BASE + 1000]);
+        uploadCut(1);
+        assertThat(first.exportCount).isOne();
+
+        first.unarchivedBytes = 0;
+        uploadCut(2);
+        uploadCut(3);
+        assertThat(first.exportCount).isEqualTo(2);
+    }
+
+    @Test
+    void defersFirstBaseWhileOldHistoryIsBeingArchived() throws IOException {
+        replaceUploaders("other");
+        first.unarchivedBytes = ShardUploader.MAX_UNARCHIVED_BYTES + 1;
+        uploadCut(1);
+        assertThat(first.exportCount).isOne();
+
+        first.unarchivedBytes = 0;
+        uploadCut(2);
+        assertThat(first.exportCount).isEqualTo(2);
+    }
+
+    /** Opening a store sends no request. */
+    @ParameterizedTest
+    @CsvSource({"http://store.invalid,true", "https://store.invalid,false", "http://127.0.0.1:9000,false"})
+    void refusesCleartextOnTheNetworkWithoutKeyFile(String endpoint, boolean refused) throws IOException {
+        ObjectStore bucket = ObjectStore.open("s3://bucket?endpoint=" + endpoint);
+        ObjectStore encrypted = new EncryptedObjectStore(bucket, directory.resolve("keys"));
+
+        assertThat(ContinuousBackup.checkConfidentiality(encrypted)).isSameAs(encrypted);
+        if (refused) {
+            assertThatThrownBy(() -> ContinuousBackup.checkConfidentiality(bucket))
+                    .hasMessageContaining("clear text");
+        } else {
+            assertThat(ContinuousBackup.checkConfidentiality(bucket)).isSameAs(bucket);
+        }
     }
 
     @Test
@@ -240,7 +294,7 @@ class ShardUploaderTest {
         uploaders.clear();
         for (int shard = 0; shard < replicas.size(); shard++) {
             uploaders.add(new ShardUploader(
-                    new ShardObjects(store, clusterId, shard),
+                    new BackupObjects(store, clusterId, shard),
                     replicas.get(shard),
                     description,
                     Duration.ZERO,

@@ -1,4 +1,4 @@
-package io.sagaledger.server.backup.continuous;
+package io.sagaledger.server.backup;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -37,7 +37,7 @@ public final class BlockingTasks {
         }
     }
 
-    static <T> T awaitResult(Future<T> future) throws IOException {
+    public static <T> T awaitResult(Future<T> future) throws IOException {
         try {
             return future.get();
         } catch (ExecutionException error) {

@@ -3,6 +3,7 @@ package io.sagaledger.server.backup.continuous;
 import io.sagaledger.archive.EncryptedObjectStore;
 import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.replica.ShardExport;
 import io.sagaledger.server.backup.BackupManifest;
 import io.sagaledger.storage.NodeStorage;
 import java.io.IOException;
@@ -15,7 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** The backup objects of one shard of one cluster. docs/backup.md has the layout. Every method blocks. */
-record ShardObjects(ObjectStore store, String clusterId, int shard) {
+record BackupObjects(ObjectStore store, String clusterId, int shard) {
     private static final String BASES = "backup/bases/";
     private static final String PARTS = "backup/parts/";
     private static final String LOGS = "backup/logs/";
@@ -92,6 +93,13 @@ record ShardObjects(ObjectStore store, String clusterId, int shard) {
             afterKey = page.getLast().key();
         }
         return logs;
+    }
+
+    /** Returns the stored size of the checkpoint of {@code base}, which is 0 if it is missing. */
+    long countCheckpointBytes(BaseName base) throws IOException {
+        return store.listObjects(getPartKey(base, ShardExport.Part.CHECKPOINT.getFileName())).stream()
+                .mapToLong(ObjectStore.ObjectSummary::size)
+                .sum();
     }
 
     LogObject readLog(LogName log) throws IOException {

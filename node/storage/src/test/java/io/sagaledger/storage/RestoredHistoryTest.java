@@ -1,0 +1,137 @@
+package io.sagaledger.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.consensus.LogPosition;
+import io.sagaledger.replica.ShardExport;
+import io.sagaledger.storage.archive.RestoredCatalog;
+import io.sagaledger.storage.backup.OmittedHistory;
+import io.sagaledger.storage.backup.ShardArchive;
+import io.sagaledger.storage.history.ArchiveCatalog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Restores a shard from files that refer to the archive for most of their history. */
+class RestoredHistoryTest {
+    private static final int ENTRIES_PER_SECOND = 40;
+    private static final long NO_CUTOFF = Long.MIN_VALUE;
+
+    @TempDir
+    private Path directory;
+
+    private ArchivingShard source;
+    private long exportMillis;
+    private int exportedEntryCount;
+
+    @BeforeEach
+    void exportUnarchivedHistory() throws IOException {
+        source = new ArchivingShard(1);
+        source.keySeconds = 1_000;
+        source.runSeconds(20, ENTRIES_PER_SECOND);
+        exportMillis = source.timeMillis;
+        exportedEntryCount = 21 * ENTRIES_PER_SECOND;
+        source.replicas.forEach(replica -> replica.applyEntries(exportedEntryCount));
+
+        TestNode node = source.cluster.nodes.getFirst();
+        int unarchivedBytes = (int) node.store.countUnarchivedBytes(ArchivingShard.URL);
+        AtomicReference<ShardExport> export = new AtomicReference<>();
+        ByteWriter state = new ByteWriter();
+        source.replicas.getFirst().offsets.forEach(state::writeLong);
+        node.store.createExport(
+                new LogPosition(exportedEntryCount, 1, 0), sink -> sink.accept(state), export::set, () -> {});
+        node.waitUntil(() -> export.get() != null);
+        byte[] history = readPart(export.get(), ShardExport.Part.HISTORY);
+        assertThat(unarchivedBytes).isLessThan(history.length);
+        assertThat(node.store.countUnarchivedBytes("another archive")).isEqualTo(history.length);
+
+        writePart(ShardExport.Part.CHECKPOINT, readPart(export.get(), ShardExport.Part.CHECKPOINT));
+        writePart(
+                ShardExport.Part.HISTORY,
+                Arrays.copyOfRange(history, history.length - unarchivedBytes, history.length));
+        export.get().close();
+        var omitted = new OmittedHistory(directory, TestCluster.CLUSTER_ID, TestNode.SHARD);
+        omitted.prepareReplay();
+        omitted.completeReplay();
+    }
+
+    @Test
+    void readsEveryRecordAndIndexesEveryKey() throws IOException {
+        TestReplica restored = restoreReplica(computeCatalog(NO_CUTOFF, NO_CUTOFF));
+
+        assertThat(restored.offsets).hasSize(exportedEntryCount);
+        restored.verifyHistory();
+    }
+
+    @Test
+    void indexesOnlyUnexpiredKeys() throws IOException {
+        TestReplica restored = restoreReplica(computeCatalog(exportMillis - 5_000, NO_CUTOFF));
+
+        assertThat(restored.isHistoryReadable(14 * ENTRIES_PER_SECOND)).isTrue();
+        assertThat(restored.node.storage.getMetrics().retainedKeyCount()).isLessThan(exportedEntryCount / 2);
+        restored.verifyRecords();
+    }
+
+    @Test
+    void namesDamagedOrMissingSegmentWithUnexpiredKeys() throws IOException {
+        String key = source.listKeys(".pages").get(40);
+        byte[] content = source.store.readObject(key);
+        content[content.length / 2]++;
+        source.store.putObject(key, content);
+        assertThatThrownBy(() -> computeCatalog(NO_CUTOFF, NO_CUTOFF)).hasMessageContaining(key + " is damaged");
+
+        source.store.deleteObject(key);
+        assertThatThrownBy(() -> computeCatalog(NO_CUTOFF, exportMillis)).hasMessageContaining(key + " is missing");
+    }
+
+    @Test
+    void omitsOnlyTheHistoryThatTheSourceDeletedAfterTheBackup() throws IOException {
+        assertThat(computeCatalog(NO_CUTOFF, exportMillis).bounds().firstPage()).isZero();
+        source.keySeconds = 12;
+        source.historySeconds = 12;
+        source.runSeconds(4, ENTRIES_PER_SECOND);
+        assertThatThrownBy(() -> computeCatalog(NO_CUTOFF, NO_CUTOFF)).hasMessageContaining("is missing");
+
+        ArchiveCatalog catalog = computeCatalog(NO_CUTOFF, exportMillis + 3_600_000);
+
+        assertThat(catalog.bounds().firstPage()).isPositive();
+        assertThat(restoreReplica(catalog).isHistoryReadable(13 * ENTRIES_PER_SECOND))
+                .isTrue();
+    }
+
+    private ArchiveCatalog computeCatalog(long keyCutoffMillis, long historyCutoffMillis) throws IOException {
+        try (ShardArchive files = ShardArchive.open(directory, TestCluster.CLUSTER_ID, TestNode.SHARD)) {
+            return new RestoredCatalog(source::getStore, ArchivingShard.URL, TestNode.SHARD)
+                    .computeCatalog(files.getHistory().catalog(), keyCutoffMillis, historyCutoffMillis);
+        }
+    }
+
+    private TestReplica restoreReplica(ArchiveCatalog catalog) throws IOException {
+        TestNode node = new TestCluster(2, 1).nodes.getFirst();
+        node.archiveStores = source::getStore;
+        try (ShardArchive files = ShardArchive.open(directory, TestCluster.CLUSTER_ID, TestNode.SHARD)) {
+            files.writeReplica(node.disk, TestCluster.CLUSTER_ID, files.getPosition(), files.getSnapshot(), catalog);
+        }
+        node.restartProcess();
+        return new TestReplica(node, 300);
+    }
+
+    private byte[] readPart(ShardExport export, ShardExport.Part part) {
+        assertThat(export.getSizeBytes(part)).isLessThan(ShardExport.BLOCK_BYTES);
+        AtomicReference<byte[]> block = new AtomicReference<>();
+        export.readBlock(part, 0, block::set, () -> {});
+        source.cluster.runUntil(() -> block.get() != null);
+        return block.get();
+    }
+
+    private void writePart(ShardExport.Part part, byte[] content) throws IOException {
+        Files.write(directory.resolve(ShardArchive.getFileName(TestNode.SHARD, part)), content);
+    }
+}
