@@ -171,6 +171,23 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/ExportPage'}}}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/export/balances:
+    get:
+      operationId: exportBalances
+      tags: [streams]
+      summary: Read the balances of a shard's accounts after their last entries before to
+      parameters:
+        - $ref: '#/components/parameters/ExportShard'
+        - $ref: '#/components/parameters/To'
+        - $ref: '#/components/parameters/ExportParticipant'
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+        - {name: cursor, in: query, description: The next_cursor of the previous page., schema: {type: string}}
+      responses:
+        '200':
+          description: One page. It omits the accounts that had no entry.
+          content: {application/json: {schema: {$ref: '#/components/schemas/ExportPage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
   /v1/export/entries:
     get:
       operationId: exportEntries
@@ -1397,15 +1414,27 @@ components:
         participant: {type: string, nullable: true}
         currency: {$ref: '#/components/schemas/Currency'}
         entry: {$ref: '#/components/schemas/Entry'}
+    ExportedBalance:
+      type: object
+      additionalProperties: false
+      required: [account, participant, currency, sequence, balance, held]
+      properties:
+        account: {$ref: '#/components/schemas/AccountId'}
+        participant: {type: string, nullable: true}
+        currency: {$ref: '#/components/schemas/Currency'}
+        sequence: {type: integer, format: int64}
+        balance: {$ref: '#/components/schemas/Balance'}
+        held: {$ref: '#/components/schemas/Balance'}
     ExportPage:
       type: object
       additionalProperties: false
-      required: [transfers, entries, shard_count, remaining_bytes, truncated, next_cursor]
+      required: [transfers, entries, balances, shard_count, remaining, truncated, next_cursor]
       properties:
         transfers: {type: array, items: {$ref: '#/components/schemas/ExportedTransfer'}}
         entries: {type: array, items: {$ref: '#/components/schemas/ExportedEntry'}}
+        balances: {type: array, items: {$ref: '#/components/schemas/ExportedBalance'}}
         shard_count: {type: integer}
-        remaining_bytes: {type: integer, format: int64, description: The size of the shard's history that later pages read.}
+        remaining: {type: integer, format: int64, description: The bytes of history or the accounts that later pages read.}
         truncated: {type: boolean, description: The start of the range may have been deleted. Only a first page reports it.}
         next_cursor: {type: string, nullable: true}
     EntryPage:
@@ -1617,6 +1646,7 @@ components:
             - list_currencies
             - register_currency
             - unregister_currency
+            - export_balances
             - create_transfer
             - create_hold
             - accept_transfer

@@ -21,6 +21,7 @@ import io.sagaledger.cli.backup.BackupCommand;
 import io.sagaledger.cli.backup.RestoreCommand;
 import io.sagaledger.cli.cluster.ClusterCommand;
 import io.sagaledger.cli.demo.DemoCommand;
+import io.sagaledger.cli.export.ExportCommand;
 import io.sagaledger.cli.node.InitCommand;
 import io.sagaledger.devcluster.NetworkProfile;
 import io.sagaledger.server.command.NodeCommand;
@@ -45,6 +46,7 @@ public final class Main {
             AuditCommand.class,
             AccountCommand.class,
             TransferCommand.class,
+            ExportCommand.class,
             TransferGroupCommand.class,
             ParticipantCommand.class,
             PositionsCommand.class,

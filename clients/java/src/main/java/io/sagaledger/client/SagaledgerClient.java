@@ -144,6 +144,11 @@ public final class SagaledgerClient implements AutoCloseable {
         return submitGet("/v1/export/entries" + query.formatQuery() + "&details=" + includeDetails, ExportPage.class);
     }
 
+    /** Reads a page of the balances at the end of the query's range, which has no start. */
+    public CompletableFuture<ExportPage> exportBalances(ExportQuery query) {
+        return submitGet("/v1/export/balances" + query.formatQuery(), ExportPage.class);
+    }
+
     /** Completes when the transfer is terminal. */
     public CompletableFuture<Transfer> createTransfer(NewTransfer transfer) {
         return submitWrite(new CreationLine("create_transfer", transfer, null), Transfer.class);

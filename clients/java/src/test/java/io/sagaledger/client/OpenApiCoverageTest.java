@@ -66,6 +66,10 @@ class OpenApiCoverageTest {
         addCalls("listCurrencies", client -> client.withLocalReads().listCurrencies());
         addCalls("registerCurrency", client -> client.registerCurrency("PTS"));
         addCalls("unregisterCurrency", client -> client.unregisterCurrency("PTS"));
+        addCalls(
+                "exportBalances",
+                client -> client.exportBalances(
+                        new ExportQuery(0, new TimeRange(null, Instant.EPOCH), "bank").withCursor("cursor")));
         addCalls("createDeposit", client -> client.deposit(1, "key", 2));
         addCalls("createWithdrawal", client -> client.withdraw(1, "key", 2));
         addCalls("listEntries", client -> client.withLocalReads().listEntries(1, RANGE, 2, "cursor"));

@@ -171,6 +171,11 @@ final class ViewReader implements HistoryReader {
     }
 
     @Override
+    public boolean isReadBudgetExhausted() {
+        return archive.isReadBudgetExhausted();
+    }
+
+    @Override
     public long getEndOffset() {
         return history.endOffset();
     }

@@ -10,15 +10,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.ExportCursor;
+import io.sagaledger.model.ExportedBalance;
 import io.sagaledger.model.ExportedEntry;
 import io.sagaledger.model.ExportedTransfer;
+import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TimeRange;
+import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.account.Deposit;
+import io.sagaledger.model.operation.account.Withdraw;
 import io.sagaledger.model.operation.history.ExportHistory;
+import io.sagaledger.model.operation.history.ExportHistory.Content;
+import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.machine.Principal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -52,8 +62,8 @@ class ExportTest {
                 List<Response.ExportPage> entryPages = new ArrayList<>();
                 for (TimeRange range :
                         List.of(new TimeRange(0, splitMillis), new TimeRange(splitMillis, Long.MAX_VALUE))) {
-                    transferPages.addAll(readPages(payerBank, true, range, null, limit));
-                    entryPages.addAll(readPages(payerBank, false, range, null, limit));
+                    transferPages.addAll(readPages(payerBank, Content.TRANSFERS, range, null, limit));
+                    entryPages.addAll(readPages(payerBank, Content.ENTRIES, range, null, limit));
                 }
                 assertThat(transferPages)
                         .flatMap(Response.ExportPage::transfers)
@@ -65,7 +75,7 @@ class ExportTest {
                         .isEqualTo(expectedEntries);
             }
         }
-        assertThat(readPages(payerBank, true, new TimeRange(startMillis + 2, startMillis + 3), null, 10))
+        assertThat(readPages(payerBank, Content.TRANSFERS, new TimeRange(startMillis + 2, startMillis + 3), null, 10))
                 .flatMap(Response.ExportPage::transfers)
                 .map(ExportedTransfer::transfer)
                 .containsExactly(transfers.get(1));
@@ -73,28 +83,30 @@ class ExportTest {
 
     @Test
     void showsAPayeeNeitherDeclinesNorOtherAccounts() {
-        for (boolean readsTransfers : List.of(true, false)) {
-            List<Response.ExportPage> pages = readPages(payeeBank, readsTransfers, TimeRange.ALL, null, 2);
+        for (Content content : List.of(Content.TRANSFERS, Content.ENTRIES)) {
+            List<Response.ExportPage> pages = readPages(payeeBank, content, TimeRange.ALL, null, 2);
             assertThat(pages)
                     .flatMap(Response.ExportPage::transfers)
                     .map(ExportedTransfer::transfer)
-                    .isEqualTo(transfers.subList(0, readsTransfers ? 1 : 0));
+                    .isEqualTo(transfers.subList(0, content == Content.TRANSFERS ? 1 : 0));
             assertThat(pages)
                     .flatMap(Response.ExportPage::entries)
                     .map(ExportedEntry::account)
                     .containsOnly(SAME_SHARD_PAYEE);
-            assertThat(readPages(Principal.OPERATOR, readsTransfers, TimeRange.ALL, "payee", 2))
+            assertThat(readPages(Principal.OPERATOR, content, TimeRange.ALL, "payee", 2))
                     .isEqualTo(pages);
         }
         assertProblem(
-                cluster.submitRequest(payeeBank, new ExportHistory(0, true, TimeRange.ALL, "payer", 0, 10, null, true)),
+                cluster.submitRequest(
+                        payeeBank, new ExportHistory(0, Content.TRANSFERS, TimeRange.ALL, "payer", 0, 10, null, true)),
                 ErrorCode.FORBIDDEN);
     }
 
     @Test
     void refusesCursorsOfAnotherOrADeletedHistory() {
-        ExportCursor cursor =
-                readPages(payerBank, true, TimeRange.ALL, null, 1).getFirst().nextCursor();
+        ExportCursor cursor = readPages(payerBank, Content.TRANSFERS, TimeRange.ALL, null, 1)
+                .getFirst()
+                .nextCursor();
 
         assertProblem(
                 readPage(new ExportCursor(cursor.offset(), cursor.endOffset(), cursor.checksum() + 2)),
@@ -110,17 +122,57 @@ class ExportTest {
         assertThat(((Response.ExportPage) readPage(null)).truncated()).isTrue();
     }
 
+    @Test
+    void derivesTheBalancesBeforeEveryTypeOfEntryAfterOlderEntriesAreDeleted() {
+        cluster.getOwner(0).history.dropAllRecords();
+        cluster.submitRequest(new Deposit(SAME_SHARD_PAYEE, "first-retained", 1));
+        Map<Long, List<ExportedBalance>> expectedByTime = new TreeMap<>();
+        Function<Request, Response.Transfer> recordAndRun = request -> {
+            cluster.advanceTime(1);
+            expectedByTime.put(cluster.getTimeMillis(), readBalances(Principal.OPERATOR, Long.MAX_VALUE));
+            return cluster.runSaga(request);
+        };
+        List<Response.Transfer> results = List.of(
+                recordAndRun.apply(new Deposit(PAYER, "deposit", 3)),
+                recordAndRun.apply(new Withdraw(PAYER, "withdrawal", 4)),
+                recordAndRun.apply(new AcceptHold(
+                        recordAndRun
+                                .apply(createRequest("whole", SAME_SHARD_PAYEE, 9, true))
+                                .id(),
+                        9)),
+                recordAndRun.apply(new AcceptHold(
+                        recordAndRun
+                                .apply(createRequest("partial", PAYEE, 9, true))
+                                .id(),
+                        2)));
+
+        assertThat(results).allMatch(transfer -> transfer.state() == TransferState.COMPLETED);
+        expectedByTime.forEach((timeMillis, expected) -> assertThat(readBalances(Principal.OPERATOR, timeMillis))
+                .hasSize(2)
+                .isEqualTo(expected));
+        assertThat(readBalances(payeeBank, Long.MAX_VALUE))
+                .containsExactly(new ExportedBalance(SAME_SHARD_PAYEE, "payee", "EUR", 4, 25, 0));
+        assertThat(readPages(payeeBank, Content.BALANCES, new TimeRange(0, startMillis + 1), null, 1))
+                .allMatch(page -> page.truncated() && page.balances().isEmpty());
+    }
+
+    private List<ExportedBalance> readBalances(Principal caller, long timeMillis) {
+        return readPages(caller, Content.BALANCES, new TimeRange(0, timeMillis), null, 2).stream()
+                .flatMap(page -> page.balances().stream())
+                .toList();
+    }
+
     private Response readPage(ExportCursor cursor) {
-        return cluster.submitRequest(new ExportHistory(0, true, TimeRange.ALL, null, 0, 10, cursor, true));
+        return cluster.submitRequest(new ExportHistory(0, Content.TRANSFERS, TimeRange.ALL, null, 0, 10, cursor, true));
     }
 
     private List<Response.ExportPage> readPages(
-            Principal caller, boolean readsTransfers, TimeRange range, String participant, int limit) {
+            Principal caller, Content content, TimeRange range, String participant, int limit) {
         List<Response.ExportPage> pages = new ArrayList<>();
         ExportCursor cursor = null;
         do {
             pages.add((Response.ExportPage) cluster.submitRequest(
-                    caller, new ExportHistory(0, readsTransfers, range, participant, 0, limit, cursor, true)));
+                    caller, new ExportHistory(0, content, range, participant, 0, limit, cursor, true)));
             cursor = pages.getLast().nextCursor();
         } while (cursor != null);
         return pages;

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The part of a shard's history that an export has yet to read. Histories are equal on all replicas, so it is valid at any site.
  *
+ * @param offset in an export of balances, this and {@code endOffset} count accounts from 1
  * @param checksum that of the records before {@code offset}, which differs in another cluster and after a loss of those records
  */
 public record ExportCursor(long offset, long endOffset, int checksum) {

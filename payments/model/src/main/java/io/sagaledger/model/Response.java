@@ -172,7 +172,7 @@ public sealed interface Response extends MachineResponse, View {
     record FoundTerms(List<TransferTerms> terms) implements Response {}
 
     /**
-     * Consecutive records of one shard's history, as far as the participant {@code viewerId} may see them.
+     * Consecutive records of one shard's history, or its accounts, as far as the participant {@code viewerId} may see them.
      *
      * @param scannedCount the number of records that the shard read for this page
      * @param nextCursor null on the shard's last page
@@ -181,6 +181,7 @@ public sealed interface Response extends MachineResponse, View {
     record ExportPage(
             List<ExportedTransfer> transfers,
             List<ExportedEntry> entries,
+            List<ExportedBalance> balances,
             int viewerId,
             int scannedCount,
             @Nullable ExportCursor nextCursor,
@@ -192,12 +193,13 @@ public sealed interface Response extends MachineResponse, View {
         }
 
         public ExportPage withEntries(List<ExportedEntry> newEntries) {
-            return new ExportPage(transfers, newEntries, viewerId, scannedCount, nextCursor, truncated);
+            return new ExportPage(transfers, newEntries, balances, viewerId, scannedCount, nextCursor, truncated);
         }
 
         void writeFields(ByteWriter writer) {
             writer.writeList(transfers, ExportedTransfer::writeTo);
             writer.writeList(entries, ExportedEntry::writeTo);
+            writer.writeList(balances, ExportedBalance::writeTo);
             writer.writeVarLong(viewerId);
             writer.writeVarLong(scannedCount);
             writer.writeNullable(nextCursor, ExportCursor::writeTo);
@@ -208,6 +210,7 @@ public sealed interface Response extends MachineResponse, View {
             return new ExportPage(
                     reader.readList(ExportedTransfer::readFrom),
                     reader.readList(ExportedEntry::readFrom),
+                    reader.readList(ExportedBalance::readFrom),
                     reader.readVarInt(),
                     reader.readVarInt(),
                     reader.readNullable(ExportCursor::readFrom),

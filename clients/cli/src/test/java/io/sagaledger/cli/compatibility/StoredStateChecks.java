@@ -9,7 +9,9 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sagaledger.cli.ExportFiles;
 import io.sagaledger.cli.compatibility.ApiClient.ApiResponse;
+import io.sagaledger.client.SagaledgerClient;
 import io.sagaledger.devcluster.ClusterFile;
 import io.sagaledger.devcluster.ClusterOptions;
 import io.sagaledger.devcluster.LocalCluster;
@@ -145,6 +147,14 @@ abstract class StoredStateChecks {
             JsonNode account = api.fetchJson("/v1/accounts/" + expected.getKey());
             assertThat(account.get("balance").asLong()).as("%s", account).isEqualTo(expected.getValue());
             assertThat(account.get("held").asLong()).as("%s", account).isZero();
+        }
+    }
+
+    @Test
+    @Order(3)
+    void exportsHistoryThatReconcilesEveryBalance(@TempDir Path outputDirectory) throws Exception {
+        try (var client = new SagaledgerClient(cluster.readClusterFile().createClientConfig())) {
+            new ExportFiles(cluster.getDirectory(), outputDirectory).assertReconciled(client, null);
         }
     }
 

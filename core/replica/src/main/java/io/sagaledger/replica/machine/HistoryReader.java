@@ -71,6 +71,11 @@ public interface HistoryReader {
         return 1;
     }
 
+    /** Returns whether this reader has waited for the archive so often that a page should end, before the read's timeout. */
+    default boolean isReadBudgetExhausted() {
+        return false;
+    }
+
     /** Returns the offset after the last record. */
     long getEndOffset();
 

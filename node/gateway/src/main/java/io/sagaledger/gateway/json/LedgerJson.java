@@ -50,9 +50,9 @@ public final class LedgerJson {
     private static final byte[] NO_PREFIX = {};
     private static final byte[] STEPS = encodeTemplate(",'steps':[");
     private static final byte[] TIME = encodeTemplate(",'time':");
-    private static final byte[] BALANCE = encodeTemplate(",'balance':");
-    private static final byte[] HELD = encodeTemplate(",'held':");
-    private static final byte[] SEQUENCE = encodeTemplate(",'sequence':");
+    static final byte[] BALANCE = encodeTemplate(",'balance':");
+    static final byte[] HELD = encodeTemplate(",'held':");
+    static final byte[] SEQUENCE = encodeTemplate(",'sequence':");
     private static final byte[] PARTICIPANT = encodeTemplate(",'participant':");
     private static final byte[] VERSION = encodeTemplate(",'version':");
     private static final byte[] DAILY_USED = encodeTemplate(",'daily_used':");

@@ -75,7 +75,9 @@ public final class BackendClient implements RequestSubmitter {
             case Response.FoundTerms found -> found.terms().size();
             case Response.ExportPage page ->
                 Math.max(
-                        page.transfers().size() + page.entries().size(),
+                        page.transfers().size()
+                                + page.entries().size()
+                                + page.balances().size(),
                         page.scannedCount() / SCANNED_RECORDS_PER_RESULT);
             case Response.EventPage page -> page.transfers().size();
             case Response.HoldPage page -> page.holds().size();

@@ -11,6 +11,7 @@ import io.sagaledger.storage.index.OffsetRange;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongPredicate;
 
 /** A shard's archived history at one moment. Thread-safe. */
@@ -24,9 +25,13 @@ public final class ArchiveView implements ArchivedPages {
         }
     }
 
+    /** About 2 s at the latency of an object store. */
+    private static final int READ_BUDGET = 48;
+
     private final ShardObjects objects;
     private final ArchiveCatalog catalog;
     private final boolean mayBlock;
+    private final AtomicInteger readCount = new AtomicInteger();
 
     ArchiveView(ShardObjects objects, ArchiveCatalog catalog, boolean mayBlock) {
         this.objects = objects;
@@ -86,7 +91,12 @@ public final class ArchiveView implements ArchivedPages {
         }
     }
 
+    public boolean isReadBudgetExhausted() {
+        return readCount.get() >= READ_BUDGET;
+    }
+
     private void checkMayBlock() {
+        readCount.incrementAndGet();
         if (!mayBlock) {
             throw new BlockingRequiredException();
         }

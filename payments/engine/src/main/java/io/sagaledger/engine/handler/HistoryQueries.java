@@ -1,5 +1,7 @@
 package io.sagaledger.engine.handler;
 
+import io.sagaledger.engine.context.KeyHasher;
+import io.sagaledger.engine.history.BalanceScan;
 import io.sagaledger.engine.history.EntryRecord;
 import io.sagaledger.engine.history.ExportScan;
 import io.sagaledger.engine.history.TransferRecord;
@@ -7,6 +9,9 @@ import io.sagaledger.engine.history.TransferRecords;
 import io.sagaledger.engine.saga.Saga;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.ledger.Account;
+import io.sagaledger.ledger.Ledger;
+import io.sagaledger.model.ExportCursor;
+import io.sagaledger.model.ExportedBalance;
 import io.sagaledger.model.ExportedEntry;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
@@ -15,13 +20,15 @@ import io.sagaledger.model.TransferTerms;
 import io.sagaledger.model.operation.history.ExportHistory;
 import io.sagaledger.model.operation.history.GetTransferTerms;
 import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.Principal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Collectors;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads pages of an export, and the transfers that entries name. It changes no replicated state. */
 final class HistoryQueries {
@@ -62,32 +69,80 @@ final class HistoryQueries {
         Principal viewer = name == null
                 ? caller.principal()
                 : new Principal(settings.getParticipant(name).id(), 0);
-        return new ApplyResult.BulkRead(caller.principal().participantId(), new ApplyResult.Deferred(history -> {
+        return new ApplyResult.BulkRead(
+                caller.principal().participantId(),
+                request.content() == ExportHistory.Content.BALANCES
+                        ? readBalances(request, viewer)
+                        : readRecords(request, viewer));
+    }
+
+    private ApplyResult.Deferred readRecords(ExportHistory request, Principal viewer) {
+        return new ApplyResult.Deferred(history -> {
             var scan = new ExportScan(request, viewer);
             Response.Problem problem = scan.readRecords(history);
-            // Only the apply thread may read the ledger.
             return problem != null
                     ? new ApplyResult.Ready(problem)
-                    : new ApplyResult.GenerationRead(_ ->
-                            new ApplyResult.Ready(scan.createPage(selectVisibleEntries(scan.getEntries(), viewer))));
-        }));
+                    : finishOnApplyThread(() -> scan.createPage(selectVisibleEntries(scan.getEntries(), viewer)));
+        });
     }
 
     private List<ExportedEntry> selectVisibleEntries(List<EntryRecord> records, Principal viewer) {
-        Map<Integer, String> namesById = state.settings.getSettings().participants().values().stream()
-                .collect(Collectors.toMap(Settings.Participant::id, Settings.Participant::name));
         List<ExportedEntry> visible = new ArrayList<>();
         for (EntryRecord record : records) {
             Account account = state.ledger.getAccount(record.account());
             if (viewer.canAccess(account.getParticipantId())) {
-
                 visible.add(new ExportedEntry(
-                        record.account(),
-                        namesById.get(account.getParticipantId()),
-                        account.getCurrency(),
-                        record.entry()));
+                        record.account(), findParticipantName(account), account.getCurrency(), record.entry()));
             }
         }
         return visible;
+    }
+
+    private ApplyResult.Deferred readBalances(ExportHistory request, Principal viewer) {
+        List<BalanceScan.CurrentBalance> accounts = new ArrayList<>();
+        scanAccounts(
+                request,
+                viewer,
+                request.limit(),
+                account -> accounts.add(new BalanceScan.CurrentBalance(
+                        new ExportedBalance(
+                                account.getId(),
+                                findParticipantName(account),
+                                account.getCurrency(),
+                                account.getSequence(),
+                                account.getBalance(),
+                                account.getHeld()),
+                        account.getLastEntryOffset())));
+        KeyHasher hasher = state.context.getKeyHasher();
+        return new ApplyResult.Deferred(history -> {
+            var scan = new BalanceScan(history, hasher, request);
+            int count = scan.addAccounts(accounts);
+            return finishOnApplyThread(() -> scan.createPage(viewer, scanAccounts(request, viewer, count, _ -> {})));
+        });
+    }
+
+    /** Returns the cursor after the first {@code limit} accounts of the page, or null if no account follows. */
+    private @Nullable ExportCursor scanAccounts(
+            ExportHistory request, Principal viewer, int limit, Consumer<Account> action) {
+        ExportCursor cursor = request.cursor();
+        int nextIndex = state.ledger.scanAccounts(
+                viewer.isOperator() ? Ledger.ALL_PARTICIPANTS : viewer.participantId(),
+                cursor == null ? 0 : Math.clamp(cursor.offset() - 1, 0, state.ledger.getAccountCount()),
+                limit,
+                action);
+        return nextIndex < 0
+                ? null
+                : new ExportCursor(nextIndex + 1L, state.ledger.getAccountCount() + 1L, HistoryReader.UNKNOWN_CHECKSUM);
+    }
+
+    private @Nullable String findParticipantName(Account account) {
+        Settings.Participant participant =
+                state.settings.getSettings().participantsById().get(account.getParticipantId());
+        return participant == null ? null : participant.name();
+    }
+
+    /** Only the apply thread may read the ledger. */
+    private static ApplyResult finishOnApplyThread(Supplier<Response> read) {
+        return new ApplyResult.GenerationRead(_ -> new ApplyResult.Ready(read.get()));
     }
 }

@@ -16,17 +16,14 @@ public record EntryQuery(int shard, KeyHasher hasher, ListEntries request, long 
     /** Only entries from before level 3, which have no index, can exceed this. The page is then empty, and has a cursor. */
     private static final int MAX_SKIPPED_COUNT = 4 * EntryIndex.INTERVAL;
 
-    /** With fewer entries, an account's index takes fewer reads than a bisection of the shard's history. */
-    private static final int MIN_BUSY_ENTRY_COUNT = 4 * EntryIndex.INTERVAL;
-
-    private static final int MAX_SCANNED_COUNT = 4_096;
-
     public Response readPage(HistoryReader history) {
         long cursor = request.cursor();
         if (cursor == 0) {
             EntryRecord last = readEntry(history, lastEntryOffset);
             long offset = last != null && isAfterRange(last)
-                    ? findStartOffset(history, last.entry().sequence())
+                    ? new EntrySeek(history, hasher, shard, request.range().toMillis())
+                            .findLaterEntry(last)
+                            .previousOffset()
                     : lastEntryOffset;
             return collectEntries(history, offset, offset == lastEntryOffset ? last : readEntry(history, offset));
         }
@@ -47,31 +44,6 @@ public record EntryQuery(int shard, KeyHasher hasher, ListEntries request, long 
                 : Problems.createInvalidCursor(cursor);
     }
 
-    /** Returns the offset of the newest entry before the end of the range, or of an entry shortly after it. */
-    private long findStartOffset(HistoryReader history, long lastSequence) {
-        long offset = lastSequence >= MIN_BUSY_ENTRY_COUNT ? scanAfterRange(history) : 0;
-        if (offset != 0) {
-            return offset;
-        }
-        EntryRecord indexed = new EntryIndex(hasher, shard, request.account())
-                .findOldestEntryFrom(history, request.range().toMillis(), lastSequence);
-        return indexed == null ? lastEntryOffset : indexed.previousOffset();
-    }
-
-    /** Returns the offset of an entry of the account among the shard's first records after the range, or 0. */
-    private long scanAfterRange(HistoryReader history) {
-        long[] entryOffset = {0};
-        int[] scannedCount = {0};
-        history.visitRecords(TimeSearch.findFirstOffset(history, request.range().toMillis()), (offset, stored) -> {
-            EntryRecord record = EntryRecord.readUnlessSettle(stored);
-            if (record != null && record.account() == request.account() && isAfterRange(record)) {
-                entryOffset[0] = offset;
-            }
-            return entryOffset[0] == 0 && ++scannedCount[0] < MAX_SCANNED_COUNT;
-        });
-        return entryOffset[0];
-    }
-
     /** Reads one entry beyond the page, so that the last entry of the range comes without a next cursor. */
     private Response collectEntries(HistoryReader history, long firstOffset, @Nullable EntryRecord first) {
         long fromMillis = request.range().fromMillis();
@@ -80,7 +52,9 @@ public record EntryQuery(int shard, KeyHasher hasher, ListEntries request, long 
         long offset = firstOffset;
         EntryRecord record = first;
         while (record != null && record.entry().timeMillis() >= fromMillis) {
-            if (entries.size() >= request.limit() || skippedCount == MAX_SKIPPED_COUNT) {
+            if (entries.size() >= request.limit()
+                    || skippedCount == MAX_SKIPPED_COUNT
+                    || (offset != firstOffset && history.isReadBudgetExhausted())) {
                 return new Response.EntryPage(entries, offset, false);
             }
             if (isAfterRange(record)) {

@@ -24,6 +24,7 @@ public final class ExportScan {
 
     private final ExportHistory request;
     private final Principal viewer;
+    private final boolean readsTransfers;
     private final List<ExportedTransfer> transfers = new ArrayList<>();
     private final List<EntryRecord> entries = new ArrayList<>();
     private int scannedCount;
@@ -41,6 +42,7 @@ public final class ExportScan {
     public ExportScan(ExportHistory request, Principal viewer) {
         this.request = request;
         this.viewer = viewer;
+        readsTransfers = request.content() == ExportHistory.Content.TRANSFERS;
     }
 
     /** Returns why the request's cursor is refused, or null. */
@@ -72,7 +74,7 @@ public final class ExportScan {
 
     public Response.ExportPage createPage(List<ExportedEntry> visibleEntries) {
         return new Response.ExportPage(
-                transfers, visibleEntries, viewer.participantId(), scannedCount, nextCursor, truncated);
+                transfers, visibleEntries, List.of(), viewer.participantId(), scannedCount, nextCursor, truncated);
     }
 
     private static Response.@Nullable Problem checkCursor(HistoryReader history, ExportCursor cursor) {
@@ -132,10 +134,10 @@ public final class ExportScan {
             lastTransfer = record;
             lastTransferOffset = offset;
             textBytes += record.content().getRemaining();
-            if (request.transfers()) {
+            if (readsTransfers) {
                 addTransfer(TransferRecords.readTransfer(request.shard(), record));
             }
-        } else if (request.transfers()) {
+        } else if (readsTransfers) {
             addEntry(EntryRecord.readUnlessSettle(record));
         } else if (EntryRecord.isEntry(record)) {
             EntryRecord entry = EntryRecord.decodeEntry(
@@ -162,7 +164,9 @@ public final class ExportScan {
     }
 
     private void addEntry(@Nullable EntryRecord record) {
-        if (record != null && (!request.transfers() || record.entry().type() == AccountEntry.Type.OPENING)) {
+        if (record != null
+                && (request.account() == 0 || request.account() == record.account())
+                && (!readsTransfers || record.entry().type() == AccountEntry.Type.OPENING)) {
             entries.add(record);
         }
     }

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * change, so a local read suffices unless its replica is behind the entry.
  */
 public final class EntryDetailsCall {
-    /** Bounds the time for which one request occupies a shard's worker and a read thread. */
-    private static final int MAX_IDS_PER_REQUEST = 64;
+    /** Bounds the time for which one request occupies a read thread, also if each transfer is in the archive. */
+    private static final int MAX_IDS_PER_REQUEST = 16;
 
     private final RouteCall call;
     private final List<AccountEntry> entries;

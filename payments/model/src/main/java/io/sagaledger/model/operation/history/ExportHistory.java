@@ -2,6 +2,8 @@ package io.sagaledger.model.operation.history;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.CodeTable;
+import io.sagaledger.codec.Coded;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.ExportCursor;
 import io.sagaledger.model.ExportedEntry;
@@ -21,18 +23,19 @@ import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.WorkClass;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one page of a shard's terminal transfers and opening entries, or of all of its entries, in log order.
+ * Reads one page of the export of a shard.
  *
- * @param range ignored if there is a {@code cursor}, which is untrusted
+ * @param range ignored for transfers and entries if there is a {@code cursor}, which is untrusted
  * @param account selects the transfers of one payer or payee, unless it is 0
  */
 public record ExportHistory(
         int shard,
-        boolean transfers,
+        Content content,
         TimeRange range,
         @Nullable String participant,
         long account,
@@ -49,46 +52,66 @@ public record ExportHistory(
             ShardKey.EXPLICIT,
             Idempotency.NATURAL,
             ExportHistory::readFields,
-            List.of(createRoute("transfers", true, Field.ACCOUNT), createRoute("entries", false, Field.DETAILS)));
+            List.of(
+                    createRoute(Content.TRANSFERS, Field.FROM, Field.ACCOUNT),
+                    createRoute(Content.ENTRIES, Field.FROM, Field.DETAILS),
+                    createRoute(Content.BALANCES)));
 
     public static final int MAX_PAGE_SIZE = 1_000;
 
-    private static ApiRoute createRoute(String name, boolean transfers, Field extraParameter) {
+    public enum Content implements Coded {
+        /** Terminal transfers and opening entries, in log order. */
+        TRANSFERS(0),
+        /** All entries, in log order. */
+        ENTRIES(1),
+        /** The accounts at the end of the range. */
+        BALANCES(2);
+
+        public static final CodeTable<Content> CODES = CodeTable.of(Content.class);
+
+        private final int code;
+
+        Content(int code) {
+            this.code = code;
+        }
+
+        @Override
+        public int getCode() {
+            return code;
+        }
+    }
+
+    private static ApiRoute createRoute(Content content, Field... extraParameters) {
+        String name = content.name().toLowerCase(Locale.ROOT);
         return new ApiRoute(
                 "export_" + name,
                 "GET /v1/export/" + name,
-                Field.toMask(
-                        Field.SHARD,
-                        Field.FROM,
-                        Field.TO,
-                        Field.PARTICIPANT,
-                        Field.LIMIT,
-                        Field.CURSOR,
-                        extraParameter),
+                Field.toMask(Field.SHARD, Field.TO, Field.PARTICIPANT, Field.LIMIT, Field.CURSOR)
+                        | Field.toMask(extraParameters),
                 Field.toMask(),
                 ResultShape.EXPORT_PAGE,
-                (fields, call) -> parseFields(fields, transfers)
-                        .readPage(call, fields.getBooleanOrDefault(Field.DETAILS, false)));
+                (fields, call) ->
+                        parseFields(fields, content).readPage(call, fields.getBooleanOrDefault(Field.DETAILS, false)));
     }
 
     public static int parseLimit(RequestFields fields) {
         return (int) fields.getIntegerOrDefault(Field.LIMIT, 1, MAX_PAGE_SIZE, MAX_PAGE_SIZE);
     }
 
-    private static ExportHistory parseFields(RequestFields fields, boolean transfers) {
+    private static ExportHistory parseFields(RequestFields fields, Content content) {
         ExportCursor cursor = fields.hasValue(Field.CURSOR) ? ExportCursor.parse(fields.getString(Field.CURSOR)) : null;
         if (cursor == null && fields.hasValue(Field.CURSOR)) {
             throw fields.createInvalidField(Field.CURSOR, "must be the next_cursor of a previous page");
         }
         return new ExportHistory(
                 (int) fields.getInteger(Field.SHARD, 0, fields.getShardCount() - 1),
-                transfers,
+                content,
                 TimeRange.parseFields(fields),
                 FieldParsers.parseOptionalParticipant(fields),
                 fields.getIntegerOrDefault(Field.ACCOUNT, 1, RequestFields.MAX_INTEGER, 0),
                 parseLimit(fields),
                 cursor,
-                cursor == null);
+                cursor == null || content == Content.BALANCES);
     }
 
     /**
@@ -98,7 +121,7 @@ public record ExportHistory(
     public void readPage(RouteCall call, boolean includeDetails) {
         call.submitRequest(call.getPrincipal(), this, response -> {
             if (!confirmed && response instanceof Response.Problem problem && problem.code() != ErrorCode.OVERLOADED) {
-                new ExportHistory(shard, transfers, range, participant, account, limit, cursor, true)
+                new ExportHistory(shard, content, range, participant, account, limit, cursor, true)
                         .readPage(call, includeDetails);
             } else if (includeDetails && response instanceof Response.ExportPage page) {
                 addDetails(call, page);
@@ -128,7 +151,7 @@ public record ExportHistory(
     @Override
     public void writeFields(ByteWriter writer) {
         writer.writeVarLong(shard);
-        writer.writeBoolean(transfers);
+        writer.writeCode(content);
         range.writeTo(writer);
         writer.writeNullableString(participant);
         writer.writeVarLong(account);
@@ -140,7 +163,7 @@ public record ExportHistory(
     private static ExportHistory readFields(ByteReader reader) {
         return new ExportHistory(
                 reader.readVarInt(),
-                reader.readBoolean(),
+                reader.readCode(Content.CODES),
                 TimeRange.readFrom(reader),
                 reader.readNullableString(),
                 reader.readVarLong(),

@@ -1,0 +1,17 @@
+package io.sagaledger.cli.export;
+
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One column of a file whose rows have the type {@code R}. {@code getter} returns a {@link Number} for an integer, and otherwise a string. */
+record Column<R>(String name, ValueType type, Function<R, @Nullable Object> getter) {
+    enum ValueType {
+        INTEGER,
+        /** In the API's form. */
+        TIME,
+        /** Text that the cluster chose. */
+        IDENTIFIER,
+        /** Text that a user chose. */
+        USER_TEXT
+    }
+}

@@ -1,0 +1,43 @@
+package io.sagaledger.cli.export;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+
+/** A hidden file that gets its final name only when it is complete and durable. Only its owner can read it. */
+final class PartialFile implements AutoCloseable {
+    private final Path target;
+    private final Path path;
+
+    PartialFile(Path output) throws IOException {
+        target = Files.exists(output) ? output.toRealPath() : output.toAbsolutePath();
+        Path directory = target.getParent();
+        if (directory == null
+                || !Files.isDirectory(directory)
+                || (Files.exists(target) && !Files.isRegularFile(target))) {
+            throw new IllegalArgumentException(
+                    "--output=%s must name a regular file in an existing directory".formatted(output));
+        }
+        path = Files.createTempFile(directory, "." + target.getFileName() + ".", ".partial");
+        path.toFile().deleteOnExit();
+    }
+
+    Path getPath() {
+        return path;
+    }
+
+    void publishFile() throws IOException {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
+            channel.force(true);
+        }
+        Files.move(path, target, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    @Override
+    public void close() throws IOException {
+        Files.deleteIfExists(path);
+    }
+}
