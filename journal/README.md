@@ -5,6 +5,7 @@ Each file records one design decision: the problem, the options, their numbers a
 | Entry |
 |---|
 | [The operator's and the participant's controls](account-controls.md) |
+| [Positions, account lists, versions and usage](accounts-and-positions.md) |
 | [Ahead-of-time cache](aot-cache.md) |
 | [Cache misses and memory fences on the workers](apply-misses.md) |
 | [Assumptions about the platform](assumptions.md) |
