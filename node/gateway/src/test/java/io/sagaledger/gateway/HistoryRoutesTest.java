@@ -1,0 +1,103 @@
+package io.sagaledger.gateway;
+
+import static io.sagaledger.gateway.FakeBackend.TIME_MILLIS;
+import static io.sagaledger.gateway.FakeBackend.TRANSFER_ID;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sagaledger.model.AccountEntry;
+import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.ExportCursor;
+import io.sagaledger.model.ExportedBalance;
+import io.sagaledger.model.ExportedEntry;
+import io.sagaledger.model.ExportedTransfer;
+import io.sagaledger.model.Problems;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.TimeRange;
+import io.sagaledger.model.TransferState;
+import io.sagaledger.model.TransferTerms;
+import io.sagaledger.model.operation.account.ListEntries;
+import io.sagaledger.model.operation.history.ExportHistory;
+import io.sagaledger.model.operation.history.GetTransferTerms;
+import io.sagaledger.replica.routing.Reply;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class HistoryRoutesTest extends GatewayTestBase {
+    private static final AccountEntry CREDIT =
+            new AccountEntry(1, TRANSFER_ID, AccountEntry.Type.CREDIT, 5, 5, 0, TIME_MILLIS);
+
+    @Test
+    void parsesOffsetsAndFractionsOfTimes() throws Exception {
+        assertThat(sendAsOperator(
+                                "GET /v1/accounts/1/entries?from=1970-01-01T01:00:01+01:00&to=1970-01-01t00:00:02.0001z",
+                                "")
+                        .status())
+                .isEqualTo(200);
+        assertThat(backend.requests).last().isEqualTo(new ListEntries(1, 100, 0, true, new TimeRange(1_000, 2_001)));
+    }
+
+    @Test
+    void namesTheInvalidParameter() throws Exception {
+        for (Map.Entry<String, String> example : Map.of(
+                        "accounts/1/entries?from=2027-01-01", "from",
+                        "accounts/1/entries?to=%2B999999999-01-01T00:00:00Z", "to",
+                        "accounts/1/entries?from=2027-01-02T00:00:00Z&to=2027-01-01T00:00:00Z", "to",
+                        "export/entries", "shard",
+                        "export/entries?shard=9999", "shard",
+                        "export/transfers?shard=0&cursor=0-1-00000000", "cursor",
+                        "export/balances?shard=0&from=2027-01-01T00:00:00Z", "from")
+                .entrySet()) {
+            assertThat(sendAsOperator("GET /v1/" + example.getKey(), "").getText("field"))
+                    .as(example.getKey())
+                    .isEqualTo(example.getValue());
+        }
+    }
+
+    @Test
+    void confirmsAPageAndItsDetailsIfTheReplicasAreBehind() throws Exception {
+        var page = new Response.ExportPage(
+                List.of(new ExportedTransfer(
+                        TIME_MILLIS, TIME_MILLIS, FakeBackend.createTransfer("key", TransferState.COMPLETED, 2, null))),
+                List.of(new ExportedEntry(2, "bank", "EUR", CREDIT)),
+                List.of(new ExportedBalance(2, null, "EUR", 1, 5, 0)),
+                2,
+                1,
+                new ExportCursor(5, 9, -1),
+                false);
+        backend.override = request -> switch (request) {
+            case ExportHistory read -> read.confirmed() ? page : Problems.createInvalidCursor(1);
+            case GetTransferTerms read ->
+                new Response.FoundTerms(
+                        read.confirmed()
+                                ? List.of(new TransferTerms(TRANSFER_ID, 1, 2, 5, 5, true, "rent"))
+                                : List.of());
+            default -> null;
+        };
+
+        Reply reply = sendAsOperator("GET /v1/export/entries?shard=0&details=true&cursor=1-9-00000001", "");
+
+        assertThat(reply.body().at("/entries/0/entry").toString())
+                .endsWith(toJson("'counterparty':1,'fee':0,'reference':'rent'}"));
+        assertThat(reply.body().at("/transfers/0/transfer/key").isNull())
+                .as("the key is hidden from the payee")
+                .isTrue();
+        assertThat(ExportCursor.parse(reply.getText("next_cursor"))).isEqualTo(page.nextCursor());
+    }
+
+    @Test
+    void failsOnlyAConfirmedStatementWhoseTransferIsUnreachable() throws Exception {
+        backend.override = request -> switch (request) {
+            case ListEntries _ -> new Response.EntryPage(List.of(CREDIT), 0, false);
+            case GetTransferTerms _ -> new Response.Problem(ErrorCode.NO_QUORUM, "detail");
+            default -> null;
+        };
+
+        assertThat(sendAsOperator("GET /v1/accounts/2/entries", "").status()).isEqualTo(503);
+        assertThat(sendAsOperator("GET /v1/accounts/2/entries?consistency=local", "")
+                        .body()
+                        .at("/entries/0/fee")
+                        .isNull())
+                .isTrue();
+    }
+}
