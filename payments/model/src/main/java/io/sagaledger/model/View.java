@@ -51,7 +51,11 @@ public sealed interface View
     record SigningSecret(Settings.Participant participant) implements View {}
 
     /** {@code missingLegIndexes} are those whose transfers a forced recovery has lost, or the retention has deleted. */
-    record TransferGroup(Response.GroupStatus status, List<Response.Transfer> legs, List<Integer> missingLegIndexes)
+    record TransferGroup(
+            Response.GroupStatus status,
+            List<Response.Transfer> legs,
+            List<Integer> missingLegIndexes,
+            Map<TransferId, Long> refundedAmounts)
             implements View {
         @Override
         public List<Response.Transfer> listTransfers() {

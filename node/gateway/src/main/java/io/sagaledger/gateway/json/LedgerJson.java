@@ -169,7 +169,12 @@ public final class LedgerJson {
         } else {
             output.writeNumber(FAILED_LEG, status.failedLegIndex());
         }
-        writeArray(output, LEGS, group.legs(), (_, leg) -> writeTransfer(output, leg, viewer, includeSteps));
+        writeArray(
+                output,
+                LEGS,
+                group.legs(),
+                (_, leg) -> writeTransfer(
+                        output, leg, group.refundedAmounts().getOrDefault(leg.id(), 0L), viewer, includeSteps));
         if (!group.missingLegIndexes().isEmpty()) {
             writeArray(
                     output,

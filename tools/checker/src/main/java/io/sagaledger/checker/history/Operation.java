@@ -12,6 +12,7 @@ public enum Operation {
     FEE_SWEEP("POST", "/v1/fees/{currency}/sweeps"),
     ACCEPT("POST", "/v1/transfers/{transfer}/accept"),
     REJECT("POST", "/v1/transfers/{transfer}/reject"),
+    VOID("POST", "/v1/transfers/{transfer}/void"),
     VERDICT("POST", "/v1/transfers/{transfer}/verdict"),
     UPDATE_ACCOUNT("PATCH", "/v1/accounts/{account}"),
     GET_TRANSFER("GET", "/v1/transfers/{transfer}"),

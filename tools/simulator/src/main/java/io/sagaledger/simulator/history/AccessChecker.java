@@ -10,6 +10,7 @@ import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.group.GetTransferGroup;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.ListHolds;
+import io.sagaledger.model.operation.transfer.VoidHold;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.simulator.runtime.Invariant;
 import java.util.HashSet;
@@ -71,6 +72,9 @@ final class AccessChecker {
     }
 
     private boolean mayHaveBeenUndecidable(Operation decision, Response.Transfer transfer) {
+        if (decision.getRequest() instanceof VoidHold) {
+            return !transfer.attributes().voidable() && writes.isPermitted(decision, transfer);
+        }
         boolean anotherAmount = decision.getRequest() instanceof AcceptHold accept
                 && Observations.hasStep(transfer, Step.Name.ACCEPT)
                 && !capturesAmountOf(accept, transfer);

@@ -79,9 +79,9 @@ final class Observations {
                 .orElse(NEVER);
     }
 
-    /** Returns whether an accept or a reject has ended the wait of a hold. */
+    /** Returns whether an accept, a reject or a void has ended the wait of a hold. */
     static boolean isDecided(Response.Transfer hold) {
-        return hasStep(hold, Step.Name.ACCEPT) || hold.reason() == Reason.REJECTED;
+        return hasStep(hold, Step.Name.ACCEPT) || hold.reason() == Reason.REJECTED || hold.reason() == Reason.VOIDED;
     }
 
     static boolean hasStep(Response.Transfer transfer, Step.Name name) {

@@ -7,6 +7,7 @@ import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.RejectHold;
+import io.sagaledger.model.operation.transfer.VoidHold;
 import io.sagaledger.simulator.runtime.Invariant;
 
 /** Checks that each transfer and its outcome follow from requests that were not refused, and from its deadline. */
@@ -37,7 +38,11 @@ final class OutcomeChecker {
                     || (transfer.capturedAmount() == transfer.amount()
                             && writes.containsDecision(transfer, new AcceptHold(transfer.id(), 0)));
         }
-        return transfer.reason() != Reason.REJECTED || writes.containsDecision(transfer, new RejectHold(transfer.id()));
+        if (transfer.reason() == Reason.VOIDED) {
+            return transfer.attributes().voidable() && writes.containsDecision(transfer, new VoidHold(transfer.id()));
+        }
+        return transfer.reason() != Reason.REJECTED
+                || writes.containsDecision(transfer, new RejectHold(transfer.id(), transfer.reasonCode()));
     }
 
     private static void checkDeadline(Response.Transfer transfer, Step step) {

@@ -56,7 +56,8 @@ final class QuotaChecker {
     private Map<TransferId, Long> collectLastOpenTimes(List<Operation> operations) {
         Map<TransferId, Long> times = new HashMap<>();
         for (Operation operation : operations) {
-            if (operation.isWrite() || operation.isConfirmedRead()) {
+            // A hold notice shows a past state.
+if (operation.isWrite() || (operation.isConfirmedRead() && !(operation.getResponse() instanceof Response.EventPage))) {
                 operation.listTransfers().stream()
                         .filter(transfer -> !transfer.state().isTerminal())
                         .forEach(transfer -> times.merge(transfer.id(), operation.getStartTime(), Math::max));

@@ -3,21 +3,28 @@ package io.sagaledger.simulator.history;
 import io.sagaledger.model.AccountEntry;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.Step;
+import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
+import io.sagaledger.model.operation.transfer.ListEvents;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
+import io.sagaledger.model.operation.transfer.VoidHold;
 import io.sagaledger.replica.machine.WorkClass;
 import io.sagaledger.simulator.runtime.Invariant;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import java.util.Set;
 
 /** Checks that each response shows a state that the final ledger passed through. */
 final class ResponseChecker {
@@ -37,7 +44,7 @@ final class ResponseChecker {
                 checkTransfer(operation, transfer);
                 checkAnswersRequest(operation, transfer);
             }
-            case Response.EventPage page -> page.transfers().forEach(transfer -> checkTransfer(operation, transfer));
+            case Response.EventPage page -> checkEvents(operation, page.transfers());
             case Response.Account account -> checkAccount(operation, account, 0);
             case Response.AccountPage page -> page.accounts().forEach(account -> checkAccount(operation, account, 0));
             case Response.Accounts accounts -> checkCut(operation, new AccountCut(ledger, accounts));
@@ -75,7 +82,8 @@ final class ResponseChecker {
             case OUTCOME_UNKNOWN -> operation.isWrite();
             case UNAUTHORIZED, FORBIDDEN -> !operation.getPrincipal().isOperator();
             case STALE_EPOCH -> request instanceof SubmitVerdict;
-            case INVALID_STATE -> request instanceof AcceptHold || request instanceof RejectHold;
+            case INVALID_STATE ->
+                request instanceof AcceptHold || request instanceof RejectHold || request instanceof VoidHold;
             // ReadOrderChecker and AccessChecker decide whether the transfer should have been found.
             case TRANSFER_NOT_FOUND ->
                 !operation.isWrite() || !operation.getPrincipal().isOperator();
@@ -90,11 +98,28 @@ final class ResponseChecker {
         return original != null && !WriteIndex.isResultOf(write, original);
     }
 
+    /** A page from the start with holds has one notice before the outcome of each hold that was held. */
+    private void checkEvents(Operation operation, List<Response.Transfer> events) {
+        ListEvents read = (ListEvents) operation.getRequest();
+        Set<TransferId> announcedIds = new HashSet<>();
+        for (Response.Transfer event : events) {
+            checkTransfer(operation, event);
+            boolean hasNotice = read.includesHolds()
+                    && event.kind() == TransferKind.HOLD
+                    && Observations.hasStep(event, Step.Name.RESOLVE_PAYEE);
+            boolean valid = event.state().isTerminal()
+                    ? read.offset() > 0 || hasNotice == announcedIds.contains(event.id())
+                    : hasNotice && event.state() == TransferState.HELD && announcedIds.add(event.id());
+            Invariant.VALID_RESPONSE.checkCondition(valid, "%s has a wrong number of notices of %s", operation, event);
+        }
+    }
+
     private void checkTransfer(Operation operation, Response.Transfer transfer) {
         Response.Transfer last = ledger.getTransfer(transfer.id());
         boolean consistent = transfer.state().isTerminal()
                 ? transfer.equals(last)
-                : Collections.indexOfSubList(last.steps(), transfer.steps()) == 0;
+                : Collections.indexOfSubList(last.steps(), transfer.steps()) == 0
+                        && transfer.metadata().equals(last.metadata());
         Invariant.P2_ONE_OUTCOME.checkCondition(consistent, "%s contradicts the outcome %s", operation, last);
     }
 

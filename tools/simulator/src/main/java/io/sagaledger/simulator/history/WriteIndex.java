@@ -12,6 +12,7 @@ import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
+import io.sagaledger.model.operation.transfer.VoidHold;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -79,7 +80,9 @@ final class WriteIndex {
         return !operation.isWrite()
                 || observations.actsFor(
                         operation.getPrincipal(),
-                        operation.getRequest() instanceof SubmitVerdict verdict && verdict.role() == ApprovalRole.PAYER
+                        operation.getRequest() instanceof VoidHold
+                                        || (operation.getRequest() instanceof SubmitVerdict verdict
+                                                && verdict.role() == ApprovalRole.PAYER)
                                 ? transfer.payer()
                                 : transfer.payee());
     }
@@ -107,6 +110,10 @@ final class WriteIndex {
                     case CreateTransfer request ->
                         transfer.kind() == (request.hold() ? TransferKind.HOLD : TransferKind.TRANSFER)
                                 && transfer.payee() == request.payee()
+                                && transfer.metadata()
+                                        .equals(request.attributes().metadata())
+                                && transfer.attributes().voidable()
+                                        == request.attributes().voidable()
                                 && transfer.amount() == request.amount();
                     default -> transfer.kind() == TransferKind.FEE_SWEEP;
                 };

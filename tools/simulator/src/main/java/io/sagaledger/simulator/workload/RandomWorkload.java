@@ -30,6 +30,7 @@ import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.model.operation.transfer.ListHolds;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
+import io.sagaledger.model.operation.transfer.VoidHold;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.simulator.cluster.SimulatedCluster;
 import io.sagaledger.simulator.cluster.SimulatedNode;
@@ -246,7 +247,7 @@ public final class RandomWorkload {
         scheduleRequest(delayNanos, principal, decision, _ -> {});
     }
 
-    /** Lets two accepts, a reject and, for half of the holds, the deadline compete. */
+    /** Lets two accepts, a reject, a void and, for half of the holds, the deadline compete. */
     private void scheduleDecisions(Response.Transfer hold) {
         long untilDeadlineNanos =
                 (hold.deadlineMillis() - cluster.getScheduler().getWallMillis()) * MILLISECOND;
@@ -259,7 +260,13 @@ public final class RandomWorkload {
         }
         if (random.nextBoolean()) {
             scheduleDecision(
-                    delayNanos + random.nextLong(DECISION_SPREAD_NANOS), hold.payee(), new RejectHold(hold.id()));
+                    delayNanos + random.nextLong(DECISION_SPREAD_NANOS),
+                    hold.payee(),
+                    new RejectHold(hold.id(), random.nextBoolean() ? null : "AC0" + random.nextInt(10)));
+        }
+        if (random.nextInt(hold.attributes().voidable() ? 2 : 8) == 0) {
+            scheduleDecision(
+                    delayNanos + random.nextLong(DECISION_SPREAD_NANOS), hold.payer(), new VoidHold(hold.id()));
         }
     }
 

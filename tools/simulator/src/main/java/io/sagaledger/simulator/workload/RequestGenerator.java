@@ -7,6 +7,7 @@ import io.sagaledger.model.Metadata;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.Deposit;
@@ -35,6 +36,7 @@ import io.sagaledger.simulator.runtime.Randoms;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -45,6 +47,7 @@ final class RequestGenerator {
     private static final long MIN_TIMEOUT_MILLIS = 200;
     private static final long MAX_TIMEOUT_MILLIS = 5000;
 
+    private static final int MAX_METADATA_VALUE_LENGTH = 2_000;
     private static final int HOLD_PAGE_SIZE = 100;
     private static final int MAX_LEG_COUNT = 4;
     private static final List<Limits> LIMITS = List.of(
@@ -104,7 +107,13 @@ final class RequestGenerator {
                 () -> deriveFromEarlierWrite(write ->
                         new FindTransfer(write.account(), chooseSpelling(write.key()), chooseConfirmedRead())));
         addOptionalFactory(
-                1, () -> new ListEvents(random.nextInt(shardCount), 0, random.nextInt(1, 30), chooseConfirmedRead()));
+                1,
+                () -> new ListEvents(
+                        random.nextInt(shardCount),
+                        0,
+                        random.nextInt(1, 30),
+                        chooseConfirmedRead(),
+                        random.nextBoolean()));
         addOptionalFactory(2, () -> new GetAccruedFees(WorkloadFixture.CURRENCY));
         addOptionalFactory(2, () -> createHoldQuery(random.nextInt(shardCount), fixture.chooseAccount()));
         addOptionalFactory(3, () -> new GetAccounts(fixture.chooseAccounts()));
@@ -152,14 +161,17 @@ final class RequestGenerator {
     private Request createRetry(Request.KeyedWrite write) {
         return write instanceof CreateTransfer request
                 ? new CreateTransfer(
-                        request.account(),
-                        chooseSpelling(request.key()),
-                        request.payee(),
-                        request.amount(),
-                        request.timeoutMillis(),
-                        request.reference(),
-                        request.hold(),
-                        request.waitForOutcome())
+                                request.account(),
+                                chooseSpelling(request.key()),
+                                request.payee(),
+                                request.amount(),
+                                request.timeoutMillis(),
+                                request.reference(),
+                                request.hold(),
+                                request.waitForOutcome())
+                        .withOptions(
+                                request.currency(),
+                                random.nextInt(6) == 0 ? generateAttributes(request.hold()) : request.attributes())
                 : write;
     }
 
@@ -173,14 +185,23 @@ final class RequestGenerator {
         long payer = fixture.chooseAccount();
         long timeoutMillis = Randoms.generateLogUniform(random, MIN_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS);
         return new CreateTransfer(
-                payer,
-                chooseSpelling(createKey()),
-                fixture.choosePayee(payer),
-                generateAmount(),
-                timeoutMillis,
-                random.nextBoolean() ? null : "invoice " + keyCount,
-                hold,
-                random.nextInt(4) != 0);
+                        payer,
+                        chooseSpelling(createKey()),
+                        fixture.choosePayee(payer),
+                        generateAmount(),
+                        timeoutMillis,
+                        random.nextBoolean() ? null : "invoice " + keyCount,
+                        hold,
+                        random.nextInt(4) != 0)
+                .withOptions(null, generateAttributes(hold));
+    }
+
+    private TransferAttributes generateAttributes(boolean hold) {
+        Metadata metadata = random.nextInt(3) == 0
+                ? Metadata.of(Map.of("order-" + keyCount, "x".repeat((int)
+                                Randoms.generateLogUniform(random, 1, MAX_METADATA_VALUE_LENGTH))))
+                : Metadata.EMPTY;
+        return TransferAttributes.of(metadata, hold && random.nextBoolean());
     }
 
     /** Returns a split, or legs between any accounts. */

@@ -12,6 +12,7 @@ import io.sagaledger.model.View;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.model.operation.transfer.GetTransfer;
+import io.sagaledger.model.operation.transfer.TransferReadCall;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -121,8 +122,14 @@ public final class GroupCall {
                     return;
                 }
             }
-            if (status.state().isTerminal() || legs.stream().allMatch(GroupCall::isUndecided)) {
-                call.sendView(new View.TransferGroup(reportDifferingLegs(status, legs), legs, missingLegIndexes));
+            Consumer<Map<TransferId, Long>> sender = refundedAmounts -> call.sendView(new View.TransferGroup(reportDifferingLegs(status, legs), legs, missingLegIndexes, refundedAmounts));
+            if (!started && status.state() == TransferState.COMPLETED && !legs.isEmpty()) {
+                readRefundedAmounts(
+                        legs,
+                        confirmed,
+                        sender);
+            } else if (status.state().isTerminal() || legs.stream().allMatch(GroupCall::isUndecided)) {
+                sender.accept(Map.of());
             } else {
                 // The group was decided between the reads, so only some legs show the outcome.
                 readGroup(new GetTransferGroup(status.id(), true, confirmed));
@@ -148,7 +155,26 @@ public final class GroupCall {
                         status.legIds());
             }
         }
-        return status;
+        return status;}
+
+private void readRefundedAmounts(
+            List<Response.Transfer> legs, boolean confirmed, Consumer<Map<TransferId, Long>> callback) {
+        List<View> views = new ArrayList<>();
+        Map<TransferId, Long> amounts = new HashMap<>();
+        for (Response.Transfer leg : legs) {
+            TransferReadCall.readTransfer(new GetTransfer(leg.id(), confirmed, true), call, view -> {
+                views.add(view);
+                if (view instanceof View.RefundedTransfer refunded) {
+                    amounts.put(leg.id(), refunded.refundedAmount());
+                }
+                if (views.size() == legs.size()) {
+                    views.stream()
+                            .filter(Response.Problem.class::isInstance)
+                            .findFirst()
+                            .ifPresentOrElse(call::sendView, () -> callback.accept(amounts));
+                }
+            });
+        }
     }
 
     private static boolean isUndecided(Response.Transfer leg) {

@@ -6,6 +6,7 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.View;
 import io.sagaledger.model.api.RouteCall;
+import java.util.function.Consumer;
 
 /** Executes the read of a transfer. If it may have refunds, a second read gets their total from the payee's shard. */
 public final class TransferReadCall {
@@ -13,15 +14,19 @@ public final class TransferReadCall {
 
     /** {@code read} is a {@link GetTransfer} or a {@link FindTransfer} that detects refunds. */
     public static void readTransfer(Request read, RouteCall call) {
+        readTransfer(read, call, call::sendView);
+    }
+
+    public static void readTransfer(Request read, RouteCall call, Consumer<View> callback) {
         call.submitRequest(call.getPrincipal(), read, response -> {
             if (response instanceof Response.RefundCandidate(Response.Transfer transfer, TransferId creditId)) {
                 call.submitRequest(
                         call.getPrincipal(),
                         new GetRefundedAmount(
                                 transfer.payee(), creditId, GetRefundTotal.getCreditMillis(transfer), read.confirmed()),
-                        total -> call.sendView(createView(transfer, total)));
+                        total -> callback.accept(createView(transfer, total)));
             } else {
-                call.sendView(response);
+                callback.accept(response);
             }
         });
     }
