@@ -127,7 +127,7 @@ final class ApiContractCheck implements Check {
     /** {@link IdempotencyCheck} compares the response to a creation with its request. */
     private static boolean isRequestedTransfer(Request request, Transfer transfer) {
         return switch (request.operation()) {
-            case GET_TRANSFER, ACCEPT, REJECT, VERDICT -> transfer.id().equals(request.transferId());
+            case GET_TRANSFER, ACCEPT, REJECT, VOID, VERDICT -> transfer.id().equals(request.transferId());
             case FIND_TRANSFER -> transfer.toScopedKey().equals(request.toScopedKey());
             default -> true;
         };
@@ -136,6 +136,8 @@ final class ApiContractCheck implements Check {
     private static boolean mayBeInFlight(Request request, Transfer transfer) {
         return switch (request.operation()) {
             case TRANSFER, TRANSFER_GROUP -> "accepted".equals(request.query().get("wait"));
+            case LIST_EVENTS ->
+                request.query().containsKey("include") && transfer.state().equals("held");
             case HOLD ->
                 "accepted".equals(request.query().get("wait"))
                         || !transfer.state().equals("approving");
@@ -175,6 +177,7 @@ final class ApiContractCheck implements Check {
                         || request.allowsStaleResult();
             case 409 ->
                 request.operation() == Operation.VERDICT
+                        || (request.operation() == Operation.VOID && transfer != null && !transfer.voidable())
                         || (transfer != null && isAcceptOfAnotherAmount(request, transfer));
             case 422 -> request.operation().isCreation();
             default -> false;

@@ -93,7 +93,7 @@ final class ConfirmedReadCheck implements Check {
         });
         for (Call call : confirmedCalls) {
             long minimum = switch (call.request().operation()) {
-                case GET_TRANSFER, ACCEPT, REJECT, VERDICT ->
+                case GET_TRANSFER, ACCEPT, REJECT, VOID, VERDICT ->
                     versionsById.getMarkBefore(call.request().transferId(), call.startMicros());
                 // A retry must return the current state of its transfer.
                 case FIND_TRANSFER, TRANSFER, HOLD, TRANSFER_GROUP, REFUND, DEPOSIT, WITHDRAWAL, FEE_SWEEP ->

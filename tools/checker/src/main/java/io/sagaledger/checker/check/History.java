@@ -32,7 +32,7 @@ final class History {
     final Setup setup;
     /** As the responses showed them. */
     final List<Call> recordedCalls;
-    /** With the key and group of each transfer, also where a response hid them from its caller. */
+    /** With the key and group of each transfer, also where a response hid them from its caller, and with a refunded amount of 0. */
     final List<Call> calls;
 
     final List<ApprovalCall> approvalCalls;
@@ -93,7 +93,8 @@ final class History {
                         Transfer sent = transfer.key() == null
                                 ? senderViewsById.getOrDefault(transfer.id(), transfer)
                                 : transfer;
-                        return transfer.withSenderFields(sent.key(), sent.groupId(), sent.leg());
+                        return transfer.withSenderFields(sent.key(), sent.groupId(), sent.leg())
+                                .withRefundedAmount(0);
                     })
                     .toList();
             filled.add(call.withResult(call.result().withTransfers(transfers)));
@@ -138,11 +139,12 @@ final class History {
         return streamEffectiveCalls(transfer).map(Call::request).filter(request -> request.operation() == operation);
     }
 
-    /** Returns when the first accept or reject that may have been applied was sent, or {@link Long#MAX_VALUE}. */
+    /** Returns when the first accept, reject or void that may have been applied was sent, or {@link Long#MAX_VALUE}. */
     long findFirstDecisionMicros(Transfer hold) {
         return streamEffectiveCalls(hold)
                 .filter(call -> call.request().operation() == Operation.ACCEPT
-                        || call.request().operation() == Operation.REJECT)
+                        || call.request().operation() == Operation.REJECT
+                        || call.request().operation() == Operation.VOID)
                 .mapToLong(Call::startMicros)
                 .min()
                 .orElse(Long.MAX_VALUE);

@@ -24,6 +24,7 @@ public final class HistoryChecker {
             new GroupAtomicityCheck(),
             new VisibilityCheck(),
             new EventStreamCheck(),
+            new RefundedAmountCheck(),
             new LogTimeCheck(),
             new NodeHealthCheck(),
             new WorkloadCoverageCheck());

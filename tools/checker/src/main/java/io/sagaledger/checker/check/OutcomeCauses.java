@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -46,7 +47,14 @@ final class OutcomeCauses {
         }
         return switch (String.valueOf(transfer.reason())) {
             case "rejected" ->
-                history.streamDecisions(transfer, Operation.REJECT).findAny().isPresent();
+                history.streamDecisions(transfer, Operation.REJECT)
+                        .anyMatch(reject ->
+                                Objects.equals(reject.body().path("reason_code").textValue(), transfer.reasonCode()));
+            case "voided" ->
+                transfer.voidable()
+                        && history.streamDecisions(transfer, Operation.VOID)
+                                .findAny()
+                                .isPresent();
             case "expired" -> transfer.steps().getLast().parseTimeMicros() >= transfer.parseDeadlineMicros();
             case "payee_not_found" -> transfer.payee() == history.setup.selectMissingPayee();
             case "payee_closed" -> transfer.payee() == history.setup.selectClosedPayee();

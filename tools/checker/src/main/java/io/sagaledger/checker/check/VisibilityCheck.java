@@ -103,7 +103,9 @@ final class VisibilityCheck implements Check {
                     hold);
         }
         for (Transfer hold : history.finalTransfers.values()) {
-            boolean decided = hold.findStep("accept").isPresent() || "rejected".equals(hold.reason());
+            boolean decided = hold.findStep("accept").isPresent()
+                    || "rejected".equals(hold.reason())
+                    || "voided".equals(hold.reason());
             if (decided
                     && matchesQuery(hold, call.request())
                     && wasVisible.test(hold.id())

@@ -2,6 +2,7 @@ package io.sagaledger.checker.history;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +23,12 @@ public record Transfer(
         @Nullable String refundOf,
         List<Step> steps,
         @Nullable String groupId,
-        int leg) {
-    /** Creates a transfer that is no leg of a group. */
+        int leg,
+        @Nullable Map<String, String> metadata,
+        boolean voidable,
+        @Nullable String reasonCode,
+        long refundedAmount) {
+    /** Creates a transfer that is no leg of a group, and has no optional field. */
     public Transfer(
             String id,
             String kind,
@@ -52,6 +57,10 @@ public record Transfer(
                 deadline,
                 refundOf,
                 steps,
+                null,
+                0,
+                null,
+                false,
                 null,
                 0);
     }
@@ -120,6 +129,15 @@ public record Transfer(
 
     /** Replaces the fields that only the payer's participant sees. */
     public Transfer withSenderFields(@Nullable String newKey, @Nullable String newGroupId, int newLeg) {
+        return copyWith(newKey, newGroupId, newLeg, refundedAmount);
+    }
+
+    public Transfer withRefundedAmount(long newRefundedAmount) {
+        return copyWith(key, groupId, leg, newRefundedAmount);
+    }
+
+    private Transfer copyWith(
+            @Nullable String newKey, @Nullable String newGroupId, int newLeg, long newRefundedAmount) {
         return new Transfer(
                 id,
                 kind,
@@ -135,7 +153,11 @@ public record Transfer(
                 refundOf,
                 steps,
                 newGroupId,
-                newLeg);
+                newLeg,
+                metadata,
+                voidable,
+                reasonCode,
+                newRefundedAmount);
     }
 
     public ScopedKey toScopedKey() {
@@ -163,6 +185,9 @@ public record Transfer(
                 && request.toScopedKey().equals(toScopedKey())
                 && (isFeeSweep() || request.getNumber("amount") == amount)
                 && (!request.body().has("payee") || request.getNumber("payee") == payee)
+                && request.body().path("voidable").asBoolean() == voidable
+                && Objects.equals(
+                        metadata, Json.MAPPER.convertValue(request.body().get("metadata"), Map.class))
                 && request.transferId().equals(Objects.requireNonNullElse(refundOf, ""));
     }
 }

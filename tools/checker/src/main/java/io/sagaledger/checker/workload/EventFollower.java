@@ -29,7 +29,10 @@ final class EventFollower {
                 .withCaller(caller)
                 .withQuery("cursor", cursor)
                 .withQuery("follow", false);
-        Result result = client.sendOnce(request, api.chooseNode(random)).result();
+        Result result = client.sendOnce(
+                        caller == Caller.APPROVING_BANK ? request.withQuery("include", "holds") : request,
+                        api.chooseNode(random))
+                .result();
         if (!result.cursor().isEmpty()) {
             cursor = result.cursor();
         }

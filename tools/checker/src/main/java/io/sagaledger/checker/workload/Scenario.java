@@ -50,7 +50,8 @@ final class Scenario {
     void sendRequests() throws IOException, InterruptedException {
         List<TaskGroup.Task> weighted = new ArrayList<>();
         weighted.addAll(Collections.nCopies(30, this::runTransfer));
-        weighted.addAll(Collections.nCopies(25, this::runHold));
+        weighted.addAll(Collections.nCopies(25, () -> runHold(false)));
+        weighted.addAll(Collections.nCopies(12, () -> runHold(true)));
         weighted.addAll(Collections.nCopies(6, () -> runGroup(createRandomLegs())));
         weighted.addAll(Collections.nCopies(6, this::runMirroredGroup));
         weighted.addAll(Collections.nCopies(6, this::sendKeyToAllSites));
@@ -78,6 +79,7 @@ final class Scenario {
             if (transfer.hasCompleted() && sampleChance(20)) {
                 // Two refunds often exceed captured_amount together.
                 sendConcurrently(List.of(createRefund(transfer), createRefund(transfer)));
+                readEffects(transfer);
             } else if (transfer.hasCompleted() && sampleChance(10)) {
                 for (Transfer refund : submitCreation(createRefund(transfer))) {
                     if (refund.hasCompleted()) {
@@ -88,8 +90,8 @@ final class Scenario {
         }
     }
 
-    private void runHold() throws InterruptedException {
-        Request request = createSagaRequest(Operation.HOLD);
+    private void runHold(boolean voidable) throws InterruptedException {
+        Request request = createSagaRequest(Operation.HOLD).withField("voidable", voidable);
         long startMicros = Micros.readClock();
         for (Transfer hold : submitCreation(request)) {
             if (sampleChance(30)) {
@@ -110,8 +112,15 @@ final class Scenario {
                 Request accept = Request.create(Operation.ACCEPT, hold.payee()).withTransferId(hold.id());
                 Request capture = accept.withField("amount", 1 + random.nextLong(hold.amount()));
                 Request reject = Request.create(Operation.REJECT, hold.payee()).withTransferId(hold.id());
-                sendConcurrently(Stream.of(accept, capture, reject)
-                        .filter(_ -> random.nextBoolean())
+                Request release = Request.create(Operation.VOID, hold.payer()).withTransferId(hold.id());
+                sendConcurrently(Stream.of(
+                                accept,
+                                capture,
+                                random.nextBoolean() ? reject : reject.withField("reason_code", "AC04"),
+                                release)
+                        .filter(decision -> decision.operation() == Operation.VOID
+                                ? voidable || sampleChance(10)
+                                : random.nextBoolean())
                         .toList());
             }
             readEffects(hold);
@@ -181,8 +190,10 @@ final class Scenario {
         Request request = createSagaRequest(sampleChance(75) ? Operation.TRANSFER : Operation.HOLD);
         try (TaskGroup tasks = new TaskGroup(history)) {
             for (String site : setup.sites()) {
-                Request variant =
-                        sampleChance(15) ? request.withField("amount", request.getNumber("amount") + 1) : request;
+                Request variant = sampleChance(15)
+                        ? chooseElement(List.of(
+                                request.withField("amount", request.getNumber("amount") + 1), addMetadata(request)))
+                        : request;
                 ClusterFile.Node node = api.chooseNode(random, site);
                 KeyForm form = chooseElement(List.of(KeyForm.values()));
                 tasks.startTask(() -> client.sendOnce(variant.withKeyForm(form), node));
@@ -369,9 +380,16 @@ final class Scenario {
         Request request = createKeyedRequest(operation, payer, MAX_AMOUNT)
                 .withField("payer", payer)
                 .withField("payee", chooseElement(sampleChance(6) ? invalidPayees : payees));
+        if (sampleChance(30)) {
+            request = addMetadata(request);
+        }
         return operation == Operation.HOLD || sampleChance(15)
                 ? request.withField("timeout_ms", 1 + random.nextInt(MAX_HOLD_TIMEOUT_MILLIS))
                 : request;
+    }
+
+    private Request addMetadata(Request request) {
+        return request.withField("metadata", Map.of(createKey(), "", "note", "é\"".repeat(random.nextInt(600))));
     }
 
     private Request createRefund(Transfer original) {

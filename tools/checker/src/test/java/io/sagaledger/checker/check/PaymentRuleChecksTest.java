@@ -14,6 +14,7 @@ import io.sagaledger.checker.history.Request;
 import io.sagaledger.checker.history.Result;
 import io.sagaledger.checker.history.Transfer;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -47,6 +48,39 @@ class PaymentRuleChecksTest {
     void detectsTransferThatIsShownBeforeItReachesThePayee(Operation operation) {
         addResponse(Request.create(operation, PAYER), 11, APPROVING);
         assertViolationAfter("a response reveals", () -> addResponse(Request.create(operation, PAYEE), 12, APPROVING));
+    }
+
+    @Test
+    void detectsOutcomeWithoutAHoldNotice() {
+        Request read = Request.create(Operation.LIST_EVENTS, PAYER).withQuery("include", "holds");
+        addResponse(read, 11, HELD, CAPTURED);
+
+        assertViolationAfter("a hold notice is repeated", () -> addResponse(read, 12, HELD));
+        assertViolationAfter(
+                "a hold notice is missing", () -> addResponse(read.withCaller(PAYEE_READ.caller()), 12, CAPTURED));
+    }
+
+    @Test
+    void detectsRefundedAmountWithoutARefund() {
+        assertViolationAfter(
+                "refunded_amount differs", () -> addResponse(PAYER_READ, 12, CAPTURED.withRefundedAmount(1)));
+    }
+
+    @Test
+    void detectsLostMetadata() {
+        assertViolationAfter(
+                "differs from the request",
+                () -> addResponse(
+                        ForgedHistory.REQUEST.withField("metadata", Map.of("a", "b")), 12, ForgedHistory.COMPLETED));
+    }
+
+    @Test
+    void detectsVoidOfAHoldThatIsNotVoidable() {
+        Transfer voided = createTransfer("hold", PAYER, PAYEE, "voided", "hold", "check", "release");
+
+        assertViolationAfter(
+                "no request or deadline caused",
+                () -> addResponse(Request.create(Operation.VOID, PAYER).withTransferId("t2"), FINAL_SECOND, voided));
     }
 
     @Test

@@ -131,7 +131,7 @@ final class AccountRuleChecker {
         };
 
         checkRule(
-                justified && (confirmed || !Observations.isDecided(transfer)),
+                justified && (confirmed || transfer.reason() == Reason.VOIDED || !Observations.isDecided(transfer)),
                 transfer,
                 "the payee",
                 payee + " with " + statuses);

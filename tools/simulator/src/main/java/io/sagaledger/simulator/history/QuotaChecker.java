@@ -57,7 +57,8 @@ final class QuotaChecker {
         Map<TransferId, Long> times = new HashMap<>();
         for (Operation operation : operations) {
             // A hold notice shows a past state.
-if (operation.isWrite() || (operation.isConfirmedRead() && !(operation.getResponse() instanceof Response.EventPage))) {
+            if (operation.isWrite()
+                    || (operation.isConfirmedRead() && !(operation.getResponse() instanceof Response.EventPage))) {
                 operation.listTransfers().stream()
                         .filter(transfer -> !transfer.state().isTerminal())
                         .forEach(transfer -> times.merge(transfer.id(), operation.getStartTime(), Math::max));

@@ -23,8 +23,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToLongFunction;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 
 /** Checks that each response shows a state that the final ledger passed through. */
 final class ResponseChecker {

@@ -122,12 +122,10 @@ public final class GroupCall {
                     return;
                 }
             }
-            Consumer<Map<TransferId, Long>> sender = refundedAmounts -> call.sendView(new View.TransferGroup(reportDifferingLegs(status, legs), legs, missingLegIndexes, refundedAmounts));
+            Consumer<Map<TransferId, Long>> sender = refundedAmounts -> call.sendView(new View.TransferGroup(
+                    reportDifferingLegs(status, legs), legs, missingLegIndexes, refundedAmounts));
             if (!started && status.state() == TransferState.COMPLETED && !legs.isEmpty()) {
-                readRefundedAmounts(
-                        legs,
-                        confirmed,
-                        sender);
+                readRefundedAmounts(legs, confirmed, sender);
             } else if (status.state().isTerminal() || legs.stream().allMatch(GroupCall::isUndecided)) {
                 sender.accept(Map.of());
             } else {
@@ -155,9 +153,10 @@ public final class GroupCall {
                         status.legIds());
             }
         }
-        return status;}
+        return status;
+    }
 
-private void readRefundedAmounts(
+    private void readRefundedAmounts(
             List<Response.Transfer> legs, boolean confirmed, Consumer<Map<TransferId, Long>> callback) {
         List<View> views = new ArrayList<>();
         Map<TransferId, Long> amounts = new HashMap<>();
