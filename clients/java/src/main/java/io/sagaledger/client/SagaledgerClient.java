@@ -213,7 +213,7 @@ public final class SagaledgerClient implements AutoCloseable {
         return submitWrite(createLine("void_transfer").put("id", id), Transfer.class);
     }
 
-    /** Answers a pending {@code approve} request. */
+    /** Answers a pending request to the payer's participant. */
     public CompletableFuture<Transfer> submitVerdict(String id, boolean approved, long epoch) {
         return submitVerdict(id, ApprovalType.APPROVE, approved, epoch, null);
     }

@@ -25,6 +25,7 @@ import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.FindPayee;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.model.operation.transfer.RecordNoticeDelivered;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
@@ -223,6 +224,50 @@ class PayeeApprovalTest {
                                 false)));
         assertThat(owner.machine.listEndpointCalls()).containsExactly(notices.getLast());
         assertThat(cluster.getTransfer(startTransfer("asked")).state()).isEqualTo(TransferState.APPROVING);
+    }
+
+    @Test
+    void asksInTheFirstCommitWithAHintAndIgnoresTheHintOnARetry() {
+        var hint = (Response.PayeeHint) cluster.submitRequest(sender, new FindPayee(PAYEE));
+        var waiting = (Response.Transfer)
+                cluster.submitRequest(createRequest("key", PAYEE, 100, false).withPayeeHint(hint));
+
+        assertThat(owner.outbox).isEmpty();
+        assertThat(describeTasks()).containsExactly("PAYEE REQUEST");
+        assertThat(startTransfer("key")).isEqualTo(waiting.id());
+        cluster.submitRequest(new UpdateAccount(PAYEE, AccountStatus.CLOSED, null));
+        assertThat(cluster.runSaga(createVerdict(waiting.id(), true, 1)).reason())
+                .isEqualTo(Reason.PAYEE_CLOSED);
+        assertThat(describeTasks()).endsWith("PAYEE CANCEL_NOTICE");
+        for (long account : new long[] {PAYEE, PAYER, 900}) {
+            assertThat(cluster.submitRequest(sender, new FindPayee(account))).isEqualTo(Response.PayeeHint.NONE);
+        }
+    }
+
+    @Test
+    void hidesAHintedTransferUntilThePayeeIsAsked() {
+        setUrls("sender", URL, null);
+        var hint = (Response.PayeeHint) cluster.submitRequest(sender, new FindPayee(PAYEE));
+        TransferId id = cluster.runSaga(createRequest("key", PAYEE, 100, false).withPayeeHint(hint))
+                .id();
+
+        assertProblem(cluster.submitRequest(receiver, createVerdict(id, true, 1)), ErrorCode.TRANSFER_NOT_FOUND);
+        assertThat(cluster.runSaga(new SubmitVerdict(id, false, 1)).isVisibleTo(receiver))
+                .isFalse();
+        assertThat(describeTasks()).containsExactly("PAYER REQUEST", "PAYER CANCEL_NOTICE");
+    }
+
+    @Test
+    void showsTheTransferOfAVisibleCreditIfTheUrlWasRemovedAfterTheHint() {
+        var hint = (Response.PayeeHint) cluster.submitRequest(sender, new FindPayee(PAYEE));
+        setUrls("receiver", null, null);
+        var transfer = (Response.Transfer)
+                cluster.submitRequest(createRequest("key", PAYEE, 100, false).withPayeeHint(hint));
+        cluster.deliverMessage(0);
+
+        cluster.assertBalances(PAYEE, 100, 0);
+        assertThat(cluster.awaitResponse(receiver, new GetTransfer(transfer.id(), true)))
+                .isInstanceOf(Response.Transfer.class);
     }
 
     private void setUrls(String participant, String approvalUrl, String creditApprovalUrl) {

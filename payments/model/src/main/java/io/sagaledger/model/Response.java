@@ -264,6 +264,25 @@ public sealed interface Response extends MachineResponse, View {
     /** {@code nextSlot} is 0 if no hold remains. */
     record ReleasedHolds(long count, int nextSlot) implements Response {}
 
+    /** The participant that approves the credits to an account, and that account's currency. */
+    record PayeeHint(int participantId, long currencyNumber) implements Response {
+        /** The account needs no approval, or cannot be credited. */
+        public static final PayeeHint NONE = new PayeeHint(0, 0);
+
+        public boolean isPresent() {
+            return participantId != 0;
+        }
+
+        public void writeFields(ByteWriter writer) {
+            writer.writeVarLong(participantId);
+            writer.writeVarLong(currencyNumber);
+        }
+
+        public static PayeeHint readFields(ByteReader reader) {
+            return new PayeeHint(reader.readVarInt(), reader.readVarLong());
+        }
+    }
+
     /** {@code nextCursor} is 0 on the last page. */
     record LossPage(List<Losses.Listing> losses, long nextCursor) implements Response {}
 

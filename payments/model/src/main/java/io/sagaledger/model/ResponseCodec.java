@@ -28,6 +28,7 @@ public final class ResponseCodec {
     private static final int REFUND_ORIGINAL = 32;
     private static final int REFUND_CANDIDATE = 60;
     private static final int AUDIT_RECORDS = 40;
+    private static final int PAYEE_HINT = 51;
     private static final int POSITIONS = 80;
     private static final int ACCOUNT_PAGE = 81;
     private static final int GROUP_STATUS = 55;
@@ -63,6 +64,7 @@ public final class ResponseCodec {
             case Response.SettingsExcerpt _ -> SETTINGS_EXCERPT;
             case Response.AccruedFees _ -> ACCRUED_FEES;
             case Response.RefundTotal _ -> REFUND_TOTAL;
+            case Response.PayeeHint _ -> PAYEE_HINT;
             case Response.ReleasedHolds _ -> RELEASED_HOLDS;
             case Response.AuditRecords _ -> AUDIT_RECORDS;
             case Response.LossPage _ -> LOSS_PAGE;
@@ -146,6 +148,7 @@ public final class ResponseCodec {
                 writer.writeString(value.key());
                 writer.writeSignedVarLong(value.missingAmount());
             }
+            case Response.PayeeHint value -> value.writeFields(writer);
             case Response.ReleasedHolds value -> {
                 writer.writeVarLong(value.count());
                 writer.writeVarLong(value.nextSlot());
@@ -204,6 +207,7 @@ public final class ResponseCodec {
             case REFUND_CANDIDATE -> new Response.RefundCandidate(readTransfer(reader), TransferId.readFrom(reader));
             case LOSS_BOOKING ->
                 new Response.LossBooking(reader.readVarLong(), reader.readString(), reader.readSignedVarLong());
+            case PAYEE_HINT -> Response.PayeeHint.readFields(reader);
             case RELEASED_HOLDS -> new Response.ReleasedHolds(reader.readVarLong(), reader.readVarInt());
             case REFUND_TOTAL -> Response.RefundTotal.readFields(reader);
             case ACCRUED_FEES -> new Response.AccruedFees(reader.readString(), reader.readVarLong());

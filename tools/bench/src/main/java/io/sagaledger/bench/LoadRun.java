@@ -50,6 +50,7 @@ final class LoadRun {
     private final PrintWriter progress;
     private final RunClock clock;
     private final Scenario.Run run;
+    private final double targetP99Millis;
     private final Map<String, RefusalProbe> refusalProbesBySite = new ConcurrentHashMap<>();
 
     LoadRun(
@@ -62,6 +63,7 @@ final class LoadRun {
         this.environment = environment;
         phases = scenario.getPhases();
         flood = scenario.getFlood();
+        targetP99Millis = scenario.getTargetP99Millis();
         this.outages = outages;
         this.progress = progress;
         clock = new RunClock(
@@ -99,7 +101,9 @@ final class LoadRun {
             List<Metrics> seconds = IntStream.range(0, elapsedSeconds)
                     .mapToObj(this::collectMetrics)
                     .toList();
-            return createReport(new Measurements(clock, seconds, status, resources), faultRunner.getInjectedFaults());
+            return createReport(
+                    new Measurements(clock, seconds, status, resources, targetP99Millis),
+                    faultRunner.getInjectedFaults());
         }
     }
 

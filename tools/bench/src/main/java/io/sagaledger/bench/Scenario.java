@@ -18,6 +18,7 @@ import io.sagaledger.bench.metrics.MissCauses;
 import io.sagaledger.bench.metrics.RunClock;
 import io.sagaledger.bench.metrics.ViolationLog;
 import io.sagaledger.bench.report.PreloadReport;
+import io.sagaledger.bench.report.RateReport;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -69,6 +70,10 @@ public interface Scenario {
     FeeSchedule getFees();
 
     List<Phase> getPhases();
+
+    default double getTargetP99Millis() {
+        return RateReport.DEFAULT_TARGET_P99_MILLIS;
+    }
 
     /** Returns null unless one participant floods the cluster. */
     default @Nullable Flood getFlood() {

@@ -111,7 +111,7 @@ public final class JsonOutput {
         }
     }
 
-    void writeStringMap(byte[] prefix, Map<String, String> pairs) throws IOException {
+    public void writeStringMap(byte[] prefix, Map<String, String> pairs) throws IOException {
         writeTemplate(prefix);
         writeWithGenerator(json -> {
             json.writeStartObject();
@@ -127,7 +127,7 @@ public final class JsonOutput {
         writeTemplate(participantNames.getValue(participantId));
     }
 
-    void writeKey(byte[] prefix, @Nullable PackedKey key) throws IOException {
+    public void writeKey(byte[] prefix, @Nullable PackedKey key) throws IOException {
         if (key == null || key.text() != null) {
             writeString(prefix, key == null ? null : key.text());
         } else {
@@ -135,7 +135,7 @@ public final class JsonOutput {
         }
     }
 
-    void writeTransferId(byte[] prefix, @Nullable TransferId id) {
+    public void writeTransferId(byte[] prefix, @Nullable TransferId id) {
         int start = startValue(prefix, MAX_SCALAR_BYTES);
         if (id == null) {
             writeTemplate(NULL_LITERAL);
@@ -144,7 +144,7 @@ public final class JsonOutput {
         }
     }
 
-    void writeTime(byte[] prefix, long epochMillis) {
+    public void writeTime(byte[] prefix, long epochMillis) {
         addQuotes(timestampFormatter.formatTimestamp(epochMillis, pending, startValue(prefix, MAX_SCALAR_BYTES) + 1));
     }
 

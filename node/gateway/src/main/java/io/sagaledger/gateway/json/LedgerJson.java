@@ -96,7 +96,7 @@ public final class LedgerJson {
     private LedgerJson() {}
 
     /** Returns, by ordinal, {@code format} with the lowercase name of each constant. */
-    private static byte[][] encodeTemplates(String format, Enum<?>[] constants) {
+    public static byte[][] encodeTemplates(String format, Enum<?>[] constants) {
         return Arrays.stream(constants)
                 .map(constant ->
                         encodeTemplate(format.replace("%s", constant.name().toLowerCase(Locale.ROOT))))

@@ -27,6 +27,7 @@ public final class OperationExecutor {
     public static final Result OVERLOADED = EncodedProblem.encodeProblem(Backend.OVERLOADED);
 
     private final GatewayContext gateway;
+    private final PayeeLookup payeeLookup;
     private final BackendClient backendClient;
     private final ParticipantNames participantNames;
 
@@ -38,6 +39,7 @@ public final class OperationExecutor {
 
     public OperationExecutor(GatewayContext gateway, BackendClient backendClient, ParticipantNames participantNames) {
         this.gateway = gateway;
+        payeeLookup = new PayeeLookup(gateway.settings());
         this.backendClient = backendClient;
         this.participantNames = participantNames;
     }
@@ -151,7 +153,11 @@ public final class OperationExecutor {
 
         @Override
         public void submitRequest(Request request) {
-            client.submitRequest(principal, request, this);
+            if (request instanceof CreateTransfer transfer && payeeLookup.appliesTo(principal, transfer)) {
+                PayeeLookup.submitWithHint(client, principal, transfer, this);
+            } else {
+                client.submitRequest(principal, request, this);
+            }
         }
 
         @Override

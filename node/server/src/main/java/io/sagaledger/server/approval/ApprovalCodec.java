@@ -1,124 +1,130 @@
 package io.sagaledger.server.approval;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonFactoryBuilder;
-import com.fasterxml.jackson.core.JsonGenerator;
+import io.netty.buffer.ByteBuf;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.engine.history.SagaDetails;
 import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.engine.table.ApprovalTask;
+import io.sagaledger.gateway.json.JsonOutput;
+import io.sagaledger.gateway.json.LedgerJson;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.GroupMembership;
-import java.io.ByteArrayOutputStream;
+import io.sagaledger.model.Reason;
+import io.sagaledger.model.TransferKind;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
-import java.time.Instant;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Locale;
 import java.util.stream.Collectors;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 
-/** The wire format of approval posts and of their responses. */
+/** Encodes and signs approval posts. Confined to one thread. */
 final class ApprovalCodec {
-    private static final JsonFactory JSON =
-            new JsonFactoryBuilder().rootValueSeparator("").build();
     private static final String SIGNATURE_ALGORITHM = "HmacSHA256";
-    private static final int TYPICAL_LINE_BYTES = 320;
 
-    private ApprovalCodec() {}
+    private static final byte[][] REQUEST_STARTS = Arrays.stream(ApprovalRole.values())
+            .map(role -> encodeLineStart(role.getRequestType()))
+            .toArray(byte[][]::new);
+    private static final byte[] CANCEL_START = encodeLineStart("cancel");
+    private static final byte[] CREDITED_START = encodeLineStart("credited");
+    private static final byte[] EPOCH = JsonOutput.encodeTemplate(",'epoch':");
+    private static final byte[] SITE = JsonOutput.encodeTemplate(",'site':");
+    private static final byte[] PAYER = JsonOutput.encodeTemplate(",'payer':");
+    private static final byte[] PAYEE = JsonOutput.encodeTemplate(",'payee':");
+    private static final byte[] AMOUNT = JsonOutput.encodeTemplate(",'amount':");
+    private static final byte[] DEADLINE = JsonOutput.encodeTemplate(",'deadline':");
+    private static final byte[] CURRENCY = JsonOutput.encodeTemplate(",'currency':");
+    private static final byte[] REFERENCE = JsonOutput.encodeTemplate(",'reference':");
+    private static final byte[] METADATA = JsonOutput.encodeTemplate(",'metadata':");
+    private static final byte[] KEY = JsonOutput.encodeTemplate(",'key':");
+    private static final byte[] GROUP_ID = JsonOutput.encodeTemplate(",'group_id':");
+    private static final byte[] LEG = JsonOutput.encodeTemplate(",'leg':");
+    private static final byte[] REFUND_OF = JsonOutput.encodeTemplate(",'refund_of':");
+    private static final byte[] REASON_CODE = JsonOutput.encodeTemplate(",'reason_code':");
+    private static final byte[] NO_METADATA = JsonOutput.encodeTemplate(",'metadata':{}");
+    private static final byte[][] KINDS = LedgerJson.encodeTemplates(",'kind':'%s'", TransferKind.values());
+    private static final byte[][] REASONS = LedgerJson.encodeTemplates(",'reason':'%s'", Reason.values());
 
-    static byte[] encodeBody(ApprovalBatch batch) {
-        ByteArrayOutputStream body = new ByteArrayOutputStream(batch.lines().size() * TYPICAL_LINE_BYTES);
+    private final JsonOutput output = new JsonOutput();
+
+    private static byte[] encodeLineStart(String type) {
+        return JsonOutput.encodeTemplate("{'type':'" + type + "','transfer_id':");
+    }
+
+    void encodeBody(ApprovalBatch batch, ByteBuf body) {
         String site = NodeIds.formatSite(batch.site());
-        try (JsonGenerator generator = JSON.createGenerator(body)) {
-            for (ApprovalBatch.Line line : batch.lines()) {
-                writeLine(generator, line, site);
-            }
-        } catch (IOException exception) {
-            throw new UncheckedIOException(exception);
+        for (ApprovalBatch.Line line : batch.lines()) {
+            output.appendLine(body, _ -> writeLine(line, site));
         }
-        return body.toByteArray();
     }
 
-    private static void writeLine(JsonGenerator generator, ApprovalBatch.Line line, String site) throws IOException {
+    private void writeLine(ApprovalBatch.Line line, String site) throws IOException {
         ApprovalTask task = line.task();
-        generator.writeStartObject();
-        generator.writeStringField(
-                "type",
-                switch (task.type()) {
-                    case REQUEST -> task.role().getRequestType();
-                    case CANCEL_NOTICE -> "cancel";
-                    case CREDIT_NOTICE -> "credited";
-                });
-        generator.writeStringField("transfer_id", task.id().toApiString());
-        generator.writeNumberField("epoch", line.epoch());
-        generator.writeStringField("site", site);
-        generator.writeNumberField("payer", task.payer());
-        generator.writeNumberField("payee", task.payee());
-        generator.writeNumberField("amount", task.amount());
-        generator.writeStringField(
-                "deadline", Instant.ofEpochMilli(task.deadlineMillis()).toString());
+        byte[] lineStart = switch (task.type()) {
+            case REQUEST -> REQUEST_STARTS[task.role().getCode()];
+            case CANCEL_NOTICE -> CANCEL_START;
+            case CREDIT_NOTICE -> CREDITED_START;
+        };
+        output.writeTransferId(lineStart, task.id());
+        output.writeNumber(EPOCH, line.epoch());
+        output.writeString(SITE, site);
+        output.writeNumber(PAYER, task.payer());
+        output.writeNumber(PAYEE, task.payee());
+        output.writeNumber(AMOUNT, task.amount());
+        output.writeTime(DEADLINE, task.deadlineMillis());
         if (task.description() != null) {
-            writeDescription(generator, task.role(), task.description());
+            writeDescription(task.role(), task.description());
         }
-        generator.writeEndObject();
-        generator.writeRaw('\n');
+        output.writeTemplate(JsonOutput.END_OBJECT);
     }
 
-    private static void writeDescription(
-            JsonGenerator generator, ApprovalRole role, ApprovalTask.Description description) throws IOException {
+    private void writeDescription(ApprovalRole role, ApprovalTask.Description description) throws IOException {
         SagaDetails details = description.details();
-        generator.writeStringField("kind", formatConstant(description.kind()));
-        generator.writeStringField("currency", CurrencyCodes.toCode(description.currencyNumber()));
-        generator.writeStringField("reference", details.reference());
-        generator.writeObjectFieldStart("metadata");
-        if (!details.attributes().metadata().isEmpty()) {
-            for (var pair : details.attributes().metadata().toMap().entrySet()) {
-                generator.writeStringField(pair.getKey(), pair.getValue());
-            }
+        output.writeTemplate(KINDS[description.kind().ordinal()]);
+        output.writeString(CURRENCY, CurrencyCodes.toCode(description.currencyNumber()));
+        output.writeString(REFERENCE, details.reference());
+        if (details.attributes().metadata().isEmpty()) {
+            output.writeTemplate(NO_METADATA);
+        } else {
+            output.writeStringMap(METADATA, details.attributes().metadata().toMap());
         }
-        generator.writeEndObject();
         if (role == ApprovalRole.PAYER) {
-            generator.writeStringField("key", details.key().toString());
+            output.writeKey(KEY, details.key());
             GroupMembership group = details.attributes().group();
             if (group != null) {
-                generator.writeStringField("group_id", group.groupId().toApiString());
-                generator.writeNumberField("leg", group.legIndex());
+                output.writeTransferId(GROUP_ID, group.groupId());
+                output.writeNumber(LEG, group.legIndex());
             }
         }
         if (details.refundOf() != null) {
-            generator.writeStringField("refund_of", details.refundOf().toApiString());
+            output.writeTransferId(REFUND_OF, details.refundOf());
         }
         if (description.reason() != null) {
-            generator.writeStringField("reason", formatConstant(description.reason()));
+            output.writeTemplate(REASONS[description.reason().ordinal()]);
         }
         if (details.attributes().getReasonCode() != null) {
-            generator.writeStringField("reason_code", details.attributes().getReasonCode());
+            output.writeString(REASON_CODE, details.attributes().getReasonCode());
         }
-    }
-
-    private static String formatConstant(Enum<?> constant) {
-        return constant.name().toLowerCase(Locale.ROOT);
     }
 
     /** Returns the value of the signature header. */
-    static String signBody(List<String> secrets, long timeSeconds, byte[] body) {
+    static String signBody(List<String> secrets, long timeSeconds, ByteBuf body) {
         return secrets.stream()
                 .map(secret -> ",v1=" + computeSignature(secret, timeSeconds, body))
                 .collect(Collectors.joining("", "t=" + timeSeconds, ""));
     }
 
-    private static String computeSignature(String secret, long timeSeconds, byte[] body) {
+    private static String computeSignature(String secret, long timeSeconds, ByteBuf body) {
         try {
             Mac mac = Mac.getInstance(SIGNATURE_ALGORITHM);
             mac.init(new SecretKeySpec(secret.getBytes(StandardCharsets.UTF_8), SIGNATURE_ALGORITHM));
             mac.update((timeSeconds + ".").getBytes(StandardCharsets.US_ASCII));
-            return HexFormat.of().formatHex(mac.doFinal(body));
+            mac.update(body.nioBuffer());
+            return HexFormat.of().formatHex(mac.doFinal());
         } catch (GeneralSecurityException exception) {
             throw new IllegalStateException("the JVM does not provide " + SIGNATURE_ALGORITHM, exception);
         }

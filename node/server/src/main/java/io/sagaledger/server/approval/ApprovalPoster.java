@@ -35,6 +35,7 @@ public final class ApprovalPoster implements AutoCloseable {
 
     private final EventLoopGroup group = EventLoops.createGroup("approval", 1);
     private final EventLoop eventLoop = group.next();
+    private final ApprovalCodec codec = new ApprovalCodec();
     private final SslContext sslContext;
     private final Duration timeout;
     private final AddressResolver<InetSocketAddress> resolver;
@@ -130,7 +131,7 @@ public final class ApprovalPoster implements AutoCloseable {
                 new EndpointId(participant.name(), role),
                 (_, current) -> current != null && current.getUrl().equals(url)
                         ? current
-                        : new Endpoint(url, eventLoop, sslContext, resolver));
+                        : new Endpoint(url, eventLoop, sslContext, resolver, codec));
     }
 
     private void reportFailure(String participant, Throwable failure) {

@@ -1,7 +1,8 @@
 package io.sagaledger.server.approval;
 
 import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.Unpooled;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
@@ -46,7 +47,7 @@ final class Endpoint extends AbstractChannelPoolHandler {
     private static final long SUSPICION_DELAY_NANOS = EndpointBatch.REPEAT_DELAY_NANOS * 9 / 10;
     /** The buffers of TLS and HTTP. */
     private static final int CONNECTION_BYTES = 64 << 10;
-    /** A request body is on the heap and in direct memory. */
+    /** A request body exists in plain text and encrypted. */
     private static final int BODY_COPY_COUNT = 2;
 
     private static final AttributeKey<Origin> ORIGIN = AttributeKey.valueOf(Endpoint.class, "origin");
@@ -57,12 +58,19 @@ final class Endpoint extends AbstractChannelPoolHandler {
     private final boolean secure;
     private final InetSocketAddress address;
     private final SslContext sslContext;
+    private final ApprovalCodec codec;
     private final FixedChannelPool pool;
     private final AddressSelector addresses;
     /** Connections of earlier generations are not reused. */
     private long poolGeneration;
 
-    Endpoint(URI url, EventLoop eventLoop, SslContext sslContext, AddressResolver<InetSocketAddress> resolver) {
+    Endpoint(
+            URI url,
+            EventLoop eventLoop,
+            SslContext sslContext,
+            AddressResolver<InetSocketAddress> resolver,
+            ApprovalCodec codec) {
+        this.codec = codec;
         this.url = url;
         this.sslContext = sslContext;
         secure = HttpScheme.HTTPS.name().contentEqualsIgnoreCase(url.getScheme());
@@ -187,8 +195,9 @@ final class Endpoint extends AbstractChannelPoolHandler {
                 CONNECTION_BYTES + (long) BODY_COPY_COUNT * post.batch().estimateBytes())) {
             return;
         }
-        FullHttpRequest request = createRequest(post.batch());
+        FullHttpRequest request = createRequest(post.batch(), channel.alloc());
         if (System.nanoTime() >= post.batch().leaseExpiryNanos()) {
+            request.release();
             post.recordFailure("the lease expired before the request was written");
             return;
         }
@@ -196,18 +205,18 @@ final class Endpoint extends AbstractChannelPoolHandler {
         channel.writeAndFlush(request, channel.voidPromise());
     }
 
-    private FullHttpRequest createRequest(ApprovalBatch batch) {
-        byte[] body = ApprovalCodec.encodeBody(batch);
+    private FullHttpRequest createRequest(ApprovalBatch batch, ByteBufAllocator allocator) {
+        ByteBuf body = allocator.ioBuffer(batch.estimateBytes());
+        codec.encodeBody(batch, body);
         String path = url.getRawPath().isEmpty() ? "/" : url.getRawPath();
         String target = url.getRawQuery() == null ? path : path + "?" + url.getRawQuery();
-        FullHttpRequest request =
-                new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, target, Unpooled.wrappedBuffer(body));
+        FullHttpRequest request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, target, body);
         String signature = ApprovalCodec.signBody(
                 batch.participant().listSigningSecrets(), Instant.now().getEpochSecond(), body);
         request.headers()
                 .set(HttpHeaderNames.HOST, url.getPort() < 0 ? url.getHost() : url.getHost() + ":" + url.getPort())
                 .set(HttpHeaderNames.CONTENT_TYPE, "application/x-ndjson")
-                .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes())
                 .set(SIGNATURE_HEADER, signature);
         return request;
     }

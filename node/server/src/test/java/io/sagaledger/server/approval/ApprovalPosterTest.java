@@ -15,12 +15,18 @@ import io.netty.resolver.AddressResolverGroup;
 import io.netty.resolver.InetNameResolver;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Promise;
+import io.sagaledger.engine.history.SagaDetails;
 import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.engine.table.ApprovalTask;
 import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.model.ApprovalRole;
+import io.sagaledger.model.CurrencyCodes;
+import io.sagaledger.model.Metadata;
+import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferKind;
 import io.sagaledger.replica.EndpointBatch;
 import io.sagaledger.transport.CertificateAuthority;
 import java.io.ByteArrayInputStream;
@@ -93,6 +99,32 @@ class ApprovalPosterTest {
         byte[] digest = mac.doFinal((time + "." + post.body()).getBytes(StandardCharsets.UTF_8));
         assertThat(post.signature())
                 .isEqualTo("t=" + time + ",v1=" + HexFormat.of().formatHex(digest));
+    }
+
+    @Test
+    void postsToTheCreditEndpointWithoutTheKeyAndReadsTheReasonCode() {
+        String url = serveResponse(200, APPROVED_LINE.replace("\"approved\"", "\"declined\",\"reason_code\":\"AC04\""));
+        var details = new SagaDetails(
+                PackedKey.of("key"), "a \"b\"\n", null, TransferAttributes.of(Metadata.of(Map.of("e2e", "é")), false));
+        var description =
+                new ApprovalTask.Description(TransferKind.TRANSFER, CurrencyCodes.toNumber("EUR"), null, details);
+        var task =
+                new ApprovalTask(ApprovalTask.Type.REQUEST, ApprovalRole.PAYEE, 1, ID, 1, 2, 500, 1_500, description);
+        var participant = new Settings.Participant(1, "bank", null, "secret").withCreditApprovalUrl(url);
+
+        assertThat(poster.postBatch(new ApprovalBatch(
+                                participant,
+                                ApprovalRole.PAYEE,
+                                1,
+                                Long.MAX_VALUE,
+                                List.of(new ApprovalBatch.Line(task, 9))))
+                        .join())
+                .isEqualTo(Map.of(ID, new ApprovalBatch.Answer(ApprovalBatch.Verdict.DECLINED, "AC04")));
+        assertThat(posts.getFirst().body()).isEqualTo("""
+                {"type":"approve_credit","transfer_id":"3-7-000000000000002a","epoch":9,"site":"s2",\
+                "payer":1,"payee":2,"amount":500,"deadline":"1970-01-01T00:00:01.500Z",\
+                "kind":"transfer","currency":"EUR","reference":"a \\"b\\"\\n","metadata":{"e2e":"é"}}
+                """);
     }
 
     @Test

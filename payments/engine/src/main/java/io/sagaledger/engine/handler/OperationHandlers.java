@@ -43,6 +43,7 @@ import io.sagaledger.model.operation.settings.ListFees;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.FindPayee;
 import io.sagaledger.model.operation.transfer.FindRefundPayer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.GetRefundOriginal;
@@ -122,6 +123,7 @@ public final class OperationHandlers {
         addHandler(Deposit.SPEC, issuance::applyDeposit);
         addHandler(Withdraw.SPEC, issuance::applyWithdrawal);
         addHandler(GetTransfer.SPEC, transfers::getTransfer);
+        addHandler(FindPayee.SPEC, transfers::findPayee);
         addHandler(GetRefundOriginal.SPEC, transfers::getRefundOriginal);
         addHandler(FindTransfer.SPEC, transfers::findTransfer);
         addHandler(FindRefundPayer.SPEC, refunds::findRefundPayer);

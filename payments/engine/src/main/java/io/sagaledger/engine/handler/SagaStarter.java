@@ -72,7 +72,11 @@ final class SagaStarter {
         if (refusal != null) {
             return refusal;
         }
-        SagaDefinition definition = selectDefinition(request.hold() ? SagaDefinitions.HOLD : SagaDefinitions.TRANSFER);
+        Response.PayeeHint hint = request.payeeHint();
+        boolean usesHint = hint.isPresent() && !request.hold() && hint.currencyNumber() == payer.getCurrencyNumber();
+        SagaDefinition definition = usesHint
+                ? SagaDefinitions.PAYEE_APPROVED_TRANSFER
+                : selectDefinition(request.hold() ? SagaDefinitions.HOLD : SagaDefinitions.TRANSFER);
         Saga saga = createSaga(
                 request,
                 definition,
@@ -82,6 +86,9 @@ final class SagaStarter {
                 null,
                 request.attributes());
         setPaymentTerms(saga, payer, request.payee(), request.timeoutMillis());
+        if (usesHint) {
+            saga.setPayeeParticipantId(hint.participantId());
+        }
         return runSaga(caller, request, saga);
     }
 

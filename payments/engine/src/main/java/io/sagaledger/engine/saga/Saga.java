@@ -7,10 +7,13 @@ import io.sagaledger.engine.history.TransferRow;
 import io.sagaledger.engine.message.Stamp;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.table.SlotTable;
+import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.TransferKind;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -132,11 +135,17 @@ public final class Saga extends TransferRecord {
         return !getState().isTerminal() && getCurrentStep().kind() == kind;
     }
 
-    /** Returns whether a reply that is on its way can tell who holds the payee, or that a leg has reached it. */
+    /** Returns whether a reply that is on its way can tell who holds the payee, or let the payee's participant see the saga. */
     public boolean isResolvingPayee() {
-        return isWaitingFor(StepKind.REMOTE)
-                && (getPayeeParticipantId() == Response.Transfer.UNKNOWN_PARTICIPANT
-                        || getDefinition().isLeg());
+        if (!isWaitingFor(StepKind.REMOTE)) {
+            return false;
+        }
+        boolean creditsUnasked = getKind() != TransferKind.HOLD
+                && getCurrentStep().name() == Step.Name.CREDIT
+                && !isApprovalRequested(ApprovalRole.PAYEE);
+        return creditsUnasked
+                || getDefinition().isLeg()
+                || getPayeeParticipantId() == Response.Transfer.UNKNOWN_PARTICIPANT;
     }
 
     /** Returns the stamp since which an active saga has not been waiting for a decision. */

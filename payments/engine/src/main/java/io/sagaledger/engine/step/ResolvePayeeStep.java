@@ -14,6 +14,7 @@ import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.settings.ReplicatedSettings;
 import org.jspecify.annotations.Nullable;
 
 /** Confirms that the payee could be credited, and binds the saga to the participant that holds it. */
@@ -39,11 +40,16 @@ public class ResolvePayeeStep implements RemoteAction {
                         0, Reason.PAYEE_NOT_FOUND, Response.Transfer.UNKNOWN_PARTICIPANT, context.getStamp())
                 : request.createReply(
                         0,
-                        context.settings().isSuspended(payee.getParticipantId())
-                                ? Reason.PAYEE_SUSPENDED
-                                : payee.checkCredit(request.getCurrencyNumber()),
+                        findRefusal(payee, request.getCurrencyNumber(), context.settings()),
                         payee.getParticipantId(),
                         context.getStamp());
+    }
+
+    /** Returns why {@code payee} cannot be credited, or null. */
+    public static @Nullable Reason findRefusal(Account payee, long currencyNumber, ReplicatedSettings settings) {
+        return settings.isSuspended(payee.getParticipantId())
+                ? Reason.PAYEE_SUSPENDED
+                : payee.checkCredit(currencyNumber);
     }
 
     @Override

@@ -8,8 +8,8 @@ import java.util.List;
 
 /** The table of all saga definitions. */
 public final class SagaDefinitions {
-    /** A {@link #TRANSFER} changes to this definition if the payee's shard requires the approval of the payee's participant. */
-    private static final SagaDefinition PAYEE_APPROVED_TRANSFER = new SagaDefinition(
+    /** A transfer with a payee hint starts with this definition. A {@link #TRANSFER} changes to it if the payee's shard requires approval. */
+    public static final SagaDefinition PAYEE_APPROVED_TRANSFER = new SagaDefinition(
             6,
             TransferKind.TRANSFER,
             true,

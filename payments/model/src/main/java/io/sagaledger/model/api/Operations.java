@@ -50,6 +50,7 @@ import io.sagaledger.model.operation.settings.UpdateParticipant;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateRefund;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
+import io.sagaledger.model.operation.transfer.FindPayee;
 import io.sagaledger.model.operation.transfer.FindRefundPayer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.GetRefundOriginal;
@@ -105,6 +106,7 @@ public final class Operations {
             BookLoss.SPEC,
             EndLossBooking.SPEC,
             FindTransfer.SPEC,
+            FindPayee.SPEC,
             ListEvents.SPEC,
             GetSettings.SPEC,
             GetAccounts.SPEC,

@@ -27,9 +27,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param seconds the metrics of all workers, by second index, until the last answer
  */
-public record Measurements(RunClock clock, List<Metrics> seconds, StatusMonitor status, ResourceMonitor resources) {
-    /** The p99 to which a cluster must return after a fault. */
-    static final double SLOW_P99_MILLIS = 550;
+public record Measurements(
+        RunClock clock,
+        List<Metrics> seconds,
+        StatusMonitor status,
+        ResourceMonitor resources,
+        double targetP99Millis) {
 
     private static final double NANOS_PER_MICROSECOND = 1000;
 
@@ -75,7 +78,8 @@ public record Measurements(RunClock clock, List<Metrics> seconds, StatusMonitor 
                 measureWrittenBytes(phase.measureSecond(), countEndSecond, counted.getTerminalCount()),
                 findPeakMemory(phase),
                 findSlowSeconds(phase),
-                scheduled.countAnswersByMillis(LatencyKind.TRANSFER));
+                scheduled.countAnswersByMillis(LatencyKind.TRANSFER),
+                targetP99Millis);
     }
 
     public FaultReport createFaultReport(
@@ -169,7 +173,7 @@ public record Measurements(RunClock clock, List<Metrics> seconds, StatusMonitor 
         return IntStream.range(phase.measureSecond(), phase.endSecond())
                 .filter(index -> seconds.get(index)
                         .summarizeLatency(LatencyKind.TRANSFER)
-                        .exceedsP99(SLOW_P99_MILLIS))
+                        .exceedsP99(RateReport.getSlowP99Millis(targetP99Millis)))
                 .mapToObj(index -> index - clock.warmupSeconds())
                 .toList();
     }

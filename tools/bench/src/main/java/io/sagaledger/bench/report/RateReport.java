@@ -25,8 +25,16 @@ public record RateReport(
         double writtenBytesPerTransfer,
         Map<String, Long> memoryBytesBySite,
         List<Integer> slowSeconds,
-        Map<Long, Long> latencyCountsByMs) {
-    static final double TARGET_P99_MILLIS = 500;
+        Map<Long, Long> latencyCountsByMs,
+        double targetP99Ms) {
+    public static final double DEFAULT_TARGET_P99_MILLIS = 500;
+
+    private static final double SLOW_SECOND_MARGIN_MILLIS = 50;
+
+    /** Returns the p99 of one second to which a cluster must return after a fault. */
+    static double getSlowP99Millis(double targetP99Millis) {
+        return targetP99Millis + SLOW_SECOND_MARGIN_MILLIS;
+    }
 
     /** Returns true if p99, with misses as infinitely slow, is within the target for the workload's main kind of saga. */
     @JsonProperty("meets_p99_target")
@@ -38,7 +46,7 @@ public record RateReport(
         return isWithinTarget(otherLatencyMs.get("acknowledgement")) && isWithinTarget(otherLatencyMs.get("decision"));
     }
 
-    private static boolean isWithinTarget(@Nullable LatencySummary latency) {
-        return latency != null && !latency.exceedsP99(TARGET_P99_MILLIS);
+    private boolean isWithinTarget(@Nullable LatencySummary latency) {
+        return latency != null && !latency.exceedsP99(targetP99Ms);
     }
 }

@@ -75,7 +75,9 @@ public final class SummaryPrinter {
         printLatency("transfer", rate.latencyMs());
         rate.otherLatencyMs().forEach(this::printLatency);
         if (!rate.slowSeconds().isEmpty()) {
-            printLine("  Seconds with a p99 above %.0f ms: %s", Measurements.SLOW_P99_MILLIS, rate.slowSeconds());
+            printLine(
+                    "  Seconds with a p99 above %.0f ms: %s",
+                    RateReport.getSlowP99Millis(rate.targetP99Ms()), rate.slowSeconds());
         }
         printLine(
                 "  CPU: %.1f us per transfer %s, %.1f cores; steal %.1f cores; I/O wait up to %.1f cores",

@@ -49,8 +49,7 @@ public record Verdict(Outcome outcome, List<String> reasons) {
         }
         if (!rate.meetsP99Target()) {
             reasons.add(formatReason(
-                    "The p99 target of %.0f ms is not met at %,.0f/s",
-                    RateReport.TARGET_P99_MILLIS, rate.offeredPerS()));
+                    "The p99 target of %.0f ms is not met at %,.0f/s", rate.targetP99Ms(), rate.offeredPerS()));
         }
     }
 
@@ -58,7 +57,7 @@ public record Verdict(Outcome outcome, List<String> reasons) {
         if (!rate.slowSeconds().isEmpty()) {
             reasons.add(formatReason(
                     "Seconds with a p99 above %.0f ms at %,.0f/s: %,d",
-                    Measurements.SLOW_P99_MILLIS,
+                    RateReport.getSlowP99Millis(rate.targetP99Ms()),
                     rate.offeredPerS(),
                     rate.slowSeconds().size()));
         }

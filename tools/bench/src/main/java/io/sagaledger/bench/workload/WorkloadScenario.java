@@ -19,6 +19,7 @@ public final class WorkloadScenario implements Scenario {
     static final FeeSchedule FEES = new FeeSchedule(2, 25);
 
     private static final int DEFAULT_WARMUP_SECONDS = 30;
+    private static final double INSTANT_TARGET_P99_MILLIS = 900;
     /** The number of waiting sagas is steady only after the full rate has lasted for one wait. */
     private static final int APPROVAL_FILL_SECONDS = (int) Math.ceilDiv(VerdictRules.WAIT_MILLIS, 1000);
 
@@ -61,6 +62,11 @@ public final class WorkloadScenario implements Scenario {
     @Override
     public FeeSchedule getFees() {
         return FEES;
+    }
+
+    @Override
+    public double getTargetP99Millis() {
+        return config.workload() == Workload.INSTANT ? INSTANT_TARGET_P99_MILLIS : Scenario.super.getTargetP99Millis();
     }
 
     @Override

@@ -34,6 +34,24 @@ class RateReportTest {
 
     private static RateReport createReport(Map<String, LatencySummary> otherLatencies) {
         return new RateReport(
-                1000, 0, 0, 0, EMPTY, otherLatencies, 0, 0, 0, 0, Map.of(), 0, 0, 0, 0, Map.of(), List.of(), Map.of());
+                1000,
+                0,
+                0,
+                0,
+                EMPTY,
+                otherLatencies,
+                0,
+                0,
+                0,
+                0,
+                Map.of(),
+                0,
+                0,
+                0,
+                0,
+                Map.of(),
+                List.of(),
+                Map.of(),
+                RateReport.DEFAULT_TARGET_P99_MILLIS);
     }
 }

@@ -80,6 +80,7 @@ class VerdictTest {
                 0,
                 Map.of(),
                 slowSeconds,
-                Map.of());
+                Map.of(),
+                RateReport.DEFAULT_TARGET_P99_MILLIS);
     }
 }

@@ -60,6 +60,7 @@ final class ResponseChecker {
                     Response.Positions _,
                     Response.Usage _,
                     Response.ReleasedHolds _,
+                    Response.PayeeHint _,
                     Response.AuditRecords _,
                     Response.LossPage _,
                     Response.GroupStatus _,

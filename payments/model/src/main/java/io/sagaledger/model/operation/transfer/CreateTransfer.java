@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param hold whether the saga stops before the credit until it is decided
  * @param waitForOutcome false to answer after the first commit; not compared on a retry
  * @param currency what the sender states to be the currency of {@code account}
+ * @param payeeHint the gateway's result of {@link FindPayee}; not compared on a retry
  */
 public record CreateTransfer(
         long account,
@@ -44,7 +45,8 @@ public record CreateTransfer(
         boolean hold,
         boolean waitForOutcome,
         @Nullable String currency,
-        TransferAttributes attributes)
+        TransferAttributes attributes,
+        Response.PayeeHint payeeHint)
         implements Request.Payment {
     private static final RowLayout LAYOUT = new RowLayout();
     private static final int ACCOUNT = LAYOUT.addColumn();
@@ -64,6 +66,7 @@ public record CreateTransfer(
     private static final int REFERENCE_FLAG = 8;
     private static final int CURRENCY_FLAG = 16;
     private static final int ATTRIBUTES_FLAG = 32;
+    private static final int PAYEE_HINT_FLAG = 64;
 
     private static final long BODY_MASK = Field.toMask(
             Field.PAYER, Field.PAYEE, Field.AMOUNT, Field.CURRENCY, Field.TIMEOUT_MS, Field.REFERENCE, Field.METADATA);
@@ -129,7 +132,8 @@ public record CreateTransfer(
                 hold,
                 waitForOutcome,
                 null,
-                TransferAttributes.NONE);
+                TransferAttributes.NONE,
+                Response.PayeeHint.NONE);
     }
 
     public CreateTransfer withOptions(@Nullable String newCurrency, TransferAttributes newAttributes) {
@@ -143,7 +147,23 @@ public record CreateTransfer(
                 hold,
                 waitForOutcome,
                 newCurrency,
-                newAttributes);
+                newAttributes,
+                payeeHint);
+    }
+
+    public CreateTransfer withPayeeHint(Response.PayeeHint hint) {
+        return new CreateTransfer(
+                account,
+                packedKey,
+                payee,
+                amount,
+                timeoutMillis,
+                reference,
+                hold,
+                waitForOutcome,
+                currency,
+                attributes,
+                hint);
     }
 
     @Override
@@ -169,7 +189,8 @@ public record CreateTransfer(
                 hold,
                 waitForOutcome,
                 fields.hasValue(Field.CURRENCY) ? FieldParsers.parseCurrency(fields) : null,
-                TransferAttributes.of(fields.getMetadata(), fields.getBooleanOrDefault(Field.VOIDABLE, false)));
+                TransferAttributes.of(fields.getMetadata(), fields.getBooleanOrDefault(Field.VOIDABLE, false)),
+                Response.PayeeHint.NONE);
     }
 
     public static long parsePayee(RequestFields fields, long payer) {
@@ -237,7 +258,8 @@ public record CreateTransfer(
                         | (keyText == null ? 0 : KEY_TEXT_FLAG)
                         | (reference == null ? 0 : REFERENCE_FLAG)
                         | (currency == null ? 0 : CURRENCY_FLAG)
-                        | (attributes.isEmpty() ? 0 : ATTRIBUTES_FLAG));
+                        | (attributes.isEmpty() ? 0 : ATTRIBUTES_FLAG)
+                        | (payeeHint.isPresent() ? PAYEE_HINT_FLAG : 0));
         LAYOUT.writeRow(row, writer);
         if (keyText != null) {
             writer.writeString(keyText);
@@ -250,6 +272,9 @@ public record CreateTransfer(
         }
         if (!attributes.isEmpty()) {
             attributes.writeTo(writer);
+        }
+        if (payeeHint.isPresent()) {
+            payeeHint.writeFields(writer);
         }
     }
 
@@ -268,6 +293,7 @@ public record CreateTransfer(
                 (flags & HOLD_FLAG) != 0,
                 (flags & WAIT_FLAG) != 0,
                 (flags & CURRENCY_FLAG) == 0 ? null : tail.readString(),
-                (flags & ATTRIBUTES_FLAG) == 0 ? TransferAttributes.NONE : TransferAttributes.readFrom(tail));
+                (flags & ATTRIBUTES_FLAG) == 0 ? TransferAttributes.NONE : TransferAttributes.readFrom(tail),
+                (flags & PAYEE_HINT_FLAG) == 0 ? Response.PayeeHint.NONE : Response.PayeeHint.readFields(tail));
     }
 }

@@ -1,0 +1,43 @@
+package io.sagaledger.model.operation.transfer;
+
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.model.Request;
+import io.sagaledger.model.api.Authorization;
+import io.sagaledger.model.api.OperationSpec;
+import io.sagaledger.model.api.ShardKey;
+import io.sagaledger.replica.machine.FeatureLevel;
+import io.sagaledger.replica.machine.Idempotency;
+import io.sagaledger.replica.machine.WorkClass;
+import java.util.List;
+
+/**
+ * Reads from the nearest replica which participant must approve a credit to {@code account}. An account's participant and currency never
+ * change, so a stale answer is still true. No client sees it.
+ */
+public record FindPayee(long account) implements Request.ForAccount {
+    public static final OperationSpec<FindPayee> SPEC = new OperationSpec<>(
+            52,
+            FeatureLevel.LEVEL_3,
+            FindPayee.class,
+            Authorization.ANY_CALLER,
+            WorkClass.READ,
+            ShardKey.ACCOUNT,
+            Idempotency.NATURAL,
+            reader -> new FindPayee(reader.readVarLong()),
+            List.of());
+
+    @Override
+    public boolean confirmed() {
+        return false;
+    }
+
+    @Override
+    public OperationSpec<?> getSpec() {
+        return SPEC;
+    }
+
+    @Override
+    public void writeFields(ByteWriter writer) {
+        writer.writeVarLong(account);
+    }
+}
