@@ -16,12 +16,12 @@ unpack_packages() (
 )
 
 missing_packages=()
-for program in caddy curl haproxy nginx; do
+for program in caddy curl haproxy jq nginx; do
   command -v "$program" >/dev/null || missing_packages+=("$program")
 done
 command -v promtool >/dev/null || missing_packages+=(prometheus)
 if [ "${#missing_packages[@]}" -gt 0 ] && ! { command -v apt-get >/dev/null && unpack_packages "${missing_packages[@]}"; }; then
-  echo "Cannot install ${missing_packages[*]}, which the tests of the reverse proxies and alert rules need." >&2
+  echo "Cannot install ${missing_packages[*]}, which the tests of the reverse proxies, alert rules and tutorial need." >&2
 fi
 for library_directory in "$programs_directory"/usr/lib/*-linux-gnu; do
   [ ! -d "$library_directory" ] || export LD_LIBRARY_PATH=${LD_LIBRARY_PATH:+$LD_LIBRARY_PATH:}$library_directory
