@@ -10,6 +10,7 @@ import io.sagaledger.client.Account;
 import io.sagaledger.client.ClientConfig;
 import io.sagaledger.client.NewAccount;
 import io.sagaledger.client.NewTransfer;
+import io.sagaledger.client.NewTransferGroup;
 import io.sagaledger.client.OperatorToken;
 import io.sagaledger.client.SagaledgerClient;
 import io.sagaledger.client.Transfer;
@@ -34,6 +35,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -65,6 +67,9 @@ class BackupTest {
     private static final long OPENING_BALANCE = 1_000_000;
     private static final long AMOUNT = 10;
     private static final long FEE = 1;
+    private static final long SPLIT_PAYER = 200;
+    private static final List<Long> SPLIT_PAYEES = List.of(201L, 202L, 203L, 204L, 205L);
+    private static final int SPLIT_SENDER_COUNT = 16;
 
     private final Queue<NewTransfer> submitted = new ConcurrentLinkedQueue<>();
     private final Queue<Transfer> acknowledged = new ConcurrentLinkedQueue<>();
@@ -188,6 +193,18 @@ class BackupTest {
                             .toList());
         }
         assertThat(client.getAudit(true).get().conservesMoney()).isTrue();
+    }
+
+    @Test
+    void appliesAllLegsOrNoneOfEachGroupAtTheCut() throws Exception {
+        long share = client.getAccount(SPLIT_PAYEES.getFirst()).get().balance();
+
+        assertThat(share).isPositive();
+        assertThat(client.getAccounts(SPLIT_PAYEES).get())
+                .extracting(Account::balance)
+                .containsOnly(share);
+        assertThat(client.getAccount(SPLIT_PAYER).get().balance())
+                .isEqualTo(OPENING_BALANCE - share * SPLIT_PAYEES.size());
     }
 
     @Test
@@ -349,6 +366,12 @@ class BackupTest {
                 .forEach(CompletableFuture::join);
         client.createAccount(new NewAccount(APPROVED_PAYER, "EUR", "bank", OPENING_BALANCE, null))
                 .get();
+        client.createAccount(new NewAccount(SPLIT_PAYER, "USD", OPENING_BALANCE))
+                .get();
+        SPLIT_PAYEES.stream()
+                .map(id -> client.createAccount(new NewAccount(id, "USD", 0)))
+                .toList()
+                .forEach(CompletableFuture::join);
         // The answer waits for the verdict, which only the restored cluster gets.
         var _ = client.createHold(
                 new NewTransfer("hold", APPROVED_PAYER, ACCOUNT_COUNT + 1, AMOUNT).withTimeout(Duration.ofHours(1)));
@@ -359,8 +382,12 @@ class BackupTest {
 
     private void backUpUnderLoad() throws Exception {
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            var payers = LongStream.range(0, ACCOUNT_COUNT * SENDERS_PER_PAYER)
-                    .mapToObj(sender -> executor.submit(() -> sendTransfers(sender, 1 + sender % ACCOUNT_COUNT)))
+            var payers = Stream.concat(
+                            LongStream.range(0, ACCOUNT_COUNT * SENDERS_PER_PAYER)
+                                    .mapToObj(sender ->
+                                            executor.submit(() -> sendTransfers(sender, 1 + sender % ACCOUNT_COUNT))),
+                            Stream.generate(() -> executor.submit(this::sendSplits))
+                                    .limit(SPLIT_SENDER_COUNT))
                     .toList();
             try {
                 waitUntil(() -> acknowledged.size() >= TRANSFERS_BEFORE_BACKUP);
@@ -383,6 +410,16 @@ class BackupTest {
             NewTransfer transfer = new NewTransfer("key-" + sender + "-" + index, payer, payee, AMOUNT);
             submitted.add(transfer);
             acknowledged.add(client.createTransfer(transfer).join());
+        }
+    }
+
+    private void sendSplits() {
+        var legs = SPLIT_PAYEES.stream()
+                .map(payee -> new NewTransferGroup.Leg(SPLIT_PAYER, payee, AMOUNT))
+                .toList();
+        while (!loadStopped) {
+            client.createTransferGroup(new NewTransferGroup(UUID.randomUUID().toString(), legs))
+                    .join();
         }
     }
 

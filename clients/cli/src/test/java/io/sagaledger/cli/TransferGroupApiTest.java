@@ -82,6 +82,9 @@ class TransferGroupApiTest {
         assertThat(leg.at("/metadata/rate").asText()).isEqualTo("20");
         assertThat(leg.has("group_id") || leg.has("leg")).isFalse();
         assertThat(shop.getErrorCode("GET " + path, null, "")).isEqualTo("transfer_not_found");
+
+        shop.getResult("POST /v1/transfers/%s/refunds".formatted(leg.get("id").asText()), "refund", "{'amount':7}");
+        assertThat(bank.readJson(path).findValuesAsText("refunded_amount")).containsExactly("0", "7");
     }
 
     @Test

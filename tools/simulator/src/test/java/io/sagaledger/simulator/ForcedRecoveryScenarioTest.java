@@ -5,14 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.GroupLeg;
 import io.sagaledger.model.Losses;
+import io.sagaledger.model.Metadata;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.fee.SweepFees;
+import io.sagaledger.model.operation.group.CreateTransferGroup;
+import io.sagaledger.model.operation.group.GetTransferGroup;
 import io.sagaledger.model.operation.settings.GetSettings;
 import io.sagaledger.model.operation.settings.PutFee;
 import io.sagaledger.model.operation.settings.PutParticipant;
@@ -76,6 +81,34 @@ class ForcedRecoveryScenarioTest {
                 .extracting(Losses.Transfer::id, Losses.Transfer::debitMissing, Losses.Transfer::payer)
                 .containsExactly(tuple(lost.id(), false, intact));
         assertThat(losses.missingAmounts()).isEqualTo(Map.of("EUR", 30L));
+    }
+
+    @Test
+    void paysOnlyTheLostLegWhenALostGroupIsRetried() {
+        var request = new CreateTransferGroup(
+                "group",
+                List.of(
+                        new GroupLeg(0, rolledBack, intact, 30, "EUR", 0),
+                        new GroupLeg(1, intact, rolledBack, 7, "EUR", 0)),
+                25_000,
+                null,
+                Metadata.EMPTY);
+        Runnable reconnect = isolateSurvivors();
+        Response.GroupStatus lost = executeGroup("s1n2", request);
+        forceRecovery(reconnect);
+        Response.GroupStatus retry = executeGroup("s3n2", request);
+
+        assertThat(retry.id()).isNotEqualTo(lost.id());
+        assertThat(retry.state()).isEqualTo(TransferState.COMPLETED);
+        assertThat(retry.legIds().getLast()).isEqualTo(lost.legIds().getLast());
+        assertBalanceChanges(-23, 23);
+        assertThat(readLosses().count()).isZero();
+    }
+
+    private Response.GroupStatus executeGroup(String node, CreateTransferGroup request) {
+        TransferId groupId =
+                scenario.executeTransfer(node, request).attributes().group().groupId();
+        return (Response.GroupStatus) scenario.executeRequest(node, new GetTransferGroup(groupId, true, true));
     }
 
     @Test
