@@ -61,6 +61,15 @@ class BenchProcessTest {
     }
 
     @Test
+    void asksBothBanksInTheInstantWorkload() throws IOException, InterruptedException {
+        String command =
+                "bench --workload instant --currency BEN --first-account 920000001 --accounts 100 --participants 2 --rate 50 --warmup-s 0 --duration-s 1 --cluster %s --output %s"
+                        .formatted(SharedCluster.getReadyCluster().getDirectory(), directory.resolve("report.json"));
+
+        assertThat(Main.executeCommand(command.split(" "))).isZero();
+    }
+
+    @Test
     void javaClientGetsCorrectTransfersEventsAndBalances() throws IOException, InterruptedException {
         String command = "bench-client --accounts 100 --rate 200 --warmup-s 1 --duration-s 1 --cluster "
                 + SharedCluster.getReadyCluster().getDirectory();

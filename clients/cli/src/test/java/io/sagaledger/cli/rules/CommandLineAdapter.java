@@ -38,8 +38,13 @@ final class CommandLineAdapter {
             entry("get_retention", "retention get"),
             entry("put_retention", "retention put"));
 
-    private static final Map<String, String> OPTIONS_BY_NULL_FIELD =
-            Map.of("approval_url", "--no-approval", "history_days", "--keep-history");
+    private static final Map<String, String> OPTIONS_BY_NULL_FIELD = Map.of(
+            "approval_url",
+            "--no-approval",
+            "credit_approval_url",
+            "--no-credit-approval",
+            "history_days",
+            "--keep-history");
 
     private CommandLineAdapter() {}
 

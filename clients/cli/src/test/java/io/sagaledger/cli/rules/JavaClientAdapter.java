@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.sagaledger.client.Account;
 import io.sagaledger.client.ApiJson;
+import io.sagaledger.client.ApprovalType;
 import io.sagaledger.client.ClientConfig;
 import io.sagaledger.client.HoldFilter;
 import io.sagaledger.client.NewAccount;
@@ -13,6 +14,7 @@ import io.sagaledger.client.SagaledgerClient;
 import io.sagaledger.client.SagaledgerException;
 import io.sagaledger.devcluster.ClusterFile;
 import java.io.IOException;
+import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
@@ -59,9 +61,18 @@ final class JavaClientAdapter {
             case "void_transfer" -> client.voidHold(id);
             case "submit_verdict" ->
                 client.submitVerdict(
-                        id, line.get("approved").asBoolean(), line.get("epoch").asLong());
+                        id,
+                        ApprovalType.valueOf(line.path("type").asText("approve").toUpperCase(Locale.ROOT)),
+                        line.get("approved").asBoolean(),
+                        line.get("epoch").asLong(),
+                        line.path("reason_code").textValue());
             case "create_refund" ->
-                client.createRefund(id, key, amount, line.path("reason_code").textValue());
+                client.createRefund(
+                        id,
+                        key,
+                        amount,
+                        line.path("reason_code").textValue(),
+                        line.has("timeout_ms") ? line.get("timeout_ms").asLong() : null);
             case "get_transfer" ->
                 line.has("id")
                         ? client.getTransfer(id)
@@ -76,7 +87,10 @@ final class JavaClientAdapter {
             case "put_participant" ->
                 line.has("approval_url")
                         ? client.putParticipant(name, line.get("approval_url").textValue())
-                        : client.putParticipant(name);
+                        : line.has("credit_approval_url")
+                                ? client.setCreditApprovalUrl(
+                                        name, line.get("credit_approval_url").textValue())
+                                : client.putParticipant(name);
             case "get_retention" -> client.getRetention();
             case "put_retention" -> client.putRetention(createRetentionUpdate(line));
             default -> throw new IllegalArgumentException("no method for line=" + line);

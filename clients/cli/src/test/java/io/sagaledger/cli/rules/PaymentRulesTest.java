@@ -284,6 +284,40 @@ class PaymentRulesTest {
     }
 
     @Test
+    void letsThePayeesBankDeclineALateVerdictWithAReasonCode() throws Exception {
+        setCreditVerdict(payeeBank, "pending");
+        JsonNode transfer = startPendingTransfer();
+        long epoch = transfer.at("/steps/0/epoch").asLong();
+        assertFields(transfer, "payee_participant: '%s'".formatted(payeeBank.name()));
+        assertFields(payeeBank.getTransfer(transfer), NOT_FOUND);
+        assertFields(submitApproval(payerBank, transfer, epoch), "state: 'approving'");
+
+        String verdict = "id: %s, type: 'approve_credit', approved: false, reason_code: 'AC04', epoch: %d";
+        assertFields(payerBank.execute("submit_verdict", verdict, transfer.get("id"), epoch), FORBIDDEN);
+        assertFields(
+                payeeBank.execute("submit_verdict", verdict, transfer.get("id"), epoch),
+                "state: 'compensated', reason: 'payee_declined', reason_code: 'AC04'");
+        assertFields(payerBank.getAccount(payer), "balance: 10000, held: 0");
+    }
+
+    @Test
+    void completesAnApprovedCreditAndExpiresAnUnansweredRefund() throws Exception {
+        setCreditVerdict(payeeBank, "approved");
+        setCreditVerdict(payerBank, "pending");
+        JsonNode transfer = payerBank.createTransfer(payer, payee, 100);
+        assertFields(transfer, "state: 'completed'");
+
+        String request = "id: %s, key: 'refund', amount: 100, timeout_ms: %d";
+        JsonNode refund = payeeBank.execute("create_refund", request, transfer.get("id"), 300);
+        assertFields(refund, "reason: 'expired'");
+        assertFields(payeeBank.execute("create_refund", request, transfer.get("id"), 301), "status: 422");
+        assertFields(
+                operator.execute("put_participant", "name: '%s', credit_approval_url: null", payerBank.name()),
+                "credit_approval_url: null");
+        assertFields(payeeBank.createTransfer(payee, payer, 100), "state: 'completed'");
+    }
+
+    @Test
     void endsApprovingSagasButNotHeldOnesAtTheOperatorsFreeze() throws Exception {
         JsonNode held = payerBank.createHold(payer, payee, 100);
         JsonNode approving = startPendingTransfer();
@@ -380,6 +414,11 @@ class PaymentRulesTest {
     private void setVerdictOfEndpoint(String verdict) throws Exception {
         String url = "approval_url: '%s'".formatted(fixture.getApprovalUrl(verdict));
         assertFields(operator.execute("put_participant", "name: '%s', %s", payerBank.name(), url), url);
+    }
+
+    private void setCreditVerdict(ApiUser bank, String verdict) throws Exception {
+        String url = "credit_approval_url: '%s'".formatted(fixture.getApprovalUrl(verdict));
+        assertFields(operator.execute("put_participant", "name: '%s', %s", bank.name(), url), url);
     }
 
     private void setFixedFee(int fee) throws Exception {

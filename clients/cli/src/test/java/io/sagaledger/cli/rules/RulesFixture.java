@@ -48,7 +48,7 @@ final class RulesFixture implements AutoCloseable {
                     .readerFor(JsonNode.class)
                     .<JsonNode>readValues(exchange.getRequestBody().readAllBytes())
                     .readAll()) {
-                if (line.get("type").asText().equals("approve")) {
+                if (line.get("type").asText().startsWith("approve")) {
                     verdicts.append(
                             "{\"transfer_id\":%s,\"verdict\":\"%s\"}\n".formatted(line.get("transfer_id"), verdict));
                 }

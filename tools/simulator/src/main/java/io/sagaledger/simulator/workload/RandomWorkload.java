@@ -26,6 +26,7 @@ import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.group.GetTransferGroup;
 import io.sagaledger.model.operation.settings.CreateToken;
 import io.sagaledger.model.operation.transfer.AcceptHold;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.GetTransfer;
 import io.sagaledger.model.operation.transfer.ListHolds;
 import io.sagaledger.model.operation.transfer.RejectHold;
@@ -99,7 +100,10 @@ public final class RandomWorkload {
         if (!running) {
             return;
         }
-        Request request = generator.createRequest();
+        Request generated = generator.createRequest();
+        Request request = generated instanceof CreateTransfer transfer && transfer.amount() % 2 == 0
+                ? transfer.withPayeeHint(fixture.getPayeeHint(transfer.payee()))
+                : generated;
         if (request instanceof SweepFees sweep) {
             // These cuts are likely to find fees in a channel.
             scheduleRequest(random.nextLong(DECISION_SPREAD_NANOS), new GetAudit(random.nextBoolean()));

@@ -3,6 +3,7 @@ package io.sagaledger.simulator.workload;
 import static java.util.Objects.requireNonNull;
 
 import io.sagaledger.model.AccountStatus;
+import io.sagaledger.model.CurrencyCodes;
 import io.sagaledger.model.Limits;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.Quotas;
@@ -67,7 +68,7 @@ final class WorkloadFixture {
     void createInCluster(RecordingClient client, SimulatedNode node) {
         Quotas quotas =
                 random.nextBoolean() ? Quotas.NONE : new Quotas(Quotas.UNLIMITED, random.nextInt(1, MAX_SAGA_QUOTA));
-        Patch<String> creditApprovalUrl = accounts.size() % 4 == 0 ? Patch.ofAbsent() : Patch.of(ApprovalEndpoint.URL);
+        Patch<String> creditApprovalUrl = hasCreditApprovals() ? Patch.of(ApprovalEndpoint.URL) : Patch.ofAbsent();
         List<PutParticipant> participants = List.of(
                 new PutParticipant(PLAIN_PARTICIPANT, Patch.ofAbsent(), "secret"),
                 new PutParticipant(THIRD_PARTICIPANT, Patch.ofAbsent(), Patch.of(quotas), "secret", creditApprovalUrl),
@@ -97,6 +98,25 @@ final class WorkloadFixture {
         tokensByParticipant
                 .computeIfAbsent(request.participant(), _ -> new ArrayList<>())
                 .add(requireNonNull(settings.tokens().get(request.tokenHash())));
+    }
+
+    private boolean hasCreditApprovals() {
+        return accounts.size() % 4 != 0;
+    }
+
+    /** Returns a hint that a gateway can have read at some time. */
+    Response.PayeeHint getPayeeHint(long account) {
+        return creations.stream()
+                .filter(creation -> hasCreditApprovals()
+                        && creation.account() == account
+                        && !PLAIN_PARTICIPANT.equals(creation.participant()))
+                .findFirst()
+                .map(creation -> new Response.PayeeHint(
+                        requireNonNull(tokensByParticipant.get(creation.participant()))
+                                .getFirst()
+                                .participantId(),
+                        CurrencyCodes.toNumber(creation.currency())))
+                .orElse(Response.PayeeHint.NONE);
     }
 
     boolean containsAccount(long account) {
