@@ -35,6 +35,7 @@ final class ApprovalHandler extends SimpleChannelInboundHandler<FullHttpRequest>
 
     private final SignatureVerifier verifier;
     private final ApprovalService service;
+    private final DeadlineParser deadlineParser = new DeadlineParser();
 
     ApprovalHandler(SignatureVerifier verifier, ApprovalService service) {
         this.verifier = verifier;
@@ -72,11 +73,11 @@ final class ApprovalHandler extends SimpleChannelInboundHandler<FullHttpRequest>
         }
     }
 
-    private static List<ApprovalRequest> parseBatch(byte[] body) throws IOException {
+    private List<ApprovalRequest> parseBatch(byte[] body) throws IOException {
         var batch = new ArrayList<ApprovalRequest>();
         try (JsonParser parser = JSON.createParser(body)) {
             while (parser.nextToken() != null) {
-                batch.add(ApprovalRequest.readFrom(parser));
+                batch.add(ApprovalRequest.readFrom(parser, deadlineParser));
             }
         }
         return batch;

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import java.io.IOException;
-import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -60,7 +59,7 @@ public record ApprovalRequest(
     }
 
     /** Reads the object that starts at the parser's current token. Unknown fields are ignored. */
-    static ApprovalRequest readFrom(JsonParser parser) throws IOException {
+    static ApprovalRequest readFrom(JsonParser parser, DeadlineParser deadlineParser) throws IOException {
         if (parser.currentToken() != JsonToken.START_OBJECT) {
             throw new JsonParseException(parser, "each line must be a JSON object");
         }
@@ -113,7 +112,7 @@ public record ApprovalRequest(
                     payer,
                     payee,
                     amount,
-                    Instant.parse(deadline).toEpochMilli(),
+                    deadlineParser.parseMillis(deadline),
                     kind,
                     currency,
                     reference,
@@ -121,7 +120,7 @@ public record ApprovalRequest(
                     key,
                     reason,
                     reasonCode);
-        } catch (DateTimeParseException exception) {
+        } catch (DateTimeParseException | NumberFormatException exception) {
             throw new JsonParseException(parser, "deadline must be an RFC 3339 time", exception);
         }
     }

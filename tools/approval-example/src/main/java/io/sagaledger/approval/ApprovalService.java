@@ -2,6 +2,8 @@ package io.sagaledger.approval;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +44,10 @@ final class ApprovalService {
 
     private final ApprovalPolicy policy;
     private final VerdictSender verdictSender;
-    private final Map<String, Review> reviews = new HashMap<>();
-    private final TimerQueue<String> evictions = new TimerQueue<>();
+
+    /** The transfers in progress are in a few small maps, which stay in the CPU's cache, and eviction drops a whole map. */
+    private final NavigableMap<Long, Map<String, Review>> reviewsByDeadlineSecond = new TreeMap<>();
+
     private final TimerQueue<ScheduledVerdict> lateVerdicts = new TimerQueue<>();
 
     ApprovalService(ApprovalPolicy policy, VerdictSender verdictSender) {
@@ -89,7 +93,9 @@ final class ApprovalService {
     /** Sends the late verdicts that are due and evicts transfers whose retention ended. */
     void runTimers(long nowMillis) {
         lateVerdicts.removeDueItems(nowMillis, this::sendLateVerdict);
-        evictions.removeDueItems(nowMillis, reviews::remove);
+        reviewsByDeadlineSecond
+                .headMap(TimeUnit.MILLISECONDS.toSeconds(nowMillis - RETENTION_MILLIS))
+                .clear();
     }
 
     private void sendLateVerdict(ScheduledVerdict scheduled) {
@@ -101,9 +107,8 @@ final class ApprovalService {
     }
 
     private Review getOrCreateReview(ApprovalRequest request) {
-        return reviews.computeIfAbsent(request.transferId(), transferId -> {
-            evictions.addItem(request.deadlineMillis() + RETENTION_MILLIS + 1, transferId);
-            return new Review();
-        });
+        return reviewsByDeadlineSecond
+                .computeIfAbsent(TimeUnit.MILLISECONDS.toSeconds(request.deadlineMillis()), _ -> new HashMap<>())
+                .computeIfAbsent(request.transferId(), _ -> new Review());
     }
 }

@@ -86,6 +86,18 @@ class ApprovalEndpointTest {
         assertThat(policyCallCount).hasValue(0);
     }
 
+    @Test
+    void parsesDeadlinesLikeTheJdk() {
+        var parser = new DeadlineParser();
+        for (String text : List.of(
+                "2027-01-09T10:00:59.999Z",
+                "2027-01-09T10:00:07.010Z",
+                "2027-01-09T10:01:00.000Z",
+                "2027-01-09T10:01:01Z")) {
+            assertThat(parser.parseMillis(text)).isEqualTo(Instant.parse(text).toEpochMilli());
+        }
+    }
+
     private Decision decideTransfer(ApprovalRequest request) {
         policyCallCount.incrementAndGet();
         return new Decision(request.amount() <= 100 ? Verdict.APPROVED : Verdict.DECLINED, 0);

@@ -55,6 +55,7 @@ class PaymentRulesTest {
     void createBanks() throws Exception {
         int index = CURRENCY_COUNT.getAndIncrement();
         currency = "X%c%c".formatted('A' + index / 26, 'A' + index % 26);
+        createHttpCaller(operator).getResult("PUT /v1/currencies/" + currency, null, "{}");
         payerBank = operator.createParticipant();
         payeeBank = operator.createParticipant();
         payer = payerBank.createAccount(currency, 10_000);

@@ -72,6 +72,11 @@ public final class OperatorApi implements AutoCloseable {
                 "PUT", "/v1/participants/" + name, approvesCredits ? body.put("credit_approval_url", url) : body);
     }
 
+    /** Has no effect on a code of ISO 4217. */
+    public void registerCurrency(String currency) throws IOException, InterruptedException {
+        callAnyNode("PUT", "/v1/currencies/" + currency, null);
+    }
+
     public void setFees(String currency, long fixed, long basisPoints) throws IOException, InterruptedException {
         callAnyNode("PUT", "/v1/fees/" + currency, Map.of("fixed", fixed, "basis_points", basisPoints));
     }

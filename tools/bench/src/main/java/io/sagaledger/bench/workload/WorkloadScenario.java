@@ -86,6 +86,7 @@ public final class WorkloadScenario implements Scenario {
 
     @Override
     public Driver createDriver(Environment environment, List<Fault> faults) throws IOException, InterruptedException {
+        environment.admin().registerCurrency(config.currency());
         environment.admin().setFees(config.currency(), FEES.fixed(), FEES.basisPoints());
         var participants = new ArrayList<WorkloadDriver.Participant>();
         for (SagaRegistry sagas : SagaRegistry.createRegistries(config, new SecureRandom().nextLong())) {
