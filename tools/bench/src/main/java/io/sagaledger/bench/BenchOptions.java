@@ -408,7 +408,7 @@ final class BenchOptions {
 
     /** Each thread wakes up at every tick, so a load whose cost follows from its rate gets only the threads that it needs. */
     int computeThreadCount() {
-        if ((workload != Workload.PEAK && workload != Workload.INSTANT && workload != Workload.TRANSFERS)
+        if ((workload != Workload.PEAK && workload != Workload.TRANSFERS)
                 || protocol != Protocol.BATCH
                 || overloadRetryCount > 0
                 || preloadKeyCount > 0) {
