@@ -125,6 +125,20 @@ class TransferGroupTest {
         cluster.assertBalances(PAYEES[2], 20, 0);
     }
 
+    /** Otherwise a cut could contain one credit, and no trace of the credit that the other shard is about to get. */
+    @Test
+    void commitsOnlyWhenTheBranchOfAShardWithOnlyAPayeeIsOpen() {
+        TransferId id = fixture.startGroup("key", PAYERS[0], PAYEES[0], 10, PAYERS[1], PAYEES[2], 20);
+        TestReplica.SentMessage opening = cluster.getOwner(0).outbox.removeLast();
+        cluster.deliverAllMessages();
+
+        assertThat(opening.destination()).isEqualTo(2);
+        assertThat(cluster.getOwner(1).machine.getStatistics().held()).isEqualTo(1);
+        assertThat(fixture.listBalances(PAYEES)).containsOnly(0L);
+        cluster.getOwner(0).outbox.add(opening);
+        assertOutcome(fixture.awaitOutcome(id), null, Response.GroupStatus.NO_LEG);
+    }
+
     @Test
     void answersARetryWithTheSameGroupAndRefusesAnotherUseOfItsKey() {
         TransferId id = fixture.startGroup("key", THREE_SHARDS);

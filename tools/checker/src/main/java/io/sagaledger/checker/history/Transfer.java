@@ -116,7 +116,10 @@ public record Transfer(
         return needsPayeeApproval()
                 && Caller.getOwner(payee) == caller
                 && findStep("hold").isPresent()
-                && (state.equals("approving") || "expired".equals(reason) || "payer_frozen".equals(reason));
+                && (state.equals("approving")
+                        || "expired".equals(reason)
+                        || "payer_frozen".equals(reason)
+                        || "group_failed".equals(reason));
     }
 
     public boolean isKeyVisibleTo(Caller caller) {
