@@ -27,6 +27,9 @@ The first was found by reading the code, and each was then reproduced by a test 
 | 2 | **The node is degraded when its median replica lags 150 ms more than twice the peers' median** | Chosen. It reuses the threshold, backoff and relays of a slow network. The median keeps a hot shard from moving in circles. |
 | 3 | **The minimum rate of the dominance limit applies to every delay of the workers** | Chosen. Full links still limit any rate. |
 
+The first version of the second change cascaded. In the backlog after a total power loss, two nodes were degraded, and then the two that took their
+shards. A lag now starts a degradation only while no peer has one.
+
 The rejected options were not built. No class or named constant was added.
 
 ## Runs

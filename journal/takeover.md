@@ -143,5 +143,16 @@ Two runs of `peak` at 20,000/s on the same 5 x 1 nodes, with warm page caches:
 | The last inherited saga ends | 18 | 19.0 |
 | The requests that the generator queued meanwhile are done | 23 | 21 |
 
-The wait is half of the time. A shorter one would gain its difference, and would start a new generation, with its reconciliation and its
-weaker proof, whenever the fifth site starts that much later than the others. It stays at 10 s.
+The wait was half of the time. A shorter one starts a new generation, with its reconciliation and its weaker proof, whenever the fifth site is that much
+later than the others, and nodes differ most in how long they load their checkpoints. But a node dials its peers before that. So the wait is now 2 s for a site that
+has not dialed, and still 10 s for one that has. Counting the wait from the start of the process was not built: it would leave no time at all for a fifth site on
+machines that load for 10 s.
+
+One run each of `peak` at 20,000/s with TLS, on 5 x 1 nodes with 13.3 M accounts, which gives each node the state and load of the full cluster. The host was shared with
+builds, the page cache was warm, and there was no ahead-of-time cache. Neither run had a miss.
+
+| Seconds after the restart | Always 10 s | 2 s for a site that has not dialed |
+|---|---|---|
+| All four nodes listen | 6 | 8 |
+| The first transfers finish | 17 | 11 |
+| The last interrupted transfer ends | 23 | 16 |

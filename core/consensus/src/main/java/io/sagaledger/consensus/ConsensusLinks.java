@@ -58,6 +58,10 @@ final class ConsensusLinks {
         transportStatus = status;
     }
 
+    boolean isDialing(int node) {
+        return transportStatus.dialingNodes().contains(node);
+    }
+
     boolean isNodeDegraded() {
         return degradation.isDegraded();
     }

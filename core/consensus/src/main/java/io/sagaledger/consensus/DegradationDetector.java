@@ -120,11 +120,16 @@ final class DegradationDetector {
                         > MAX_EXTRA_DELAY_MILLIS
                 || quality.lossPermille() - computePeerMedian(connected, NetworkQuality::lossPermille)
                         > MAX_EXTRA_LOSS_PERMILLE
-                // In an overload all nodes lag, and their lags differ in proportion.
-                || quality.applyLagMillis() - 2L * computePeerMedian(connected, NetworkQuality::applyLagMillis)
-                        > MAX_EXTRA_DELAY_MILLIS
+                || hasSlowWorkers(connected)
                 || (quality.backlogMillis() * Timeouts.MILLISECOND_NANOS > LinkPacer.CONGESTED_BACKLOG_NANOS
                         && time.hasElapsed(peerBacklogNanos, PEER_BACKLOG_NANOS));
+    }
+
+    /** In an overload all nodes lag, by times that differ in proportion, and each handover would make the next node the slowest. */
+    private boolean hasSlowWorkers(List<LinkMonitor> connected) {
+        return quality.applyLagMillis() - 2L * computePeerMedian(connected, NetworkQuality::applyLagMillis)
+                        > MAX_EXTRA_DELAY_MILLIS
+                && (isDegraded() || connected.stream().noneMatch(LinkMonitor::isPeerDegraded));
     }
 
     private static int computePeerMedian(List<LinkMonitor> connected, ToIntFunction<NetworkQuality> measure) {

@@ -18,8 +18,14 @@ import java.util.stream.Stream;
  * <p>A recovery that finishes without a {@link RecoveryQuorum#COMPLETE} quorum starts a new generation; see {@link Generations}.
  */
 final class Recovery {
-    /** How long a {@link RecoveryQuorum#PROBABLE} quorum waits for the absent site, which would make it complete. */
-    private static final long ABSENT_SITE_TIMEOUT_NANOS = 10_000 * Timeouts.MILLISECOND_NANOS;
+    /**
+     * How long a {@link RecoveryQuorum#PROBABLE} quorum waits for the absent site, which would make it complete. It exceeds a failed
+     * connection attempt and a successful one.
+     */
+    private static final long ABSENT_SITE_TIMEOUT_NANOS = 2_000 * Timeouts.MILLISECOND_NANOS;
+
+    /** The same wait, while the node of that site runs and loads its checkpoints. */
+    private static final long STARTING_SITE_TIMEOUT_NANOS = 10_000 * Timeouts.MILLISECOND_NANOS;
 
     private static final long FETCH_RETRY_NANOS = 500 * Timeouts.MILLISECOND_NANOS;
 
@@ -80,7 +86,7 @@ final class Recovery {
     boolean isBlocked() {
         return (phase == Phase.DISCOVER || phase == Phase.ANNOUNCE)
                 && node.time.hasElapsed(phaseStartNanos, BLOCKED_NANOS)
-                && node.time.hasElapsed(probableSinceNanos, ABSENT_SITE_TIMEOUT_NANOS + BLOCKED_NANOS);
+                && node.time.hasElapsed(probableSinceNanos, STARTING_SITE_TIMEOUT_NANOS + BLOCKED_NANOS);
     }
 
     /** See {@link ConsensusNode#tryAbandonRecovery}. */
@@ -177,10 +183,16 @@ final class Recovery {
     private boolean mayOmitAbsentSites(RecoveryQuorum quorum) {
         boolean permitted = forced
                 || (quorum == RecoveryQuorum.PROBABLE
-                        && node.time.hasElapsed(probableSinceNanos, ABSENT_SITE_TIMEOUT_NANOS));
+                        && node.time.hasElapsed(probableSinceNanos, getAbsentSiteTimeoutNanos()));
         return permitted
                 && replies.size() + 1 >= QUORUM_SIZE
                 && IntStream.range(0, SITE_COUNT).noneMatch(this::isReplyExpected);
+    }
+
+    private long getAbsentSiteTimeoutNanos() {
+        boolean starting = IntStream.range(0, SITE_COUNT)
+                .anyMatch(site -> !replies.containsKey(site) && node.links.isDialing(state.members.getNodeId(site)));
+        return starting ? STARTING_SITE_TIMEOUT_NANOS : ABSENT_SITE_TIMEOUT_NANOS;
     }
 
     private boolean isReplyExpected(int site) {

@@ -117,6 +117,20 @@ class DegradedNetworkTest {
     }
 
     @Test
+    void movesNoGroupFromANodeThatLagsAfterItTookOverFromADegradedOne() {
+        cluster.startLoad(20, 20_000);
+        cluster.getNode(SICK_NODE).applyDelayMillis = _ -> 300;
+        cluster.runUntil(this::isOwnedByOthers);
+        cluster.runFor(500);
+        List<Long> terms = getTerms();
+
+        cluster.getNode(cluster.findOwner(SICK_NODE)).applyDelayMillis = _ -> 300;
+        cluster.runFor(10_000);
+
+        assertThat(getTerms()).isEqualTo(terms);
+    }
+
+    @Test
     void movesNoGroupWhenTheWorkersOfAllNodesLag() {
         List<Long> terms = getTerms();
         cluster.getMemberNodes(0).forEach(node -> node.applyDelayMillis = _ -> node.id == SICK_NODE ? 450 : 250);
@@ -154,7 +168,7 @@ class DegradedNetworkTest {
     }
 
     private static void setUnrepairedLoss(TestNode node, Set<Integer> peers) {
-        node.consensus.setTransportStatus(new TransportStatus(peers, Long.MAX_VALUE));
+        node.consensus.setTransportStatus(new TransportStatus(peers, Long.MAX_VALUE, Set.of()));
     }
 
     private List<Long> getTerms() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sagaledger.codec.ByteWriter;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -82,7 +83,7 @@ class GenerationTest {
         cluster.runFor(10);
         members.forEach(node -> node.restartWithDisk(node.disk, DiskState.UNVERIFIED));
 
-        cluster.runFor(9_000);
+        cluster.runFor(2_000);
         assertThat(cluster.findOwner(0)).isEqualTo(NodeIds.NONE);
         assertThat(members.get(1).consensus.listBlockedRecoveries()).isEmpty();
         assertThat(cluster.runUntil(() -> cluster.findOwner(0) != NodeIds.NONE)).isLessThan(5_000);
@@ -138,6 +139,34 @@ class GenerationTest {
 
         assertThat(members.subList(1, 3))
                 .allMatch(node -> !node.consensus.listBlockedRecoveries().isEmpty());
+    }
+
+    @Test
+    void startsNoGenerationWhileTheFifthSiteLoadsItsCheckpoints() {
+        rebootWhileFirstSiteLoads();
+        cluster.runFor(9_000);
+        members.getFirst().restartWithDisk(members.getFirst().disk, DiskState.UNVERIFIED);
+
+        checkProgress();
+        assertThat(members).allMatch(node -> node.consensus.getGeneration() == 0);
+    }
+
+    @Test
+    void continuesWithoutASiteThatNeverFinishesItsStart() {
+        rebootWhileFirstSiteLoads();
+
+        cluster.runFor(9_000);
+        assertThat(cluster.findOwner(0)).isEqualTo(NodeIds.NONE);
+        assertThat(members.get(1).consensus.listBlockedRecoveries()).isEmpty();
+        assertThat(cluster.runUntil(() -> cluster.findOwner(0) != NodeIds.NONE)).isLessThan(5_000);
+    }
+
+    private void rebootWhileFirstSiteLoads() {
+        members.getFirst().crashProcess();
+        for (TestNode node : members.subList(1, 5)) {
+            node.restartWithDisk(node.disk, DiskState.UNVERIFIED);
+            node.consensus.setTransportStatus(new TransportStatus(Set.of(), Long.MAX_VALUE, Set.of(0, 1, 2, 3, 4)));
+        }
     }
 
     @Test

@@ -362,14 +362,17 @@ public final class Node implements AutoCloseable {
 
         placement.startThread(agent);
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, () -> {
-            var status =
-                    new TransportStatus(transport.getPeersWithUnrepairedLoss(), transport.getSpareBytesPerSecond());
+            var status = new TransportStatus(
+                    transport.getPeersWithUnrepairedLoss(),
+                    transport.getSpareBytesPerSecond(),
+                    transport.getDialingPeers());
             threads.consensus.postTask(state -> state.setTransportStatus(status));
         });
         threads.scheduleTask(STORAGE_TICK_INTERVAL, storage::onTick);
 
         metrics.registerCycleInterval(threads::getBatchIntervalNanos);
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, () -> updateMemoryLimits(storage, frames));
+        metrics.registerAdmission(admission);
         metrics.registerCapacity(capacity);
         metrics.registerStorage(storage::getMetrics);
         metrics.registerArchive(storage::getArchiveMetrics);

@@ -2,10 +2,12 @@ package io.sagaledger.transport;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Sets up the connections that peers dial, and keeps their sessions. Used on the event loop. */
@@ -17,7 +19,7 @@ final class Acceptor extends ChannelInitializer<Channel> {
     private final TransportConfig config;
     private final DatagramEndpoint endpoint;
     private final FrameReceiver frames;
-    private final Map<DatagramHeader, InboundSession> sessions = new HashMap<>();
+    private final Map<DatagramHeader, InboundSession> sessions = new ConcurrentHashMap<>();
 
     Acceptor(TransportConfig config, DatagramEndpoint endpoint, FrameReceiver frames) {
         this.config = config;
@@ -36,6 +38,11 @@ final class Acceptor extends ChannelInitializer<Channel> {
             channel.pipeline().addLast(config.tls().createAcceptorHandler(channel.alloc()));
         }
         channel.pipeline().addLast(new StreamRecordDecoder(), new InboundConnection(config, this, channel));
+    }
+
+    /** Returns the peers that have a session. Unlike the other methods, it is thread-safe. */
+    Set<Integer> getSourceNodes() {
+        return sessions.values().stream().map(InboundSession::getSourceNode).collect(Collectors.toSet());
     }
 
     /** Returns null if {@code handshake} resumes a session that does not exist, or starts one that does. */

@@ -40,6 +40,10 @@ final class InboundSession {
         idleTimeout = new IdleTimeout(connection.eventLoop(), config.silenceTimeoutMillis(), this::close);
     }
 
+    int getSourceNode() {
+        return handshake.sourceNode();
+    }
+
     /** Replaces the session's connection, unless {@code offered} has another key. */
     boolean tryResume(Handshake offered, Channel connection) {
         if (!MessageDigest.isEqual(offered.datagramKey(), handshake.datagramKey())) {

@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Exchanges frames with the other nodes of a cluster, on one event loop. A frame arrives intact and, except on
@@ -43,6 +44,8 @@ public final class PeerTransport implements AutoCloseable {
     private final Executor shardPacer;
 
     private final BulkPacer bulkPacer = new BulkPacer(System.nanoTime());
+
+    private volatile @Nullable Acceptor acceptor;
 
     private final LongAdder sentFrameCount = new LongAdder();
     private final LongAdder sentBytes = new LongAdder();
@@ -97,6 +100,7 @@ public final class PeerTransport implements AutoCloseable {
 
     /** Starts accepting connections, and datagrams on the same port, and returns the bound address. */
     public InetSocketAddress startListening(InetSocketAddress address, FrameReceiver receiver) throws IOException {
+        acceptor = new Acceptor(config, endpoint, receiver);
         ChannelFuture bound = new ServerBootstrap()
                 .group(group)
                 .channelFactory(EventLoops.createListenerFactory())
@@ -104,7 +108,7 @@ public final class PeerTransport implements AutoCloseable {
                 .childOption(
                         ChannelOption.RECVBUF_ALLOCATOR,
                         new FixedRecvByteBufAllocator(RECEIVE_BUFFER_BYTES).maxMessagesPerRead(MAX_READS_PER_POLL))
-                .childHandler(new Acceptor(config, endpoint, receiver))
+                .childHandler(acceptor)
                 .bind(address);
         InetSocketAddress boundAddress = awaitBinding(bound, "TCP", address);
         ChannelFuture datagrams =
@@ -189,6 +193,12 @@ public final class PeerTransport implements AutoCloseable {
                 .filter(peer -> peer.getValue().hasUnrepairedLoss())
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet());
+    }
+
+    /** Returns the peers that have a session to this node, which they open before they listen themselves. */
+    public Set<Integer> getDialingPeers() {
+        Acceptor listener = acceptor;
+        return listener == null ? Set.of() : listener.getSourceNodes();
     }
 
     /** Returns the estimate of the bandwidth to other sites that new entries and requests leave. */

@@ -65,6 +65,18 @@ class PeerTransportTest {
         transports.forEach(PeerTransport::close);
     }
 
+    @Test
+    void reportsAPeerThatDialsBeforeItListens() throws Exception {
+        PeerTransport acceptor = createTransport(createConfig(ACCEPTOR, null));
+        InetSocketAddress address = acceptor.startListening(new InetSocketAddress(LOOPBACK, 0), (_, _, _, _) -> {});
+        assertThat(acceptor.getDialingPeers()).isEmpty();
+
+        createTransport(createConfig(DIALER, null)).setPeerAddress(ACCEPTOR, address);
+
+        waitUntil(() -> acceptor.getDialingPeers().contains(DIALER));
+        assertThat(acceptor.isConnected(DIALER)).isFalse();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void deliversLargeFramesOnceAndInOrder(boolean usesTls) throws Exception {

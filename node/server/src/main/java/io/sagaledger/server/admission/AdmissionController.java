@@ -1,5 +1,6 @@
 package io.sagaledger.server.admission;
 
+import io.sagaledger.gateway.operation.ParticipantQueue;
 import io.sagaledger.gateway.operation.ParticipantQueues;
 import io.sagaledger.server.admission.LoadReport.Flag;
 import io.sagaledger.server.admission.LoadReport.Usage;
@@ -25,6 +26,8 @@ public final class AdmissionController {
     private final AtomicReferenceArray<WorkerLoad> workerLoads;
     private final Map<Integer, ReceivedReport> reportsByNode = new ConcurrentHashMap<>();
     private volatile long linkDelayNanos;
+    private volatile double share = Double.POSITIVE_INFINITY;
+    private volatile long clusterDelayNanos;
 
     // State of the thread that calls updateRates.
     private final UsageMeter meter = new UsageMeter();
@@ -53,6 +56,16 @@ public final class AdmissionController {
         reportsByNode.put(node, new ReceivedReport(LoadReport.decode(report), nowNanos));
     }
 
+    /** Returns the most that one participant may use of the cluster, which is infinite without a limit. */
+    public double getShareWritesPerSecond() {
+        return share / ParticipantQueue.WRITE_COST;
+    }
+
+    /** Returns the delay that the overload limit holds at its target, or 0 while no node is congested. */
+    public long getClusterDelayNanos() {
+        return clusterDelayNanos;
+    }
+
     /** Recomputes the rates, and returns the {@link LoadReport} for the other nodes, or null if none needs it. */
     byte @Nullable [] updateRates(ParticipantQueues queues, boolean ready, boolean settling, long nowNanos) {
         long elapsedNanos = Math.max(1, nowNanos - updateNanos);
@@ -62,6 +75,8 @@ public final class AdmissionController {
         ClusterLoad load = combineReports(nowNanos);
         // A much longer interval is a pause of this process, and no evidence of an overload.
         int flags = controller.updateShare(load, Math.min(elapsedNanos, 2 * LoadReporter.INTERVAL.toNanos()) / 1e9);
+        share = controller.getShare();
+        clusterDelayNanos = load.computeDelayNanos();
         boolean backlogTemporary = controller.isBacklogTemporary(load);
         queues.forEachQueue((participantId, queue) -> {
             queue.setStreamsWaiting(backlogTemporary || load.isBulkQueue(participantId, localNode));

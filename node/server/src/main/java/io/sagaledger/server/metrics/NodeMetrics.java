@@ -17,6 +17,7 @@ import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.replica.NodeCapacity;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.server.adapter.FrameDispatcher;
+import io.sagaledger.server.admission.AdmissionController;
 import io.sagaledger.server.approval.ApprovalPoster;
 import io.sagaledger.server.backup.continuous.ContinuousBackup;
 import io.sagaledger.server.health.BackgroundAudit;
@@ -219,6 +220,17 @@ public final class NodeMetrics {
                 "cycle_interval_seconds",
                 "Least time between two cycles, which grows when cores are scarce or workers are busy",
                 () -> intervalNanos.getAsLong() / 1e9);
+    }
+
+    public void registerAdmission(AdmissionController admission) {
+        addGauge(
+                "admission_delay_seconds",
+                "How much queueing adds to a commit, without the slowest site",
+                () -> admission.getClusterDelayNanos() / 1e9);
+        addGauge(
+                "admission_share_writes_per_second",
+                "Most that one participant may use of the cluster; infinite without a limit",
+                admission::getShareWritesPerSecond);
     }
 
     public void registerPeerTraffic(PeerTransport transport, FrameDispatcher frames) {
