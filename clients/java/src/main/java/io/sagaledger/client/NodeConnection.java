@@ -97,8 +97,7 @@ final class NodeConnection implements AutoCloseable {
             }
         } catch (ConnectException | HttpConnectTimeoutException | SSLHandshakeException exception) {
             ready = false;
-            throw SagaledgerException.createNotSent(
-                    "unreachable", "Cannot connect to %s: %s".formatted(baseUrl, exception), exception);
+            throw createUnreachable(exception);
         } catch (SagaledgerException problem) {
             recordProblem(problem);
             throw problem;
@@ -136,10 +135,21 @@ final class NodeConnection implements AutoCloseable {
     }
 
     private synchronized HttpClient createHttpClient() {
-        HttpClient http =
-                config.createHttpClientBuilder().connectTimeout(CONNECT_TIMEOUT).build();
-        httpClients.add(http);
-        return http;
+        try {
+            HttpClient http = config.createHttpClientBuilder()
+                    .connectTimeout(CONNECT_TIMEOUT)
+                    .build();
+            httpClients.add(http);
+            return http;
+        } catch (RuntimeException exception) {
+            // Its selector needs file descriptors, which the process may lack for a while.
+            throw createUnreachable(exception);
+        }
+    }
+
+    private SagaledgerException createUnreachable(Exception cause) {
+        return SagaledgerException.createNotSent(
+                "unreachable", "Cannot connect to %s: %s".formatted(baseUrl, cause), cause);
     }
 
     /** The cause of one dead connection, such as a firewall's restart, usually affects the whole pool. */
@@ -203,8 +213,14 @@ final class NodeConnection implements AutoCloseable {
         if (closed || probing) {
             return;
         }
+        HttpClient http;
+        try {
+            http = getOrCreateHttpClient();
+        } catch (SagaledgerException unreachable) {
+            ready = false;
+            return;
+        }
         probing = true;
-        HttpClient http = getOrCreateHttpClient();
         List<Exchange> earlierExchanges = List.copyOf(openExchanges);
         HttpRequest request = createRequest("/readyz").timeout(PROBE_TIMEOUT).build();
         var unused = http.sendAsync(request, HttpResponse.BodyHandlers.discarding())

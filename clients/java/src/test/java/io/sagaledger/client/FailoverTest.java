@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -110,6 +111,25 @@ class FailoverTest {
             try (var client = new SagaledgerClient(new ClientConfig(nodes, "token"))) {
                 assertThat(client.createTransfer(TRANSFER).join().state()).isEqualTo(Transfer.State.COMPLETED);
             }
+        }
+    }
+
+    @Test
+    void retriesAndProbesAgainAfterAnHttpClientCouldNotBeCreated() throws Exception {
+        // An uninitialized context fails the creation of an HttpClient, as a lack of file descriptors does.
+        SSLContext context = SSLContext.getInstance("TLS");
+        try (var first = createDelayedNode(new CountDownLatch(1), NO_QUORUM);
+                var second = new MockNode(request -> MockNode.COMPLETED);
+                var client = new SagaledgerClient(
+                        new ClientConfig(List.of(first.getUrl(), second.getUrl()), "token").withSslContext(context))) {
+            first.setReady(false);
+            var result = client.createTransfer(TRANSFER);
+            Thread.sleep(500);
+            assertThat(result).isNotDone();
+
+            context.init(null, null, null);
+
+            assertThat(result.join().state()).isEqualTo(Transfer.State.COMPLETED);
         }
     }
 
