@@ -54,7 +54,7 @@ class RecoveryScenarioTest {
 
         new HistoryChecker(scenario.cluster, scenario.client).awaitAllOutcomes(scenario.getNode("s4n1"));
 
-        assertThat(scenario.cluster.getScheduler().getNowNanos() - startNanos).isBetween(10 * SECOND, 30 * SECOND);
+        assertThat(scenario.cluster.getScheduler().getNowNanos() - startNanos).isBetween(2 * SECOND, 5 * SECOND);
         assertAcknowledgedTransfersAt("s2n1");
         scenario.healCluster();
         assertThat(scenario.getNode("s1n1").findProcess().listSetAsideDirectories())
