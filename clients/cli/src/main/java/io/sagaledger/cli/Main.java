@@ -28,6 +28,8 @@ import io.sagaledger.server.command.NodeCommand;
 import io.sagaledger.server.command.RootCommand;
 import io.sagaledger.simulator.SimulateCommand;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
 /** The entry point of the {@code sagaledger} command. */
@@ -68,8 +70,13 @@ public final class Main {
 
     /** Runs a command and returns its exit code. */
     public static int executeCommand(String... arguments) {
+        CompletableFuture<Void> preloading = ClientPreloader.startPreloading();
         return RootCommand.createCommandLine(selectCommands(arguments.length == 0 ? "" : arguments[0]))
                 .registerConverter(NetworkProfile.class, NetworkProfile::parse)
+                .setExecutionStrategy(parsed -> {
+                    preloading.join();
+                    return new CommandLine.RunLast().execute(parsed);
+                })
                 .execute(arguments);
     }
 
