@@ -58,9 +58,15 @@ public final class CutCombiner {
                 .filter(BranchCapture::committed)
                 .map(BranchCapture::groupId)
                 .collect(Collectors.toSet());
+        Set<Map.Entry<TransferId, Integer>> reportedBranches = branches.stream()
+                .filter(branch -> !branch.presumed())
+                .map(branch -> Map.entry(branch.groupId(), branch.shard()))
+                .collect(Collectors.toSet());
         return branches.stream()
                 .filter(branch -> committedIds.contains(branch.groupId())
                         && !branch.unappliedMovements().isEmpty())
+                .filter(branch ->
+                        !branch.presumed() || !reportedBranches.contains(Map.entry(branch.groupId(), branch.shard())))
                 .toList();
     }
 

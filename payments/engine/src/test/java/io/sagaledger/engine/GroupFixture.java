@@ -6,6 +6,7 @@ import io.sagaledger.model.GroupLeg;
 import io.sagaledger.model.Metadata;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.group.GetTransferGroup;
@@ -22,7 +23,7 @@ final class GroupFixture {
     static final long[] PAYERS = createAccountIds(1);
     static final long[] PAYEES = createAccountIds(100);
 
-    final TestCluster cluster = new TestCluster();
+    final TestCluster cluster;
     final Principal bank;
     final Principal shop;
 
@@ -31,6 +32,11 @@ final class GroupFixture {
     }
 
     GroupFixture(String approvalUrl) {
+        this(approvalUrl, new TestCluster());
+    }
+
+    GroupFixture(String approvalUrl, TestCluster cluster) {
+        this.cluster = cluster;
         bank = cluster.createParticipant("bank", approvalUrl);
         shop = cluster.createParticipant("shop", null);
         Arrays.stream(PAYERS).forEach(id -> cluster.createAccount(id, "bank", OPENING_BALANCE));
@@ -101,6 +107,10 @@ final class GroupFixture {
                     .isInstanceOfSatisfying(
                             Response.Audit.class,
                             audit -> assertThat(audit.inFlight()).isZero());
+            assertThat(owner.resolveResult(owner.machine.captureCut(
+                                    Principal.OPERATOR, new GetAccounts(new long[] {PAYERS[shard], PAYEES[shard]})))
+                            .join())
+                    .isInstanceOf(Response.Accounts.class);
         }
     }
 }

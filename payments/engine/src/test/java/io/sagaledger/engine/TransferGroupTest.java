@@ -18,6 +18,7 @@ import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.account.GetPositions;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.cluster.SetCapacity;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
@@ -34,6 +35,8 @@ import io.sagaledger.model.operation.transfer.VoidHold;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ShardCapacity;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -280,6 +283,20 @@ class TransferGroupTest {
         assertThat(fixture.listBalances(PAYERS)).containsOnly(GroupFixture.OPENING_BALANCE);
     }
 
+    /** Otherwise one participant's waiting groups would add to the cost of every audit and of everybody's positions. */
+    @Test
+    void capturesNoUndecidedGroupForACutOfAllShards() {
+        Response.GroupStatus open = startGroupWithUnapprovedLeg(2);
+
+        for (int shard = 0; shard < PAYERS.length; shard++) {
+            TestReplica owner = cluster.getOwner(shard);
+            assertThat(owner.resolveResult(owner.machine.captureCut(fixture.shop, new GetPositions(null)))
+                            .join())
+                    .isInstanceOf(Response.Positions.class);
+        }
+        cluster.submitRequest(new SubmitVerdict(open.legIds().get(2), true, cluster.getEpoch()));
+    }
+
     @Test
     void letsNoDecisionOnAHoldEndALegThatHasVoted() {
         Response.GroupStatus open = startGroupWithUnapprovedLeg(2);
@@ -311,6 +328,30 @@ class TransferGroupTest {
                 Reason.CAPACITY_EXCEEDED,
                 1);
         assertThat(fixture.listBalances(PAYERS)).containsOnly(GroupFixture.OPENING_BALANCE);
+    }
+
+    @Test
+    void refusesOnlyTheParticipantThatHasTooManyOpenLegs() {
+        fixture = new GroupFixture(null, new TestCluster(Integer.MAX_VALUE));
+        cluster = fixture.cluster;
+        long[] terms = IntStream.range(0, CreateTransferGroup.MAX_LEG_COUNT)
+                .boxed()
+                .flatMapToLong(index -> LongStream.of(PAYERS[index == 0 ? 0 : 1], PAYEES[1], 1))
+                .toArray();
+        int admittedCount = 0;
+        while (cluster.submitRequest(fixture.bank, fixture.createRequest("key" + admittedCount, terms))
+                instanceof Response.Transfer) {
+            assertThat(++admittedCount).isLessThan(400);
+        }
+
+        assertThat(admittedCount).isGreaterThan(300);
+        TestCluster.assertProblem(
+                cluster.submitRequest(fixture.bank, fixture.createRequest("next", terms)), ErrorCode.OVERLOADED);
+        assertThat(cluster.submitRequest(fixture.bank, fixture.createRequest("key0", terms)))
+                .isInstanceOf(Response.Transfer.class);
+        assertThat(cluster.submitRequest(
+                        fixture.shop, fixture.createRequest("key", PAYEES[0], PAYERS[1], 1, PAYEES[0], PAYERS[2], 1)))
+                .isInstanceOf(Response.Transfer.class);
     }
 
     private Response.GroupStatus startApprovingGroup() {

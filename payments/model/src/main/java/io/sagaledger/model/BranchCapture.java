@@ -8,8 +8,10 @@ import java.util.List;
  * What one shard had yet to apply of one group at a consistent cut.
  *
  * @param committed whether the shard knew of the group's commit. If any shard of a cut does, the cut contains the commit.
+ * @param presumed whether the coordinator states this for a shard that does not know of the commit. The shard's own capture replaces it.
  */
-public record BranchCapture(int shard, TransferId groupId, boolean committed, List<Movement> unappliedMovements) {
+public record BranchCapture(
+        int shard, TransferId groupId, boolean committed, boolean presumed, List<Movement> unappliedMovements) {
     /** A credit of {@code amount} to {@code account}, or the settlement of its hold of {@code amount} plus {@code fee}. */
     public record Movement(
             long account,
@@ -54,6 +56,7 @@ public record BranchCapture(int shard, TransferId groupId, boolean committed, Li
         writer.writeVarLong(shard);
         groupId.writeTo(writer);
         writer.writeBoolean(committed);
+        writer.writeBoolean(presumed);
         writer.writeList(unappliedMovements, Movement::writeTo);
     }
 
@@ -61,6 +64,7 @@ public record BranchCapture(int shard, TransferId groupId, boolean committed, Li
         return new BranchCapture(
                 reader.readVarInt(),
                 TransferId.readFrom(reader),
+                reader.readBoolean(),
                 reader.readBoolean(),
                 reader.readList(Movement::readFrom));
     }

@@ -44,7 +44,7 @@ public final class CapacityGuard {
     /** The records, entries and index entry of a transfer without its texts. */
     private static final int HISTORY_BYTES = 160;
 
-    /** An audit copies every branch on the apply thread, which takes a few milliseconds at this size. */
+    /** Bounds the branches that a multi-account read or a snapshot copies on the apply thread. */
     private static final long MAX_GROUP_BYTES = 65_536L * GroupTable.LEG_BYTES;
 
     private final MachineContext context;
@@ -146,7 +146,11 @@ public final class CapacityGuard {
                 principal,
                 usedBytes.get(participantId) + addedBytes,
                 MAX_GROUP_BYTES - usedBytes.getTotal() - addedBytes)) {
-            return createProblem("its limit for all participants", "open transfer groups");
+            // Groups end within seconds, so a batch that can wait repeats the line.
+            return new Response.Problem(
+                    ErrorCode.OVERLOADED,
+                    "Shard %d has too many open transfer groups of this participant. The request had no effect."
+                            .formatted(context.getShard()));
         }
         return checkSaga(principal, participantId, Math.max(0, sagaCount - 1));
     }

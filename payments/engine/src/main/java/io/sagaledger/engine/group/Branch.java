@@ -6,7 +6,6 @@ import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.message.GroupMessage.LegStatus;
 import io.sagaledger.model.GroupLeg;
 import io.sagaledger.model.GroupMembership;
-import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
 import java.util.List;
 import java.util.Objects;
@@ -28,23 +27,26 @@ public record Branch(GroupMembership group, int participantId, boolean committed
      * @param status that of the leg's saga, if this shard has its payer
      * @param creditPending whether this shard has the payee and has not credited it yet
      */
-    public record Side(
-            GroupLeg leg, @Nullable LegStatus status, long fee, int payeeParticipantId, boolean creditPending) {
+    public record Side(GroupLeg leg, @Nullable LegStatus status, boolean creditPending) {
         public static Side ofPayee(GroupLeg leg) {
-            return new Side(leg, null, 0, Response.Transfer.UNKNOWN_PARTICIPANT, true);
+            return new Side(leg, null, true);
         }
 
         public static Side ofPayer(GroupLeg leg, TransferRecord saga, boolean creditPending) {
             return new Side(
                     leg,
-                    new LegStatus(leg.index(), saga.getId(), saga.getState(), saga.getReason()),
-                    saga.getFee(),
-                    saga.getPayeeParticipantId(),
+                    new LegStatus(
+                            leg.index(),
+                            saga.getId(),
+                            saga.getState(),
+                            saga.getReason(),
+                            saga.getFee(),
+                            saga.getPayeeParticipantId()),
                     creditPending);
         }
 
         Side withCredit() {
-            return new Side(leg, status, fee, payeeParticipantId, false);
+            return new Side(leg, status, false);
         }
 
         public boolean isDebitPending() {
@@ -54,18 +56,12 @@ public record Branch(GroupMembership group, int participantId, boolean committed
         private void writeTo(ByteWriter writer) {
             leg.writeTo(writer);
             writer.writeNullable(status, LegStatus::writeTo);
-            writer.writeVarLong(fee);
-            writer.writeSignedVarLong(payeeParticipantId);
+
             writer.writeBoolean(creditPending);
         }
 
         private static Side readFrom(ByteReader reader) {
-            return new Side(
-                    GroupLeg.readFrom(reader),
-                    reader.readNullable(LegStatus::readFrom),
-                    reader.readVarLong(),
-                    (int) reader.readSignedVarLong(),
-                    reader.readBoolean());
+            return new Side(GroupLeg.readFrom(reader), reader.readNullable(LegStatus::readFrom), reader.readBoolean());
         }
     }
 

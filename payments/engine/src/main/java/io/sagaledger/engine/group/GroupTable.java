@@ -23,6 +23,8 @@ public final class GroupTable {
     private final SortedMap<Long, OpenGroup> groupsBySequence = new TreeMap<>();
     private final SortedMap<Long, Branch> branchesByNumber = new TreeMap<>();
     private final Map<Long, Set<Long>> groupNumbersByAccount = new TreeMap<>();
+    private final Set<Long> committedSequences = new TreeSet<>();
+    private final Set<Long> committedGroupNumbers = new TreeSet<>();
     private final UsageCounter usedBytes = new UsageCounter();
 
     public GroupTable(MachineContext context) {
@@ -48,7 +50,14 @@ public final class GroupTable {
         return List.copyOf(groupsBySequence.values());
     }
 
+    public List<OpenGroup> listCommittedGroups() {
+        return committedSequences.stream().map(groupsBySequence::get).toList();
+    }
+
     public void putGroup(OpenGroup group) {
+        if (group.isCommitted()) {
+            committedSequences.add(group.id().sequence());
+        }
         if (groupsBySequence.put(group.id().sequence(), group) == null) {
             usedBytes.add(group.participantId(), getBytes(group));
         }
@@ -56,6 +65,7 @@ public final class GroupTable {
 
     public void removeGroup(OpenGroup group) {
         groupsBySequence.remove(group.id().sequence());
+        committedSequences.remove(group.id().sequence());
         usedBytes.add(group.participantId(), -getBytes(group));
     }
 
@@ -85,8 +95,15 @@ public final class GroupTable {
         return groupNumbers.stream().map(branchesByNumber::get).toList();
     }
 
+    public List<Branch> listCommittedBranches() {
+        return committedGroupNumbers.stream().map(branchesByNumber::get).toList();
+    }
+
     public void putBranch(Branch branch) {
         Long groupNumber = getGroupNumber(branch.getGroupId());
+        if (branch.committed()) {
+            committedGroupNumbers.add(groupNumber);
+        }
         if (branchesByNumber.put(groupNumber, branch) == null) {
             usedBytes.add(branch.participantId(), getBytes(branch));
             streamOwnAccounts(branch)
@@ -99,6 +116,7 @@ public final class GroupTable {
     public void removeBranch(Branch branch) {
         long groupNumber = getGroupNumber(branch.getGroupId());
         branchesByNumber.remove(groupNumber);
+        committedGroupNumbers.remove(groupNumber);
         usedBytes.add(branch.participantId(), -getBytes(branch));
         streamOwnAccounts(branch)
                 .forEach(account -> groupNumbersByAccount.computeIfPresent(account, (_, groupNumbers) -> {

@@ -5,8 +5,8 @@ import io.sagaledger.engine.group.LegTracker;
 import io.sagaledger.engine.group.OpenGroup;
 import io.sagaledger.engine.history.GroupRecord;
 import io.sagaledger.engine.history.HistoryAppender;
+import io.sagaledger.engine.message.GroupMessage;
 import io.sagaledger.engine.state.MachineState;
-import io.sagaledger.ledger.Account;
 import io.sagaledger.model.BranchCapture;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.GroupLeg;
@@ -19,8 +19,9 @@ import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.CutRequest;
 import io.sagaledger.replica.machine.Principal;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads groups, and captures the branches for a consistent cut. It changes no replicated state. */
@@ -80,12 +81,19 @@ public record GroupQueries(MachineState state, HistoryAppender history) {
 
     /** Adds the branches that can affect {@code query} to {@code part}, which this shard has captured for it. */
     public ApplyResult addBranches(CutRequest query, ApplyResult part) {
-        List<Branch> branches = query instanceof GetAccounts(long[] accounts)
-                ? state.groups.listBranchesOf(accounts)
-                : state.groups.listBranches();
-        return branches.isEmpty()
-                ? part
-                : wrapPart(part, branches.stream().map(this::captureBranch).toList());
+        List<BranchCapture> branches;
+        if (query instanceof GetAccounts(long[] accounts)) {
+            branches = state.groups.listBranchesOf(accounts).stream()
+                    .map(this::captureBranch)
+                    .toList();
+        } else {
+            // Any other cut includes every coordinator, so it need not copy the groups that wait for a decision.
+            branches = Stream.concat(
+                            state.groups.listCommittedBranches().stream().map(this::captureBranch),
+                            state.groups.listCommittedGroups().stream().flatMap(this::presumeBranches))
+                    .toList();
+        }
+        return branches.isEmpty() ? part : wrapPart(part, branches);
     }
 
     private static ApplyResult wrapPart(ApplyResult part, List<BranchCapture> branches) {
@@ -99,32 +107,48 @@ public record GroupQueries(MachineState state, HistoryAppender history) {
     }
 
     private BranchCapture captureBranch(Branch branch) {
-        List<BranchCapture.Movement> movements = new ArrayList<>();
-        for (Branch.Side side : branch.sides().values()) {
-            GroupLeg leg = side.leg();
-            if (side.isDebitPending()) {
-                movements.add(new BranchCapture.Movement(
-                        leg.payer(),
-                        leg.currency(),
-                        false,
-                        leg.amount(),
-                        side.fee(),
-                        leg.payerParticipantId(),
-                        side.payeeParticipantId()));
-            }
-            // A cut that lacks the payee cannot contain the commit.
-            Account payee = side.creditPending() ? state.ledger.findAccount(leg.payee()) : null;
-            if (payee != null) {
-                movements.add(new BranchCapture.Movement(
-                        leg.payee(),
-                        leg.currency(),
-                        true,
-                        leg.amount(),
-                        0,
-                        leg.payerParticipantId(),
-                        payee.getParticipantId()));
-            }
+        List<BranchCapture.Movement> movements = branch.sides().values().stream()
+                .flatMap(GroupQueries::streamUnappliedMovements)
+                .toList();
+        return new BranchCapture(state.context.getShard(), branch.getGroupId(), branch.committed(), false, movements);
+    }
+
+    private Stream<BranchCapture> presumeBranches(OpenGroup group) {
+        return group.legs().stream()
+                .filter(leg -> !group.isLegTerminal(leg.index()))
+                .flatMap(leg -> streamUnappliedMovements(
+                        new Branch.Side(leg, group.legStatuses().get(leg.index()), true)))
+                .collect(Collectors.groupingBy(
+                        movement -> state.context.getSharding().getShard(movement.account())))
+                .entrySet()
+                .stream()
+                .map(shard -> new BranchCapture(shard.getKey(), group.id(), true, true, shard.getValue()));
+    }
+
+    private static Stream<BranchCapture.Movement> streamUnappliedMovements(Branch.Side side) {
+        GroupLeg leg = side.leg();
+        GroupMessage.LegStatus status = side.status();
+        Stream.Builder<BranchCapture.Movement> movements = Stream.builder();
+        if (status != null && side.isDebitPending()) {
+            movements.add(new BranchCapture.Movement(
+                    leg.payer(),
+                    leg.currency(),
+                    false,
+                    leg.amount(),
+                    status.fee(),
+                    leg.payerParticipantId(),
+                    status.payeeParticipantId()));
         }
-        return new BranchCapture(state.context.getShard(), branch.getGroupId(), branch.committed(), movements);
+        if (side.creditPending()) {
+            movements.add(new BranchCapture.Movement(
+                    leg.payee(),
+                    leg.currency(),
+                    true,
+                    leg.amount(),
+                    0,
+                    leg.payerParticipantId(),
+                    Response.Transfer.UNKNOWN_PARTICIPANT));
+        }
+        return movements.build();
     }
 }

@@ -5,6 +5,7 @@ import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.model.GroupLeg;
 import io.sagaledger.model.Reason;
+import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
 import java.util.List;
@@ -56,12 +57,21 @@ public sealed interface GroupMessage extends Message.ForGroup {
             int index,
             TransferId id,
             TransferState state,
-            @Nullable Reason reason) {
+            @Nullable Reason reason,
+            long fee,
+            int payeeParticipantId) {
+        /** Returns the status of a leg that a reconciliation has found past its commit. Only its own branch needs its fee. */
+        public static LegStatus ofSurvivor(int index, TransferId id, TransferState state) {
+            return new LegStatus(index, id, state, null, 0, Response.Transfer.UNKNOWN_PARTICIPANT);
+        }
+
         public void writeTo(ByteWriter writer) {
             writer.writeVarLong(index);
             id.writeTo(writer);
             writer.writeCode(state);
             writer.writeNullableCode(reason);
+            writer.writeVarLong(fee);
+            writer.writeSignedVarLong(payeeParticipantId);
         }
 
         public static LegStatus readFrom(ByteReader reader) {
@@ -69,7 +79,9 @@ public sealed interface GroupMessage extends Message.ForGroup {
                     reader.readVarInt(),
                     TransferId.readFrom(reader),
                     reader.readCode(TransferState.CODES),
-                    reader.readNullableCode(Reason.CODES));
+                    reader.readNullableCode(Reason.CODES),
+                    reader.readVarLong(),
+                    (int) reader.readSignedVarLong());
         }
     }
 

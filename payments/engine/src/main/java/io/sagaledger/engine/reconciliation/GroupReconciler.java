@@ -79,7 +79,7 @@ public record GroupReconciler(MachineState state, IntConsumer messageRepeater) {
             } else {
                 // The group continues when the peer answers the repeated opening of its branch.
                 state.groups.putGroup(group.withStatuses(
-                        List.of(new GroupMessage.LegStatus(leg.group().legIndex(), leg.id(), leg.state(), null))));
+                        List.of(GroupMessage.LegStatus.ofSurvivor(leg.group().legIndex(), leg.id(), leg.state()))));
             }
         }
         findings.groupIds().stream()

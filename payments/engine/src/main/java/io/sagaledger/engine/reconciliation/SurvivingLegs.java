@@ -46,7 +46,8 @@ public final class SurvivingLegs {
                     .min(Comparator.comparing(Loss::transfer, Losses.Transfer.ORDER))
                     .ifPresent(loss -> {
                         losses.putLoss(loss.withState(Loss.State.RETRIED, 0));
-                        adopted.add(new LegStatus(leg.index(), loss.transfer().id(), TransferState.COMPLETED, null));
+                        adopted.add(LegStatus.ofSurvivor(
+                                leg.index(), loss.transfer().id(), TransferState.COMPLETED));
                     });
         }
         return group.withStatuses(adopted);
