@@ -14,6 +14,7 @@ import java.net.Proxy;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -78,7 +79,8 @@ class ConsoleTest {
     @Test
     void showsTransferStepsAndKeepsMarkupAsText() throws IOException {
         String key = "<b>a&b</b> #1";
-        Transfer transfer = client.createTransfer(new NewTransfer(key, 3000, 3001, 5, null, "<i>rent</i>"))
+        Transfer transfer = client.createTransfer(new NewTransfer(key, 3000, 3001, 5, null, "<i>rent</i>")
+                        .withMetadata(Map.of("<u>flat</u>", "<s>4</s>")))
                 .join();
         signIn();
 
@@ -94,6 +96,7 @@ class ConsoleTest {
         browser.waitForText("#result", "put its account first: 42 order-1");
         submitSearch(" 3000  " + key + " ");
         browser.waitForText("#result dl", Pattern.quote(key) + "Reference<i>rent</i>");
+        browser.waitForText("#result", "<u>flat</u><s>4</s>");
     }
 
     @Test

@@ -6,6 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.sagaledger.cli.ApiCaller;
+import io.sagaledger.client.ClientConfig;
+import io.sagaledger.client.EventPage;
+import io.sagaledger.client.EventReader;
+import io.sagaledger.client.SagaledgerClient;
+import io.sagaledger.client.Transfer;
+import io.sagaledger.devcluster.ClusterFile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -94,6 +100,35 @@ class PaymentRulesTest {
         assertFields(payeeBank.execute("void_transfer", "id: %s", hold.get("id")), FORBIDDEN);
         assertFields(payerBank.execute("void_transfer", "id: %s", hold.get("id")), "reason: 'voided', " + fields);
         assertFields(payerBank.getAccount(payer), "balance: 10000, held: 0");
+    }
+
+    @Test
+    void resumesHoldNoticesFromAStoredCursorAtAnotherSite() throws Exception {
+        List<ClusterFile.Node> nodes = operator.cluster().getNodes();
+        try (var first = new SagaledgerClient(
+                        new ClientConfig(List.of(nodes.getFirst().url()), payeeBank.token()));
+                var second = new SagaledgerClient(
+                        new ClientConfig(List.of(nodes.getLast().url()), payeeBank.token()))) {
+            String startCursor = first.listEvents("now", 1).join().cursor();
+            JsonNode hold = payerBank.createHold(payer, payee, 100);
+            EventPage notice = readNextEvents(first, startCursor);
+            payeeBank.execute("accept_transfer", "id: %s", hold.get("id"));
+
+            assertThat(notice.transfers()).extracting(Transfer::state).containsExactly(Transfer.State.HELD);
+            assertThat(readNextEvents(second, notice.cursor()).transfers())
+                    .extracting(Transfer::state)
+                    .containsExactly(Transfer.State.COMPLETED);
+        }
+    }
+
+    private static EventPage readNextEvents(SagaledgerClient client, String cursor) throws InterruptedException {
+        try (EventReader reader = client.openEventReader(cursor, true)) {
+            EventPage page;
+            do {
+                page = reader.readPage();
+            } while (page.transfers().isEmpty());
+            return page;
+        }
     }
 
     @Test

@@ -27,6 +27,9 @@ final class ResultSize {
     /** A hold of {@link ListHolds#getWeight} 1. A page is selected from up to two pages and one hold per shard. */
     private static final long HOLD_BYTES = 2_560;
 
+    /** Each leg repeats the key, the reference and the metadata of its group. */
+    private static final long LEG_BYTES = 10 << 10;
+
     /** An entry with its reference, or an exported transfer with its share of the texts of a page. */
     private static final long ROW_BYTES = 1_024;
 
@@ -47,10 +50,8 @@ final class ResultSize {
             case TRANSFER_GROUP ->
                 fields.isPresent(Field.LEGS)
                         ? fields.getElementCount(Field.LEGS)
-                                * Math.min(
-                                        STORED_TRANSFER_BYTES,
-                                        MIN_BYTES + STEPS_BYTES + (long) ESCAPE_FACTOR * inputBytes)
-                        : CreateTransferGroup.MAX_LEG_COUNT * HOLD_BYTES;
+                                * Math.min(LEG_BYTES, MIN_BYTES + STEPS_BYTES + (long) ESCAPE_FACTOR * inputBytes)
+                        : CreateTransferGroup.MAX_LEG_COUNT * LEG_BYTES;
             case EXPORT_PAGE -> ROW_BYTES * ExportHistory.parseLimit(fields);
             case ENTRY_PAGE -> ROW_BYTES * FieldParsers.parsePageSize(fields, MAX_ELEMENT_COUNT);
             case HOLD_PAGE ->

@@ -69,8 +69,8 @@ export function createTransferDetails(transfer) {
       ...(transfer.reason_code ? { "Reason code": transfer.reason_code } : {}),
       ...(transfer.voidable ? { Voidable: "yes" } : {}),
     }),
-    ...(transfer.metadata === undefined ? [] : [createTable(["Metadata", "Value"], Object.entries(transfer.metadata))]),
     createStepTable(transfer.steps),
+    ...(transfer.metadata === undefined ? [] : [createTable(["Metadata", "Value"], Object.entries(transfer.metadata))]),
   ];
 }
 

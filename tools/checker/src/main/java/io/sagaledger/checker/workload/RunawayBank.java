@@ -31,6 +31,7 @@ public final class RunawayBank {
     private static final String CURRENCY = "XTS";
 
     private static final String LONGEST_REFERENCE = Character.toString(0x1F4B6).repeat(255);
+    private static final Map<String, String> LARGEST_METADATA = Map.of("note", "\"".repeat(2_044));
     private static final int MAX_KEY_LENGTH = 255;
     private static final int MAX_HOLD_PAGE_SIZE = 200;
     private static final Duration MAX_HOLD_TIMEOUT = Duration.ofDays(90);
@@ -193,7 +194,8 @@ public final class RunawayBank {
                         .put("payee", firstPayer + (number + 1) % payerCount)
                         .put("amount", 1)
                         .put("timeout_ms", MAX_HOLD_TIMEOUT.toMillis())
-                        .put("reference", LONGEST_REFERENCE);
+                        .put("reference", LONGEST_REFERENCE)
+                        .putPOJO("metadata", number % 8 == 0 ? LARGEST_METADATA : null);
             case CREATE_ACCOUNT -> {
                 line.putObject("limits").put("daily", number);
                 yield line.put("id", firstPayer + payerCount + number).put("currency", CURRENCY);
