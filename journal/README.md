@@ -81,4 +81,5 @@ Each file records one design decision: the problem, the options, their numbers a
 | [From 20,000 transfers/s towards 300,000 on one host](throughput.md) |
 | [Measured trade-offs](trade-offs.md) |
 | [Operators' roles, the audit log and secret rotation](operator-access.md) |
+| [Tiered history](tiered-history.md) |
 | [Pacing background writes](write-pacing.md) |

@@ -7,6 +7,7 @@ import io.sagaledger.consensus.LogPosition;
 import io.sagaledger.replica.machine.ArchivePolicy;
 import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.HistoryWriter;
+import io.sagaledger.replica.machine.Principal;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -44,17 +45,19 @@ public interface ShardStore extends HistoryWriter {
     /**
      * Runs {@code task} in the background on at least the records appended so far. A task that needs the archive is interrupted by an exception and run again on another thread.
      *
+     * @param participantId identifies the queue in which the task waits for the archive
      * @param onFailure runs if it meets damaged local data
      * @param onArchiveFailure gets the reason if it cannot read the archive
      */
     <T> void readHistory(
+            int participantId,
             Function<HistoryReader, T> task,
             Consumer<T> onResult,
             Runnable onFailure,
             Consumer<String> onArchiveFailure);
 
     default <T> void readHistory(Function<HistoryReader, T> task, Consumer<T> onResult, Runnable onFailure) {
-        readHistory(task, onResult, onFailure, _ -> onFailure.run());
+        readHistory(Principal.OPERATOR.participantId(), task, onResult, onFailure, _ -> onFailure.run());
     }
 
     void setArchivePolicy(ArchivePolicy policy);

@@ -136,7 +136,7 @@ public final class Stubs {
 
     @SuppressWarnings("unchecked")
     private static void runRead(Object[] arguments) {
-        ((Consumer<Object>) arguments[1]).accept(((Function<Object, Object>) arguments[0]).apply(null));
+        ((Consumer<Object>) arguments[2]).accept(((Function<Object, Object>) arguments[1]).apply(null));
     }
 
     public static <T> T createStub(Class<T> type, BiFunction<String, Object[], Object> handler) {

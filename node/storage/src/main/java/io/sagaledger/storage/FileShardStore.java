@@ -205,6 +205,7 @@ final class FileShardStore implements ShardStore, Closeable {
 
     @Override
     public <T> void readHistory(
+            int participantId,
             Function<HistoryReader, T> task,
             Consumer<T> onResult,
             Runnable onFailure,
@@ -216,7 +217,8 @@ final class FileShardStore implements ShardStore, Closeable {
             } catch (ArchiveView.BlockingRequiredException _) {
                 return () -> {
                     ViewReader reader = createReader(true);
-                    archiveReads.submitRead(() -> runRead(task, reader, onResult, onFailure), onArchiveFailure);
+                    archiveReads.submitRead(
+                            participantId, () -> runRead(task, reader, onResult, onFailure), onArchiveFailure);
                 };
             }
         });

@@ -102,7 +102,7 @@ final class ArchivingShard {
         cluster.nodes
                 .getFirst()
                 .store
-                .readHistory(task, outcome::set, () -> outcome.set("local failure"), outcome::set);
+                .readHistory(1, task, outcome::set, () -> outcome.set("local failure"), outcome::set);
         cluster.runUntil(() -> outcome.get() != null);
         return outcome.get();
     }

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.replica.machine.HistoryRecord;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,6 +94,29 @@ class TieredHistoryTest {
         assertThat(shard.readOrGetReason(reader -> reader.findNewest(-5, shard.timeMillis, _ -> 1) == null))
                 .isEqualTo(true);
         assertThat(shard.countRecords(-5)).asString().endsWith("cannot be read");
+    }
+
+    @Test
+    void servesOneParticipantWhileAnotherFloodsTheArchive() throws IOException {
+        archiveEntries();
+        AtomicInteger answerCount = new AtomicInteger();
+        List<String> refusals = new ArrayList<>();
+        for (int index = 0; index < 5_000; index++) {
+            shard.cluster
+                    .nodes
+                    .getFirst()
+                    .store
+                    .readHistory(
+                            2,
+                            reader -> reader.findByKeyHash(-5),
+                            _ -> answerCount.incrementAndGet(),
+                            () -> {},
+                            refusals::add);
+        }
+        shard.cluster.runUntil(() -> !refusals.isEmpty());
+
+        assertThat(shard.countRecords(1)).isEqualTo(1);
+        assertThat(answerCount.get()).isLessThan(100);
     }
 
     @Test

@@ -237,7 +237,7 @@ public final class WriteForwarder {
     }
 
     private void resolveResult(PendingWrite pending, ApplyResult result) {
-        results.resolveWriteResult(result, pending.callback, resubmit -> {
+        results.resolveWriteResult(pending.principal.participantId(), result, pending.callback, resubmit -> {
             if (resubmit.delayed()) {
                 unsentWrites.add(pending);
             } else {

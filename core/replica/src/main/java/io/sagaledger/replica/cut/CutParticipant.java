@@ -7,6 +7,7 @@ import io.sagaledger.replica.channel.MessageQueue;
 import io.sagaledger.replica.log.ShardState;
 import io.sagaledger.replica.machine.CutRequest;
 import io.sagaledger.replica.machine.MachineResponse;
+import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.Refusal;
 import io.sagaledger.replica.result.ResultResolver;
 import io.sagaledger.replica.routing.Call;
@@ -181,6 +182,7 @@ public final class CutParticipant {
         if (capture != null) {
             removeQuery(query);
             results.resolveReadResult(
+                    Principal.OPERATOR.participantId(),
                     capture.result(),
                     reply -> query.sendReply(
                             reply instanceof Reply.Executed(MachineResponse response)

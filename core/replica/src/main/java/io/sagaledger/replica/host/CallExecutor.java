@@ -100,14 +100,17 @@ final class CallExecutor {
 
     private void executeConfirmedRead(Principal principal, MachineRequest read, Consumer<Reply> callback) {
         reads.add(
-                read, () -> results.resolveReadResult(machine.get().executeRead(principal, read), callback), callback);
+                read,
+                () -> results.resolveReadResult(
+                        principal.participantId(), machine.get().executeRead(principal, read), callback),
+                callback);
     }
 
     /** A stale replica may not have applied the creation of the token, so only a confirmed read may reject it. */
     private void executeLocalRead(Principal principal, MachineRequest read, Consumer<Reply> callback) {
         ApplyResult result = machine.get().executeRead(principal, read);
         if (!isUnauthorized(result)) {
-            results.resolveReadResult(result, callback);
+            results.resolveReadResult(principal.participantId(), result, callback);
         } else if (replica.isServing()) {
             executeConfirmedRead(principal, read, callback);
         } else {

@@ -46,6 +46,7 @@ final class KeyDeduplicator {
             case KeyUsage.Unknown unknown ->
                 ports.store()
                         .readHistory(
+                                forwarded.principal().participantId(),
                                 unknown.isUsed()::test,
                                 used -> onKeyChecked(forwarded, keyHash, used),
                                 () -> {

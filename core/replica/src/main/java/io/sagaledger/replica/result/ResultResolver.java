@@ -4,6 +4,7 @@ import io.sagaledger.replica.ShardStore;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.MachineResponse;
+import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ReconciledGenerations;
 import io.sagaledger.replica.machine.Refusal;
 import io.sagaledger.replica.routing.Reply;
@@ -27,29 +28,37 @@ public final class ResultResolver {
         this.waiters = waiters;
     }
 
-    public void resolveReadResult(ApplyResult result, Consumer<Reply> callback) {
-        resolveResult(result, false, callback, _ -> callback.accept(Reply.Failed.NOT_SERVING));
+    public void resolveReadResult(int participantId, ApplyResult result, Consumer<Reply> callback) {
+        resolveResult(participantId, result, false, callback, _ -> callback.accept(Reply.Failed.NOT_SERVING));
     }
 
     /** Passes a reply to {@code callback}, unless the result asks for the write to be submitted again. */
     public void resolveWriteResult(
-            ApplyResult result, Consumer<Reply> callback, Consumer<ApplyResult.Resubmit> onResubmit) {
-        resolveResult(result, true, callback, onResubmit);
+            int participantId,
+            ApplyResult result,
+            Consumer<Reply> callback,
+            Consumer<ApplyResult.Resubmit> onResubmit) {
+        resolveResult(participantId, result, true, callback, onResubmit);
     }
 
     private void resolveResult(
-            ApplyResult result, boolean isWrite, Consumer<Reply> callback, Consumer<ApplyResult.Resubmit> onResubmit) {
+            int participantId,
+            ApplyResult result,
+            boolean isWrite,
+            Consumer<Reply> callback,
+            Consumer<ApplyResult.Resubmit> onResubmit) {
         switch (result) {
             case ApplyResult.Ready(MachineResponse response) -> callback.accept(new Reply.Executed(response));
             case ApplyResult.Pending pending -> waiters.addWaiter(pending, isWrite, callback);
             case ApplyResult.Resubmit resubmit -> onResubmit.accept(resubmit);
             case ApplyResult.GenerationRead pending ->
-                resolveResult(pending.read().apply(generations.get()), isWrite, callback, onResubmit);
+                resolveResult(participantId, pending.read().apply(generations.get()), isWrite, callback, onResubmit);
             case ApplyResult.BulkRead bulk -> queueBulkRead(bulk, callback);
             case ApplyResult.Deferred deferred ->
                 readHistory(
+                        participantId,
                         deferred.task(),
-                        next -> resolveResult(next, isWrite, callback, onResubmit),
+                        next -> resolveResult(participantId, next, isWrite, callback, onResubmit),
                         callback,
                         reason -> Reply.createRefusal(Refusal.Kind.ARCHIVE_UNAVAILABLE, reason));
         }
@@ -62,7 +71,7 @@ public final class ResultResolver {
                 bulk.participantId(),
                 () -> finishRead(
                         readId,
-                        () -> resolveReadResult(bulk.read(), reply -> {
+                        () -> resolveReadResult(bulk.participantId(), bulk.read(), reply -> {
                             bulkReads.onReadEnded(bulk.participantId());
                             callback.accept(reply);
                         })));
@@ -70,10 +79,11 @@ public final class ResultResolver {
 
     /** Calls exactly one of {@code onResult} and {@code onFailure}, even if the replica closes. */
     public <T> void readHistory(Function<HistoryReader, T> task, Consumer<T> onResult, Consumer<Reply> onFailure) {
-        readHistory(task, onResult, onFailure, _ -> Reply.Failed.INTERRUPTED);
+        readHistory(Principal.OPERATOR.participantId(), task, onResult, onFailure, _ -> Reply.Failed.INTERRUPTED);
     }
 
     private <T> void readHistory(
+            int participantId,
             Function<HistoryReader, T> task,
             Consumer<T> onResult,
             Consumer<Reply> onFailure,
@@ -81,6 +91,7 @@ public final class ResultResolver {
         long readId = ++lastReadId;
         openReads.add(readId, onFailure);
         store.readHistory(
+                participantId,
                 task,
                 result -> finishRead(readId, () -> onResult.accept(result)),
                 () -> finishRead(readId, () -> onFailure.accept(Reply.Failed.INTERRUPTED)),

@@ -26,8 +26,8 @@ class ResultResolverTest {
 
     @Test
     void answersEachWaiterAtFirstNotificationThatItsResolverAccepts() {
-        results.resolveReadResult(awaitValue(2), replies::add);
-        results.resolveWriteResult(awaitValue(3), replies::add, _ -> {});
+        results.resolveReadResult(1, awaitValue(2), replies::add);
+        results.resolveWriteResult(1, awaitValue(3), replies::add, _ -> {});
 
         List.of(1, 2, 3, 4).forEach(this::notifyValue);
         waiters.deliverNotifications();
@@ -38,9 +38,9 @@ class ResultResolverTest {
 
     @Test
     void passesNoQueuedNotificationToLaterWaiter() {
-        results.resolveReadResult(awaitValue(3), replies::add);
+        results.resolveReadResult(1, awaitValue(3), replies::add);
         notifyValue(1);
-        results.resolveReadResult(awaitValue(0), replies::add);
+        results.resolveReadResult(1, awaitValue(0), replies::add);
         notifyValue(2);
         waiters.deliverNotifications();
 
@@ -49,7 +49,7 @@ class ResultResolverTest {
 
     @Test
     void buildsNoResponseWithoutWaiter() {
-        results.resolveReadResult(awaitValue(0), replies::add);
+        results.resolveReadResult(1, awaitValue(0), replies::add);
 
         waiters.addNotification(new Effect.NotifyWaiter(WAIT_KEY + 1, () -> {
             throw new AssertionError("no request waits for this key");
@@ -60,9 +60,9 @@ class ResultResolverTest {
 
     @Test
     void timesOutEachWaiterOfOneKeyAtItsOwnDeadline() {
-        results.resolveWriteResult(awaitValue(1), replies::add, _ -> {});
+        results.resolveWriteResult(1, awaitValue(1), replies::add, _ -> {});
         advanceSeconds(30);
-        results.resolveReadResult(awaitValue(1), replies::add);
+        results.resolveReadResult(1, awaitValue(1), replies::add);
 
         advanceSeconds(30);
         assertThat(replies).singleElement().asString().contains("OUTCOME_UNKNOWN", "The request is committed");
@@ -76,7 +76,7 @@ class ResultResolverTest {
         List<ApplyResult.Resubmit> resubmissions = new ArrayList<>();
 
         results.resolveWriteResult(
-                new ApplyResult.Deferred(_ -> new ApplyResult.Resubmit(false)), replies::add, resubmissions::add);
+                1, new ApplyResult.Deferred(_ -> new ApplyResult.Resubmit(false)), replies::add, resubmissions::add);
 
         assertThat(resubmissions).containsExactly(new ApplyResult.Resubmit(false));
         assertThat(replies).isEmpty();

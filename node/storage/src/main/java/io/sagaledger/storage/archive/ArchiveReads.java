@@ -2,18 +2,39 @@ package io.sagaledger.storage.archive;
 
 import io.sagaledger.storage.history.ArchiveException;
 import io.sagaledger.storage.task.ReadTracker;
+import io.sagaledger.storage.task.SerialExecutor;
 import io.sagaledger.storage.task.ShardContext;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
-/** Runs one replica's reads that wait for the archive, and bounds their number and duration. Belongs to the worker thread. */
+/** Runs one replica's reads that wait for the archive, and bounds their duration and the threads that one participant uses. Belongs to the worker thread. */
 public final class ArchiveReads {
     private static final int MAX_READ_COUNT = 4096;
     private static final int TIMEOUT_SECONDS = 10;
+    private static final int THREADS_PER_PARTICIPANT = 4;
+
+    private final class ParticipantQueues {
+        final List<SerialExecutor> executors = Stream.generate(
+                        () -> new SerialExecutor(archive.getPorts().readExecutor()))
+                .limit(THREADS_PER_PARTICIPANT)
+                .toList();
+        int nextIndex;
+        int openCount;
+
+        Executor selectExecutor() {
+            nextIndex = (nextIndex + 1) % executors.size();
+            return executors.get(nextIndex);
+        }
+    }
 
     private record OpenRead(
             long deadlineSecond, ReadTracker.Generation generation, Consumer<String> onFailure, AtomicBoolean ended) {}
@@ -24,6 +45,7 @@ public final class ArchiveReads {
     /** The reads that are queued or running, even after their timeout, in order of submission. */
     private final Set<OpenRead> openReads = new LinkedHashSet<>();
 
+    private final Map<Integer, ParticipantQueues> queuesByParticipantId = new HashMap<>();
     private long currentSecond;
 
     public ArchiveReads(ShardContext context, NodeArchive archive) {
@@ -32,18 +54,23 @@ public final class ArchiveReads {
     }
 
     /** Runs {@code read} in the background, and then either its result or {@code onFailure} on the worker. */
-    public void submitRead(Supplier<Runnable> read, Consumer<String> onFailure) {
-        if (openReads.size() >= MAX_READ_COUNT) {
-            onFailure.accept("%d reads of the shard are already waiting for the archive".formatted(MAX_READ_COUNT));
+    public void submitRead(int participantId, Supplier<Runnable> read, Consumer<String> onFailure) {
+        ParticipantQueues queues = queuesByParticipantId.computeIfAbsent(participantId, _ -> new ParticipantQueues());
+        if (queues.openCount >= MAX_READ_COUNT) {
+            onFailure.accept("%d reads of the caller are already waiting for the archive".formatted(MAX_READ_COUNT));
             return;
         }
         var openRead = new OpenRead(
                 currentSecond + TIMEOUT_SECONDS, context.readTracker().beginRead(), onFailure, new AtomicBoolean());
         openReads.add(openRead);
-        context.submitTask(archive.getPorts().readExecutor(), () -> {
+        queues.openCount++;
+        context.submitTask(queues.selectExecutor(), () -> {
             Runnable callback = openRead.ended().get() ? () -> {} : runRead(read, onFailure);
             context.postToWorker(() -> {
                 openReads.remove(openRead);
+                if (--queues.openCount == 0) {
+                    queuesByParticipantId.remove(participantId);
+                }
                 endRead(openRead, callback);
             });
         });

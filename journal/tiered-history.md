@@ -1,0 +1,38 @@
+# Tiered history
+
+## Problem
+
+A shard at 1,000 transfers/s writes 7.7 GB of history a day, so three years are 131,000 segments of 64 MiB. A lookup by key hash must not probe each of
+them, the replicated state must not list them, and no node may delete history that the archive lacks.
+
+## Finding a key
+
+| Option | Result |
+|---|---|
+| Upload the local index runs | Replicas have different runs, and a lookup in one takes four dependent reads. Three years have 2,800 of them. |
+| Bisect the segments by the sequence in a transfer id | Does not find refund totals or the entry index, which have only a hash |
+| Tiers of hash-addressed indexes, 16 children to a parent (chosen) | One read per root, all in parallel. Measured maximum per lookup: 23 requests at 4,036 segments, 20 at 30,332 and 15 at 131,482, where the checkpoint had 8 kB. The computed worst case is about 80. |
+
+A child's index stays after its merge, because old backups and rewound generations still refer to it. That costs under 9 B per key and tier. With 4 children
+there would be nine tiers; with 32, four tiers and up to 96 roots. A merge writes one 8 MiB part per logged update, so a new owner continues it.
+
+## Deleting the local copy
+
+- The owner logs one release page for all replicas. Everything after it is on every replica, so a lost object, a new URL and a restore all have the same
+  remedy: forget the unreleased segments and upload them again.
+- Reading an upload back does not detect a directory on the uploader's own disk. Markers from a majority of the shard's nodes do.
+- Rewriting the markers periodically was rejected: on one host, all nodes would recreate an unmounted directory and release history into it.
+- A lost index would make its merge fail for ever, and the catalog grow. Such a merge is abandoned, and later roots merge without it.
+
+## Keeping payments independent
+
+A read first runs on the usual threads, and is restarted on the archive's threads if it needs an archived page. The index of unexpired keys stays local. The
+search for a refund total stops at the original's credit time, because otherwise every first refund would have to rule out the whole archive.
+
+The error is a 424. Released clients and proxies treat a 503 as a failed node, so one archived read would have moved a bank's payments between sites.
+
+## What failed
+
+Closing the open block at each archive update would have archived the last few hundred records of a slow shard. It broke 44 of 200 simulator seeds: event
+cursors and index runs store the end of the history and expect the next record there, and an early close leaves a gap. Blocks now close only when full, and the
+simulator uses blocks of 16 records so that its runs reach the archive.
