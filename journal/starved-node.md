@@ -24,13 +24,14 @@ The first was found by reading the code, and each was then reproduced by a test 
 | 1 | Each worker ignores its slowest owner | Rejected: with five workers, no delay would remain |
 | 1 | **Each worker reports its delay without each site's shards, and the cluster ignores one site in both roles** | Chosen. In a cluster with one shard, only the workers' queues and the write window remain as limits. |
 | 2 | A `slow` replica hands over | Rejected: the write windows hold the lag near 300 ms, below that state's 500 ms, and the shards would return at once |
-| 2 | **The node is degraded when its median replica lags 150 ms more than twice the peers' median** | Chosen. It reuses the threshold, backoff and relays of a slow network. The median keeps a hot shard from moving in circles. |
+| 2 | **The node is degraded when its median replica lags 200 ms while its peers keep up** | Chosen. It reuses the threshold, backoff and relays of a slow network. The median keeps a hot shard from moving in circles. |
 | 3 | **The minimum rate of the dominance limit applies to every delay of the workers** | Chosen. Full links still limit any rate. |
 
-The first version of the second change cascaded. In the backlog after a total power loss, two nodes were degraded, and then the two that took their
-shards. A lag now starts a degradation only while no peer has one.
+The first version of the second change compared the lag with twice the peers' median. It cascaded in the backlog after a total power loss: two nodes were degraded, and then
+the two that took their shards. An overload on a saturated host also degraded nodes three times, with 20 changes of owner. A lag now counts only while no peer is
+degraded, and after the peers have kept up for 10 s.
 
-The rejected options were not built. No class or named constant was added.
+The rejected options were not built. No class was added, and one constant.
 
 ## Runs
 

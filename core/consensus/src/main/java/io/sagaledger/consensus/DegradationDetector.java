@@ -19,7 +19,10 @@ final class DegradationDetector {
     /** Above this, the peers' links are full too. */
     private static final int MAX_PEER_BACKLOG_MILLIS = 250;
 
-    /** Equally full links drain at different times, so the peers' backlog counts for this long. */
+    /** Above this, the peers' workers are saturated too. */
+    private static final int MAX_PEER_APPLY_LAG_MILLIS = 50;
+
+    /** Equally full links and workers drain at different times, so the peers' backlog counts for this long. */
     private static final long PEER_BACKLOG_NANOS = 10_000 * Timeouts.MILLISECOND_NANOS;
 
     private static final long MIN_BACKOFF_NANOS = 10_000 * Timeouts.MILLISECOND_NANOS;
@@ -32,6 +35,7 @@ final class DegradationDetector {
     private NetworkQuality quality = NetworkQuality.UNKNOWN;
     private long normalQualityNanos;
     private long peerBacklogNanos;
+    private long peerApplyLagNanos;
     private long comparisonNanos;
     private long contactNanos;
     private long backoffNanos;
@@ -68,6 +72,10 @@ final class DegradationDetector {
         if (!connected.isEmpty()
                 && computePeerMedian(connected, NetworkQuality::backlogMillis) > MAX_PEER_BACKLOG_MILLIS) {
             peerBacklogNanos = time.getNanos();
+        }
+        if (!connected.isEmpty()
+                && computePeerMedian(connected, NetworkQuality::applyLagMillis) > MAX_PEER_APPLY_LAG_MILLIS) {
+            peerApplyLagNanos = time.getNanos();
         }
         if (connected.size() < NodeIds.QUORUM_SIZE - 1 || !isWorseThanPeers(connected)) {
             normalQualityNanos = time.getNanos();
@@ -125,10 +133,10 @@ final class DegradationDetector {
                         && time.hasElapsed(peerBacklogNanos, PEER_BACKLOG_NANOS));
     }
 
-    /** In an overload all nodes lag, by times that differ in proportion, and each handover would make the next node the slowest. */
+    /** In an overload some node is always the slowest, and each handover would make another one so. */
     private boolean hasSlowWorkers(List<LinkMonitor> connected) {
-        return quality.applyLagMillis() - 2L * computePeerMedian(connected, NetworkQuality::applyLagMillis)
-                        > MAX_EXTRA_DELAY_MILLIS
+        return quality.applyLagMillis() > MAX_PEER_APPLY_LAG_MILLIS + MAX_EXTRA_DELAY_MILLIS
+                && time.hasElapsed(peerApplyLagNanos, PEER_BACKLOG_NANOS)
                 && (isDegraded() || connected.stream().noneMatch(LinkMonitor::isPeerDegraded));
     }
 

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DegradedNetworkTest {
     private static final int GROUP_COUNT = 5;
@@ -130,10 +132,12 @@ class DegradedNetworkTest {
         assertThat(getTerms()).isEqualTo(terms);
     }
 
-    @Test
-    void movesNoGroupWhenTheWorkersOfAllNodesLag() {
+    @ParameterizedTest
+    @ValueSource(ints = {100, 250})
+    void movesNoGroupWhenTheWorkersOfAllNodesLag(int peerDelayMillis) {
         List<Long> terms = getTerms();
-        cluster.getMemberNodes(0).forEach(node -> node.applyDelayMillis = _ -> node.id == SICK_NODE ? 450 : 250);
+        cluster.getMemberNodes(0)
+                .forEach(node -> node.applyDelayMillis = _ -> node.id == SICK_NODE ? 450 : peerDelayMillis);
         cluster.startLoad(20, 10_000);
         cluster.runFor(10_000);
 
