@@ -74,6 +74,7 @@ Each file records one design decision: the problem, the options, their numbers a
 | [The memory of waiting snapshots](snapshot-memory.md) |
 | [Ordered cycles when cores are scarce](shared-cycle.md) |
 | [State machine: tables, snapshots and apply cost](state-machine.md) |
+| [Statements by time, and exports](statements-and-exports.md) |
 | [Storage](storage.md) |
 | [The takeover storm and the return of a site](takeover.md) |
 | [Tests that failed only on a slow host](test-suite.md) |

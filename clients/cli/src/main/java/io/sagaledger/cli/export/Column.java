@@ -9,8 +9,10 @@ record Column<R>(String name, ValueType type, Function<R, @Nullable Object> gett
         INTEGER,
         /** In the API's form. */
         TIME,
-        /** Text that the cluster chose. */
+        /** Text that the cluster chose, which CSV need not quote. */
         IDENTIFIER,
+        /** The text of a JSON object. */
+        JSON,
         /** Text that a user chose. */
         USER_TEXT
     }

@@ -39,12 +39,18 @@ final class CsvTableWriter<R> implements TableWriter<R> {
                 for (int index = 0; index < columns.size(); index++) {
                     Column<R> column = columns.get(index);
                     Object value = column.getter().apply(row);
-                    format.print(
-                            column.type() == Column.ValueType.USER_TEXT && value != null
-                                    ? protectText((String) value)
-                                    : value,
-                            lines,
-                            index == 0);
+                    if (index > 0) {
+                        lines.append(',');
+                    }
+                    if (value instanceof Number number) {
+                        lines.append(number.longValue());
+                    } else if (value instanceof String text) {
+                        switch (column.type()) {
+                            case USER_TEXT -> format.print(protectText(text), lines, true);
+                            case JSON -> format.print(text, lines, true);
+                            default -> lines.append(text);
+                        }
+                    }
                 }
                 format.println(lines);
             }

@@ -2,6 +2,7 @@ package io.sagaledger.cli.export;
 
 import io.sagaledger.client.ClientConfig;
 import io.sagaledger.client.SagaledgerClient;
+import io.sagaledger.client.SagaledgerException;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
@@ -39,16 +40,22 @@ final class NodePool implements AutoCloseable {
         }
     }
 
-    /** Blocks until {@code read} has a result, or has failed for the retry timeout. */
+    /** Blocks until {@code read} has a result, or has failed for the retry timeout. An overload only delays it. */
     <T> T executeRead(Function<SagaledgerClient, CompletableFuture<T>> read) throws IOException, InterruptedException {
-        Member member = acquireMember();
-        long startNanos = System.nanoTime();
-        try {
-            return read.apply(member.client).get();
-        } catch (ExecutionException exception) {
-            throw new IOException(Objects.requireNonNull(exception.getCause()).getMessage(), exception);
-        } finally {
-            releaseMember(member, System.nanoTime() - startNanos);
+        while (true) {
+            Member member = acquireMember();
+            long startNanos = System.nanoTime();
+            try {
+                return read.apply(member.client).get();
+            } catch (ExecutionException exception) {
+                if (!(exception.getCause() instanceof SagaledgerException refusal
+                        && refusal.getCode().equals("overloaded"))) {
+                    throw new IOException(
+                            Objects.requireNonNull(exception.getCause()).getMessage(), exception);
+                }
+            } finally {
+                releaseMember(member, System.nanoTime() - startNanos);
+            }
         }
     }
 

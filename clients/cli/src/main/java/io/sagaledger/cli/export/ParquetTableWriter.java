@@ -47,12 +47,15 @@ final class ParquetTableWriter<R> implements TableWriter<R> {
         file.start();
     }
 
-    private static ParquetProperties createProperties() {
-        return ParquetProperties.builder()
+    private ParquetProperties createProperties() {
+        ParquetProperties.Builder builder = ParquetProperties.builder()
                 .withPageSize(PAGE_BYTES)
                 .withDictionaryPageSize(DICTIONARY_BYTES)
-                .withSizeStatisticsEnabled(false)
-                .build();
+                .withSizeStatisticsEnabled(false);
+        // Numbers seldom repeat, so a dictionary would only cost a hash lookup per value.
+        columns.forEach(column -> builder.withDictionaryEncoding(
+                column.name(), column.type() != Column.ValueType.INTEGER && column.type() != Column.ValueType.TIME));
+        return builder.build();
     }
 
     private static Type createField(Column<?> column) {
@@ -61,7 +64,7 @@ final class ParquetTableWriter<R> implements TableWriter<R> {
             case TIME ->
                 Types.optional(PrimitiveTypeName.INT64)
                         .as(LogicalTypeAnnotation.timestampType(true, LogicalTypeAnnotation.TimeUnit.MILLIS));
-            case IDENTIFIER, USER_TEXT ->
+            case IDENTIFIER, JSON, USER_TEXT ->
                 Types.optional(PrimitiveTypeName.BINARY).as(LogicalTypeAnnotation.stringType());
         };
         return field.named(column.name());
@@ -138,7 +141,7 @@ final class ParquetTableWriter<R> implements TableWriter<R> {
             switch (type) {
                 case INTEGER -> writer.write(((Number) value).longValue(), 0, 1);
                 case TIME -> writer.write(times.parseMillis((String) value), 0, 1);
-                case IDENTIFIER, USER_TEXT ->
+                case IDENTIFIER, JSON, USER_TEXT ->
                     writer.write(Binary.fromConstantByteArray(((String) value).getBytes(StandardCharsets.UTF_8)), 0, 1);
             }
         }

@@ -2,6 +2,7 @@ package io.sagaledger.cli.export;
 
 import static io.sagaledger.cli.export.Column.ValueType.IDENTIFIER;
 import static io.sagaledger.cli.export.Column.ValueType.INTEGER;
+import static io.sagaledger.cli.export.Column.ValueType.JSON;
 import static io.sagaledger.cli.export.Column.ValueType.TIME;
 import static io.sagaledger.cli.export.Column.ValueType.USER_TEXT;
 
@@ -40,7 +41,7 @@ final class Tables {
             ofTransfer("reason_code", USER_TEXT, Transfer::reasonCode),
             ofTransfer("key", USER_TEXT, Transfer::key),
             ofTransfer("reference", USER_TEXT, Transfer::reference),
-            ofTransfer("metadata", IDENTIFIER, Tables::formatMetadata),
+            ofTransfer("metadata", JSON, Tables::formatMetadata),
             ofTransfer("refund_of", IDENTIFIER, Transfer::refundOf),
             ofTransfer("group_id", IDENTIFIER, Transfer::groupId),
             ofTransfer("leg", INTEGER, Transfer::leg));

@@ -1,0 +1,49 @@
+# Statements by time, and exports
+
+## Problem
+
+An account's entries were one backward chain, so a range from months ago on a merchant with 5,000 credits/s lay behind billions of dependent
+reads. Entries named neither the counterparty nor the reference. Retained bytes were already above their target of 90 per transfer, and a read of the
+archive takes 20 to 50 ms.
+
+## Finding a time
+
+| Option | Cost | Decision |
+|---|---|---|
+| A skip link in every entry | Several bytes per entry, and either more state per account or history reads on the apply thread | Not built |
+| An index record per account and day | One record for almost every entry of a quiet account | Not built |
+| Bisect the shard by time, then scan for the account | No bytes. Alone, even raced against the chain, it needs up to about 1,700 dependent reads at 90 days (calculated), and does not help an account that was idle at that time. | Used from 1,024 entries, for at most 4,096 records. It also serves the released formats. |
+| An indexed record after every 256th entry, bisected through the key index | log2(entries / 256) lookups, and at most 256 links | Used otherwise |
+
+With the rows of `HistoryBenchmark` and three index records per 256 transfers, the history grew by 0.26 B per transfer. It grew by 0.81 B where the
+blocks had exactly four shapes, because a fifth needs another bit per record. The key index adds 0.11 B (calculated). An account with fewer than 256
+entries adds nothing.
+
+A reader that has waited for the archive 48 times ends its page, because 1,000 dependent reads would exceed the archive's timeout of 10 s.
+
+## Counterparty, fee and reference
+
+Storing the counterparty would take about 6.5 B per transfer (calculated), and the reference would have to travel to the payee's shard. The gateway
+reads them from the transfers instead, which also works for old entries. The fee is defined as a part of the entry's amount, so an entry reads the
+same before and after a partial capture. The price is a lookup per credit, so exports of many accounts make it only on request.
+
+## Export
+
+| Option | Decision |
+|---|---|
+| Nodes write the files | Not built: Parquet on their class path, and files on the wrong machine |
+| One stream like that of events | Not built: one event loop would encode everything, and it needs its own failover |
+| Stateless JSON pages per shard (chosen) | They get authorization, admission, the batch API and the client's failover as they are |
+
+Only a shard's first page is a confirmed read. One stream then delivers 203,000 transfers/s, and a node at most 323,000, which is the limit for replays. So the
+command reads from several nodes. Ranges are cut at offsets, not by filtering rows, so consecutive ranges have no gap.
+
+The command is the bottleneck, at 10 to 11 µs of CPU per transfer on a saturated host, including about 3 µs of compilation in a run of 5 M rows. Parquet takes
+half of the rest and JSON a third. One `ParquetWriter` would therefore be too slow, so each thread builds its own row groups with Apache Parquet's column
+writers. With a compressor of our own, they need no Hadoop at run time. A larger buffer in the HTTP client saved about a sixth of the CPU time, in one run
+against one with a profiler. A binary page format would remove most of the JSON's share, and was not built.
+
+## Opening balances
+
+An opening balance is no transfer, so an export of transfers gets a row for it. For a range that starts later, the balances at a time are an export of their own. An
+account without a later entry needs no read. For the others, the first later entry is reverted, because the entry before it can be years older and deleted.
