@@ -122,11 +122,11 @@ paths:
       summary: List the entries of an account, newest first
       parameters:
         - $ref: '#/components/parameters/AccountId'
-        - $ref: '#/components/parameters/From'
-        - $ref: '#/components/parameters/To'
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: cursor, in: query, description: The next_cursor of the previous page., schema: {type: string}}
         - $ref: '#/components/parameters/Consistency'
+        - $ref: '#/components/parameters/From'
+        - $ref: '#/components/parameters/To'
       responses:
         '200':
           description: One page of entries.

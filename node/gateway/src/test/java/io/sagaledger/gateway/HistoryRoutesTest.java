@@ -19,6 +19,7 @@ import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.history.ExportHistory;
 import io.sagaledger.model.operation.history.GetTransferTerms;
 import io.sagaledger.replica.routing.Reply;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -83,6 +84,20 @@ class HistoryRoutesTest extends GatewayTestBase {
                 .as("the key is hidden from the payee")
                 .isTrue();
         assertThat(ExportCursor.parse(reply.getText("next_cursor"))).isEqualTo(page.nextCursor());
+    }
+
+    @Test
+    void pacesPagesThatScanRecordsAndReturnNone() throws Exception {
+        backend.override = request -> request instanceof ExportHistory
+                ? new Response.ExportPage(List.of(), List.of(), List.of(), 0, 5_000_000, null, false)
+                : null;
+        sendAsOperator("GET /v1/export/transfers?shard=0", "");
+        long startNanos = System.nanoTime();
+
+        sendAsOperator("GET /v1/export/transfers?shard=0", "");
+        sendAsOperator("GET /v1/export/transfers?shard=0", "");
+
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofMillis(400));
     }
 
     @Test

@@ -48,7 +48,8 @@ class OkHttpClientTest {
 
         assertThat(accepted.getCapturedAmount()).isEqualTo(60);
         assertThat(accepted.getReason()).isNull();
-        assertThat(accounts.listEntries(PAYEE, null, null, null).getEntries()).isNotEmpty();
+        assertThat(accounts.listEntries(PAYEE, null, null, null, null, null).getEntries())
+                .isNotEmpty();
         assertThat(new OperatorApi(client).putParticipant("okhttp", null, null).getApprovalUrl())
                 .isNull();
         assertThat(new NodeApi(client).getStatus().getSites()).hasSize(5);

@@ -18,8 +18,8 @@ import java.util.function.Consumer;
 public final class BackendClient implements RequestSubmitter {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-    /** Skipping a record in a scan costs this many times less than returning it. */
-    private static final int SCANNED_RECORDS_PER_RESULT = 16;
+    /** Estimates the time that a read thread spends on one record of a scan. */
+    private static final long SCAN_NANOS_PER_RECORD = 100;
 
     private final RequestChannel channel;
     private final ParticipantQueues queues;
@@ -65,7 +65,10 @@ public final class BackendClient implements RequestSubmitter {
             // Elapsed time would also charge the wait for a core.
             long startNanos = THREADS.getCurrentThreadCpuTime();
             callback.accept(response);
-            queue.chargePage(recordCount, THREADS.getCurrentThreadCpuTime() - startNanos);
+            // A filter that matches nothing must not let an export occupy the read threads.
+            long scanNanos =
+                    response instanceof Response.ExportPage page ? SCAN_NANOS_PER_RECORD * page.scannedCount() : 0;
+            queue.chargePage(recordCount, Math.max(scanNanos, THREADS.getCurrentThreadCpuTime() - startNanos));
         };
     }
 
@@ -74,11 +77,10 @@ public final class BackendClient implements RequestSubmitter {
             case Response.EntryPage page -> page.entries().size();
             case Response.FoundTerms found -> found.terms().size();
             case Response.ExportPage page ->
-                Math.max(
-                        page.transfers().size()
-                                + page.entries().size()
-                                + page.balances().size(),
-                        page.scannedCount() / SCANNED_RECORDS_PER_RESULT);
+                1
+                        + page.transfers().size()
+                        + page.entries().size()
+                        + page.balances().size();
             case Response.EventPage page -> page.transfers().size();
             case Response.HoldPage page -> page.holds().size();
             case Response.AuditRecords page -> page.records().size();
