@@ -53,6 +53,7 @@ Each file records one design decision: the problem, the options, their numbers a
 | [One queue per participant](participant-queues.md) |
 | [Admission by commit delay](commit-delay.md) |
 | [What still grew with participants and holds](participants-and-hold-lists.md) |
+| [The receiving bank's decision](payee-approval.md) |
 | [Checking the corrected payment rules](payment-rule-checks.md) |
 | [The peer transport on lossy and full links](peer-transport.md) |
 | [Placement](placement.md) |

@@ -7,8 +7,8 @@ import io.sagaledger.engine.table.UsageCounter;
 import io.sagaledger.model.TransferId;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
@@ -20,8 +20,8 @@ public final class GroupTable {
     public static final int LEG_BYTES = 512;
 
     private final MachineContext context;
-    private final SortedMap<Long, OpenGroup> groupsBySequence = new TreeMap<>();
-    private final SortedMap<Long, Branch> branchesByNumber = new TreeMap<>();
+    private final NavigableMap<Long, OpenGroup> groupsBySequence = new TreeMap<>();
+    private final NavigableMap<Long, Branch> branchesByNumber = new TreeMap<>();
     private final Map<Long, Set<Long>> groupNumbersByAccount = new TreeMap<>();
     private final Set<Long> committedSequences = new TreeSet<>();
     private final Set<Long> committedGroupNumbers = new TreeSet<>();

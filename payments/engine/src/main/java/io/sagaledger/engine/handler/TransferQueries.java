@@ -86,13 +86,12 @@ final class TransferQueries {
 
     ApplyResult findPayee(Caller caller, FindPayee request) {
         Account payee = state.ledger.findAccount(request.account());
-        boolean needsApproval = payee != null
-                && state.settings.hasApprovalEndpoint(ApprovalRole.PAYEE, payee.getParticipantId())
-                && ResolvePayeeStep.findRefusal(payee, payee.getCurrencyNumber(), state.settings) == null;
-        return new ApplyResult.Ready(
-                needsApproval
-                        ? new Response.PayeeHint(payee.getParticipantId(), payee.getCurrencyNumber())
-                        : Response.PayeeHint.NONE);
+        if (payee == null
+                || !state.settings.hasApprovalEndpoint(ApprovalRole.PAYEE, payee.getParticipantId())
+                || ResolvePayeeStep.findRefusal(payee, payee.getCurrencyNumber(), state.settings) != null) {
+            return new ApplyResult.Ready(Response.PayeeHint.NONE);
+        }
+        return new ApplyResult.Ready(new Response.PayeeHint(payee.getParticipantId(), payee.getCurrencyNumber()));
     }
 
     ApplyResult findTransfer(Caller caller, FindTransfer request) {
