@@ -149,6 +149,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} keeps failing to read or write archived history; its log names the object"
+      - alert: SagaledgerCertificateExpiring
+        expr: sagaledger_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 30 days"
+      - alert: SagaledgerCertificateExpiryImminent
+        # The range keeps the alert firing after the expiry, when Prometheus can no longer connect.
+        expr: last_over_time(sagaledger_certificate_expiry_timestamp_seconds[6h]) - time() < 3 * 86400
+        labels: {severity: critical}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} has expired, or expires within 3 days"
+      - alert: SagaledgerCertificateReloadFailing
+        expr: sagaledger_certificate_reload_failing == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses its new TLS files, and would fail after a restart; its log names the cause"
       - alert: SagaledgerDiskSlow
         expr: rate(sagaledger_wal_sync_seconds_total[5m]) / rate(sagaledger_wal_syncs_total[5m]) > 0.02
         for: 5m

@@ -383,3 +383,27 @@ tests:
         eval_time: 24m
         exp_samples: []
       - {expr: *ArchiveFailing, eval_time: 27m, exp_samples: [{labels: '{instance="a"}', value: 1}]}
+  - name: a certificate has 30 days left at minute 10, and the files of its renewal are refused until minute 20
+    interval: 1m
+    input_series:
+      - {series: 'sagaledger_certificate_expiry_timestamp_seconds{instance="a", certificate="api"}', values: 2592600x19 9000000x5}
+      - {series: 'sagaledger_certificate_reload_failing{instance="a"}', values: 0x14 1x4 0x5}
+    promql_expr_test:
+      - expr: &CertificateExpiring count without (alertname, alertstate, severity, job) (ALERTS{alertname="SagaledgerCertificateExpiring", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: []
+      - {expr: *CertificateExpiring, eval_time: 11m, exp_samples: [{labels: '{instance="a", certificate="api"}', value: 1}]}
+      - {expr: *CertificateExpiring, eval_time: 21m, exp_samples: []}
+      - expr: &CertificateReloadFailing count without (alertname, alertstate, severity, job) (ALERTS{alertname="SagaledgerCertificateReloadFailing", alertstate="firing"})
+        eval_time: 15m30s
+        exp_samples: []
+      - {expr: *CertificateReloadFailing, eval_time: 16m, exp_samples: [{labels: '{instance="a"}', value: 1}]}
+  - name: a certificate has 3 days left at minute 10, and scrapes fail from minute 12 on
+    interval: 1m
+    input_series:
+      - {series: 'sagaledger_certificate_expiry_timestamp_seconds{instance="a", certificate="peer"}', values: 259800x11 stale}
+    promql_expr_test:
+      - expr: &CertificateExpiryImminent count without (alertname, alertstate, severity, job) (ALERTS{alertname="SagaledgerCertificateExpiryImminent", alertstate="firing"})
+        eval_time: 10m
+        exp_samples: []
+      - {expr: *CertificateExpiryImminent, eval_time: 30m, exp_samples: [{labels: '{instance="a", certificate="peer"}', value: 1}]}

@@ -1247,6 +1247,18 @@ components:
         owned_shards: {$ref: '#/components/schemas/ShardIds'}
         recovering_shards: {$ref: '#/components/schemas/ShardIds'}
         blocked_shards: {$ref: '#/components/schemas/ShardIds'}
+        tls: {$ref: '#/components/schemas/TlsState'}
+    TlsState:
+      type: object
+      description: The certificates that a node has loaded, each as the first 16 digits of its SHA-256 fingerprint. Absent without TLS.
+      additionalProperties: false
+      required: [certificate, expires, authorities]
+      properties:
+        certificate: {type: string, description: The certificate that the node shows to its peers.}
+        expires: {type: string, format: date-time, description: 'The earliest expiry of that certificate, its issuer and the certificate of the API.'}
+        issuer: {type: string, description: The trusted authority that issued it. Absent if there is none.}
+        authorities: {type: array, items: {type: string}, description: The authorities that the node trusts.}
+        reload_error: {type: string, description: Why the node refuses the current content of its TLS files.}
     Finalization:
       type: object
       additionalProperties: false

@@ -78,6 +78,31 @@ class ClusterCommandTest {
     }
 
     @Test
+    void changesTheAuthorityOnlyAfterEveryNodeHasLoadedThePreviousStep() throws Exception {
+        Path certificateFile = cluster.getDirectory().resolve("s3n1/node.crt");
+        String certificate = Files.readString(certificateFile);
+        assertThat(runCommand("renew-certificates", "--authority=switch")).isNotZero();
+
+        // A node loads its files together, so this one cannot load the new bundle.
+        Files.writeString(certificateFile, "");
+        assertThat(runCommand("renew-certificates", "--authority=add")).isZero();
+        waitUntil(() -> runCommand("certificates") == 3);
+        assertThat(runCommand("renew-certificates", "--authority=switch")).isNotZero();
+        assertThat(runCommand("renew-certificates", "--authority=retire")).isNotZero();
+
+        Files.writeString(certificateFile, certificate);
+        waitUntil(() -> runCommand("renew-certificates", "--authority=switch") == 0);
+        waitUntil(() -> runCommand("renew-certificates", "--authority=retire") == 0);
+        assertThat(Files.readString(cluster.getDirectory().resolve("s3n1/ca.crt")))
+                .containsOnlyOnce("BEGIN");
+
+        // The restarted node and each new client trust only the new authority, and the other nodes have not restarted.
+        cluster.getFaults().restartNodes(List.of("s3"));
+        waitUntil(() -> runCommand("status") == 0);
+        assertThat(runCommand("certificates")).isZero();
+    }
+
+    @Test
     void drainPersistsAcrossARestart() throws Exception {
         assertThat(runCommand("drain", "s2")).isZero();
         assertThat(sendRequest("s2n1", "GET", "/v1/cluster/local", "").body()).contains("\"owned_shards\":[]");

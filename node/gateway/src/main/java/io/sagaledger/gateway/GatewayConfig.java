@@ -3,6 +3,7 @@ package io.sagaledger.gateway;
 import io.netty.handler.ssl.SslContext;
 import io.sagaledger.memory.MemoryBudget;
 import java.net.InetSocketAddress;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param shardCount the number of account shards, without the control shard
  * @param operatorTokenHash the result of {@link Tokens#hashToken} for the operator's token
- * @param sslContext null for cleartext; build it with {@link Gateway#APPLICATION_PROTOCOLS} to offer HTTP/2
+ * @param sslContext supplies the context of each new connection, or is null for cleartext; build contexts with
+ *     {@link Gateway#APPLICATION_PROTOCOLS} to offer HTTP/2
  * @param memoryBudget the node's budget, which bounds connections, request bodies and unread results
  */
 public record GatewayConfig(
@@ -19,6 +21,6 @@ public record GatewayConfig(
         int shardCount,
         HistoryOrigin historyOrigin,
         String operatorTokenHash,
-        @Nullable SslContext sslContext,
+        @Nullable Supplier<SslContext> sslContext,
         GatewayLimits limits,
         MemoryBudget memoryBudget) {}

@@ -78,7 +78,7 @@ abstract class GatewayTestBase {
                         FakeBackend.SHARD_COUNT,
                         historyOrigin,
                         tokenHash,
-                        sslContext,
+                        sslContext == null ? null : () -> sslContext,
                         limits,
                         memoryBudget),
                 backend,

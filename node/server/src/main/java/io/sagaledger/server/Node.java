@@ -62,6 +62,7 @@ import io.sagaledger.server.placement.Membership;
 import io.sagaledger.server.placement.NodePlacement;
 import io.sagaledger.server.thread.Actor;
 import io.sagaledger.server.thread.NodeThreads;
+import io.sagaledger.server.tls.TlsReloader;
 import io.sagaledger.server.upgrade.ActiveFeatureLevel;
 import io.sagaledger.server.upgrade.NodeDescriptions;
 import io.sagaledger.server.upgrade.UpgradeFinalizer;
@@ -85,6 +86,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -121,6 +123,7 @@ public final class Node implements AutoCloseable {
     private final NodeCapacity capacity;
     private final NodeThreads threads;
     private final NodeArchivePorts archivePorts;
+    private final @Nullable TlsReloader tls;
     private final PeerTransport transport;
     private final Membership membership;
     private final NodeDescriptions descriptions;
@@ -150,6 +153,7 @@ public final class Node implements AutoCloseable {
         Consumer<Throwable> recordError = divergenceMarkers::recordError;
         onFatalError = recordError.andThen(featureLevel::recordError).andThen(fatalErrorHandler);
         topology = config.cluster().createInitialTopology();
+        tls = config.tls() == null ? null : new TlsReloader(config.tls(), NodeIds.format(node), InstantSource.system());
         archivePorts = new NodeArchivePorts(config);
         long maxHeapBytes = Runtime.getRuntime().maxMemory();
         replicaCount = Math.ceilDiv(topology.sharding().getGroupCount(), topology.initialNodesPerSite());
@@ -172,7 +176,7 @@ public final class Node implements AutoCloseable {
         admission = new AdmissionController(node, topology.workerCount(), System.nanoTime());
         requests = new RequestDispatcher(topology, threads.workers);
         apiLoops = EventLoops.createGroup("api", config.tuning().apiThreadCount(), requests::getApiPollIntervalNanos);
-        health = new HealthMonitor(config, threads, descriptions, requests, membership, watchdog);
+        health = new HealthMonitor(config, threads, descriptions, requests, membership, watchdog, tls);
         audit = new BackgroundAudit(topology.sharding().getControlShard(), health, requests);
         incidents = new IncidentTimeline(node);
         backup = new ContinuousBackup(config, threads, archivePorts, logClock::getTimeMillis);
@@ -191,7 +195,13 @@ public final class Node implements AutoCloseable {
                 Stream.of(
                                 ConsoleRoutes.createRoutes(latencies, incidents),
                                 new BackupRoutes(config, threads.workers).createRoutes(),
-                                new ClusterRoutes(config, membership, threads.placement, threads.consensus, finalizer)
+                                new ClusterRoutes(
+                                                config,
+                                                membership,
+                                                threads.placement,
+                                                threads.consensus,
+                                                finalizer,
+                                                tls)
                                         .createRoutes())
                         .flatMap(List::stream)
                         .toList());
@@ -269,7 +279,7 @@ public final class Node implements AutoCloseable {
                 peer -> NodeIds.getSite(peer) != NodeIds.getSite(config.self().node()),
                 NodeIds::format,
                 config::findPeerProxy,
-                config.tls() == null ? null : config.tls().loadPeerTls(),
+                tls == null ? null : tls::getPeerTls,
                 TransportConfig.DEFAULT_SILENCE_TIMEOUT_MILLIS,
                 config.tuning().getShardWriteIntervalNanos(config.nodes().size()));
     }
@@ -466,6 +476,10 @@ public final class Node implements AutoCloseable {
         metrics.registerHealth(health);
         metrics.registerAudit(audit);
         metrics.registerApprovals(approvals);
+        if (tls != null) {
+            threads.scheduleBlockingTask(TlsReloader.POLL_INTERVAL, tls::pollFiles);
+            metrics.registerTls(tls);
+        }
     }
 
     private void startUsageReports(ParticipantQueues queues) {
@@ -501,7 +515,6 @@ public final class Node implements AutoCloseable {
     /** Starts the gateway, whose channels close with {@code apiLoops}. */
     private void startGateway() throws IOException {
         NodeAddress self = config.self();
-        SslContext sslContext = config.tls() == null ? null : config.tls().loadApiContext();
         InetSocketAddress address = new InetSocketAddress(self.listenHost(), self.apiPort());
         Gateway gateway = Gateway.start(
                 new GatewayConfig(
@@ -510,7 +523,7 @@ public final class Node implements AutoCloseable {
                         config.cluster().shardCount(),
                         new HistoryOrigin(config.cluster().id(), config.restorePoint()),
                         config.operatorTokenHash(),
-                        sslContext,
+                        tls == null ? null : tls::getApiContext,
                         config.limits(),
                         memory.getRequestBudget()),
                 backend,
@@ -527,7 +540,7 @@ public final class Node implements AutoCloseable {
                 self.listenHost(),
                 self.apiPort(),
                 self.peerPort(),
-                sslContext == null ? "off" : SslContext.defaultServerProvider());
+                tls == null ? "off" : SslContext.defaultServerProvider());
     }
 
     private FrameSender createSender(Lane lane) {

@@ -7,11 +7,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.sun.net.httpserver.HttpServer;
 import io.sagaledger.model.TransferId;
+import io.sagaledger.server.config.AuthorityFiles;
+import io.sagaledger.server.config.ClusterDirectory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
@@ -107,6 +111,24 @@ class NodeTest {
         assertThat(marker).doesNotExist();
         assertThat(replicaFile).doesNotExist();
         assertThat(readTransfer(2, transfer)).isEqualTo(transfer);
+    }
+
+    /** The client's open connection outlasts the certificate. */
+    @Test
+    void isNotReadyFromTheExpiryOfItsCertificateUntilTheRenewal() throws Exception {
+        Path nodeDirectory = cluster.getConfig(3).dataDirectory().getParent();
+        AuthorityFiles files = new ClusterDirectory(nodeDirectory.getParent()).getAuthorityFiles();
+        cluster.waitUntilReady(3);
+
+        Instant expiryTime = files.writeNodeFiles(files.loadAuthority(), 3, "127.0.0.1", Duration.ofSeconds(6))
+                .getNotAfter()
+                .toInstant();
+        cluster.waitUntil(() -> Instant.now().isAfter(expiryTime));
+        int statusAfterExpiry = cluster.sendRequest(3, "GET", "/readyz", "").statusCode();
+        files.writeNodeFiles(files.loadAuthority(), 3, "127.0.0.1", Duration.ofDays(90));
+
+        assertThat(statusAfterExpiry).isEqualTo(503);
+        cluster.waitUntilReady(3);
     }
 
     @Test

@@ -35,7 +35,7 @@ final class Acceptor extends ChannelInitializer<Channel> {
             var _ = unidentifiedConnections.removeFirst().close();
         }
         if (config.tls() != null) {
-            channel.pipeline().addLast(config.tls().createAcceptorHandler(channel.alloc()));
+            channel.pipeline().addLast(config.tls().get().createAcceptorHandler(channel.alloc()));
         }
         channel.pipeline().addLast(new StreamRecordDecoder(), new InboundConnection(config, this, channel));
     }

@@ -1,24 +1,22 @@
 package io.sagaledger.transport;
 
 import io.netty.util.NetUtil;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.StringReader;
-import java.io.StringWriter;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
 import java.security.SecureRandom;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
-import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.Date;
+import java.util.List;
 import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
@@ -32,13 +30,11 @@ import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.ContentSigner;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
-import org.bouncycastle.util.io.pem.PemObject;
-import org.bouncycastle.util.io.pem.PemReader;
-import org.bouncycastle.util.io.pem.PemWriter;
 
-/** A self-signed authority that issues the node certificates of one cluster. */
+/** An authority that issues the node certificates of one cluster. */
 public final class CertificateAuthority {
-    private static final Duration VALIDITY = Duration.ofDays(3650);
+    public static final Duration DEFAULT_VALIDITY = Duration.ofDays(3650);
+
     private static final Duration CLOCK_SKEW_ALLOWANCE = Duration.ofDays(1);
     private static final int SERIAL_NUMBER_BITS = 127;
     private static final SecureRandom RANDOM = new SecureRandom();
@@ -46,9 +42,15 @@ public final class CertificateAuthority {
     private final X500Name name;
     private final KeyPair keys;
     private final Credentials credentials;
+    private final X509Certificate certificate;
 
     /** A certificate and its unencrypted PKCS#8 private key, both in PEM form. */
     public record Credentials(String certificate, String privateKey) {
+        public TlsIdentity parseIdentity() throws GeneralSecurityException, IOException {
+            return new TlsIdentity(
+                    Certificates.parseCertificates(certificate), Certificates.parsePrivateKey(privateKey));
+        }
+
         /** Omits the private key. */
         @Override
         public String toString() {
@@ -59,28 +61,40 @@ public final class CertificateAuthority {
     public CertificateAuthority(String commonName) throws GeneralSecurityException, IOException {
         name = new X500Name("CN=" + commonName);
         keys = generateKeys();
-        X509v3CertificateBuilder builder = startCertificate(name, keys)
+        X509v3CertificateBuilder builder = startCertificate(
+                        name, keys, Instant.now().plus(DEFAULT_VALIDITY))
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
         credentials = signCertificate(builder, keys);
+        certificate = Certificates.parseCertificates(credentials.certificate()).getFirst();
     }
 
-    private CertificateAuthority(X500Name name, KeyPair keys, Credentials credentials) {
-        this.name = name;
-        this.keys = keys;
-        this.credentials = credentials;
+    private CertificateAuthority(X509Certificate certificate, PrivateKey key)
+            throws GeneralSecurityException, IOException {
+        this.certificate = certificate;
+        name = X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded());
+        keys = new KeyPair(certificate.getPublicKey(), key);
+        credentials = encodeCredentials(certificate.getEncoded(), key);
     }
 
-    /** Returns the authority whose {@link #getCredentials} gave {@code credentials}. */
+    /** Returns the unexpired authority that has the key of {@code credentials}, whose certificate may be a bundle. */
     public static CertificateAuthority load(Credentials credentials) throws GeneralSecurityException, IOException {
-        var certificate = (X509Certificate) CertificateFactory.getInstance("X.509")
-                .generateCertificate(new ByteArrayInputStream(decodePem(credentials.certificate())));
-        var keys = new KeyPair(
-                certificate.getPublicKey(),
-                KeyFactory.getInstance("EC")
-                        .generatePrivate(new PKCS8EncodedKeySpec(decodePem(credentials.privateKey()))));
-        return new CertificateAuthority(
-                X500Name.getInstance(certificate.getSubjectX500Principal().getEncoded()), keys, credentials);
+        PrivateKey key = Certificates.parsePrivateKey(credentials.privateKey());
+        String failure = "the key belongs to none of the authorities";
+        for (X509Certificate candidate : Certificates.parseCertificates(credentials.certificate())) {
+            if (candidate.getBasicConstraints() >= 0 && Certificates.matchesKey(candidate, key)) {
+                Instant expiryTime = candidate.getNotAfter().toInstant();
+                if (expiryTime.isAfter(Instant.now())) {
+                    return new CertificateAuthority(candidate, key);
+                }
+                failure = "the authority expired at " + expiryTime;
+            }
+        }
+        throw new GeneralSecurityException(failure);
+    }
+
+    public X509Certificate getCertificate() {
+        return certificate;
     }
 
     public Credentials getCredentials() {
@@ -89,6 +103,14 @@ public final class CertificateAuthority {
 
     /** Issues a client and server certificate for {@code nodeName} and for {@code host}, a DNS name or an IP address. */
     public Credentials issueCredentials(String nodeName, String host) throws GeneralSecurityException, IOException {
+        return issueCredentials(nodeName, host, DEFAULT_VALIDITY);
+    }
+
+    /** The certificate expires after {@code validity}, or with this authority if that is earlier. */
+    public Credentials issueCredentials(String nodeName, String host, Duration validity)
+            throws GeneralSecurityException, IOException {
+        Instant expiryTime = Collections.min(
+                List.of(Instant.now().plus(validity), certificate.getNotAfter().toInstant()));
         boolean isAddress = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
         GeneralName[] names = {
             new GeneralName(GeneralName.dNSName, nodeName),
@@ -96,7 +118,13 @@ public final class CertificateAuthority {
         };
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         KeyPair nodeKeys = generateKeys();
-        X509v3CertificateBuilder builder = startCertificate(new X500Name("CN=" + nodeName), nodeKeys)
+        X509v3CertificateBuilder builder = startCertificate(new X500Name("CN=" + nodeName), nodeKeys, expiryTime)
+                .addExtension(
+                        Extension.authorityKeyIdentifier,
+                        false,
+                        new AuthorityKeyIdentifier(new JcaX509ExtensionUtils()
+                                .createAuthorityKeyIdentifier(certificate)
+                                .getKeyIdentifierOctets()))
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(purposes))
@@ -104,7 +132,7 @@ public final class CertificateAuthority {
         return signCertificate(builder, nodeKeys);
     }
 
-    private X509v3CertificateBuilder startCertificate(X500Name subject, KeyPair subjectKeys)
+    private X509v3CertificateBuilder startCertificate(X500Name subject, KeyPair subjectKeys, Instant expiryTime)
             throws GeneralSecurityException, IOException {
         Instant now = Instant.now();
         JcaX509ExtensionUtils identifiers = new JcaX509ExtensionUtils();
@@ -112,28 +140,23 @@ public final class CertificateAuthority {
                         name,
                         new BigInteger(SERIAL_NUMBER_BITS, RANDOM),
                         Date.from(now.minus(CLOCK_SKEW_ALLOWANCE)),
-                        Date.from(now.plus(VALIDITY)),
+                        Date.from(expiryTime),
                         subject,
                         subjectKeys.getPublic())
                 .addExtension(
                         Extension.subjectKeyIdentifier,
                         false,
-                        identifiers.createSubjectKeyIdentifier(subjectKeys.getPublic()))
-                .addExtension(
-                        Extension.authorityKeyIdentifier,
-                        false,
-                        identifiers.createAuthorityKeyIdentifier(keys.getPublic()));
+                        identifiers.createSubjectKeyIdentifier(subjectKeys.getPublic()));
     }
 
     private Credentials signCertificate(X509v3CertificateBuilder builder, KeyPair subjectKeys)
             throws GeneralSecurityException, IOException {
+        String algorithm = Certificates.getSignatureAlgorithm(keys.getPrivate());
         try {
-            ContentSigner signer = new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate());
-            return new Credentials(
-                    encodePem("CERTIFICATE", builder.build(signer).getEncoded()),
-                    encodePem("PRIVATE KEY", subjectKeys.getPrivate().getEncoded()));
+            ContentSigner signer = new JcaContentSignerBuilder(algorithm).build(keys.getPrivate());
+            return encodeCredentials(builder.build(signer).getEncoded(), subjectKeys.getPrivate());
         } catch (OperatorCreationException exception) {
-            throw new GeneralSecurityException("cannot sign a certificate with SHA256withECDSA", exception);
+            throw new GeneralSecurityException("cannot sign a certificate with " + algorithm, exception);
         }
     }
 
@@ -143,21 +166,9 @@ public final class CertificateAuthority {
         return generator.generateKeyPair();
     }
 
-    private static byte[] decodePem(String text) throws IOException {
-        try (PemReader reader = new PemReader(new StringReader(text))) {
-            PemObject object = reader.readPemObject();
-            if (object == null) {
-                throw new IOException("the authority's certificate or key is not in PEM form");
-            }
-            return object.getContent();
-        }
-    }
-
-    private static String encodePem(String type, byte[] content) throws IOException {
-        StringWriter text = new StringWriter();
-        try (PemWriter writer = new PemWriter(text)) {
-            writer.writeObject(new PemObject(type, content));
-        }
-        return text.toString();
+    private static Credentials encodeCredentials(byte[] certificate, PrivateKey key) throws IOException {
+        return new Credentials(
+                Certificates.encodePem("CERTIFICATE", certificate),
+                Certificates.encodePem("PRIVATE KEY", key.getEncoded()));
     }
 }

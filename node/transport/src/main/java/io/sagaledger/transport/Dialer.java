@@ -105,7 +105,7 @@ final class Dialer {
             pipeline.addLast(tunnel);
         }
         if (config.tls() != null) {
-            pipeline.addLast(config.tls().createDialerHandler(channel.alloc(), getNodeName(node)));
+            pipeline.addLast(config.tls().get().createDialerHandler(channel.alloc(), getNodeName(node)));
         }
         pipeline.addLast(new StreamRecordDecoder(), handler);
     }

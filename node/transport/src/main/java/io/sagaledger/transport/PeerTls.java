@@ -5,7 +5,6 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
-import java.nio.file.Path;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
@@ -13,6 +12,7 @@ import java.util.List;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
 
 /**
  * Mutual TLS between nodes. A certificate identifies its node by a DNS subject alternative name equal to the node's name, such
@@ -25,16 +25,16 @@ public final class PeerTls {
     private final SslContext dialerContext;
     private final SslContext acceptorContext;
 
-    /** Loads PEM files; {@code privateKey} is unencrypted PKCS#8. Uses BoringSSL where its native library loads. */
-    public PeerTls(Path caCertificate, Path certificate, Path privateKey) throws SSLException {
+    /** Uses BoringSSL where its native library loads. */
+    public PeerTls(List<X509Certificate> authorities, TlsIdentity identity) throws SSLException {
         dialerContext = SslContextBuilder.forClient()
-                .keyManager(certificate.toFile(), privateKey.toFile())
-                .trustManager(caCertificate.toFile())
+                .keyManager(identity.privateKey(), identity.chain())
+                .trustManager(authorities)
                 .endpointIdentificationAlgorithm("HTTPS")
                 .protocols(PROTOCOL)
                 .build();
-        acceptorContext = SslContextBuilder.forServer(certificate.toFile(), privateKey.toFile())
-                .trustManager(caCertificate.toFile())
+        acceptorContext = SslContextBuilder.forServer(identity.privateKey(), identity.chain())
+                .trustManager(authorities)
                 .clientAuth(ClientAuth.REQUIRE)
                 .protocols(PROTOCOL)
                 .build();
@@ -50,11 +50,30 @@ public final class PeerTls {
 
     static boolean hasPeerName(SslHandler handler, String name) {
         try {
-            X509Certificate certificate =
-                    (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
+            return hasNodeName((X509Certificate) handler.engine().getSession().getPeerCertificates()[0], name);
+        } catch (SSLPeerUnverifiedException _) {
+            return false;
+        }
+    }
+
+    public static boolean hasNodeName(X509Certificate certificate, String name) {
+        try {
             Collection<List<?>> names = certificate.getSubjectAlternativeNames();
             return names != null && names.contains(List.of(GeneralName.dNSName, name));
-        } catch (SSLPeerUnverifiedException | CertificateParsingException _) {
+        } catch (CertificateParsingException _) {
+            return false;
+        }
+    }
+
+    /** A certificate without an extended key usage allows every purpose. */
+    public static boolean allowsMutualAuthentication(X509Certificate certificate) {
+        try {
+            List<String> purposes = certificate.getExtendedKeyUsage();
+            return purposes == null
+                    || purposes.contains(KeyPurposeId.anyExtendedKeyUsage.getId())
+                    || purposes.containsAll(
+                            List.of(KeyPurposeId.id_kp_serverAuth.getId(), KeyPurposeId.id_kp_clientAuth.getId()));
+        } catch (CertificateParsingException _) {
             return false;
         }
     }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param wideAreaPeers tells whether a node is in another site; only traffic to those has congestion control and datagrams
  * @param nodeNames maps a node id to its name in logs, in proxy requests and in certificates
  * @param proxyAddresses maps a node id to the HTTP proxy through which connections to it are tunnelled; datagrams go to the same port
+ * @param tls supplies the certificates of each new connection; null for cleartext
  * @param silenceTimeoutMillis how long a connection may deliver nothing before it is replaced
  * @param shardWriteIntervalNanos the least average time between two socket writes on the shard lane, over all peers
  */
@@ -27,7 +28,7 @@ public record TransportConfig(
         IntPredicate wideAreaPeers,
         IntFunction<String> nodeNames,
         IntFunction<Optional<InetSocketAddress>> proxyAddresses,
-        @Nullable PeerTls tls,
+        @Nullable Supplier<PeerTls> tls,
         long silenceTimeoutMillis,
         long shardWriteIntervalNanos) {
     public static final long DEFAULT_SILENCE_TIMEOUT_MILLIS = 3_000;

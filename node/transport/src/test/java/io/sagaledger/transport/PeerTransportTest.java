@@ -316,7 +316,7 @@ class PeerTransportTest {
                 _ -> true,
                 id -> "node" + id,
                 _ -> Optional.empty(),
-                tls,
+                tls == null ? null : () -> tls,
                 TransportConfig.DEFAULT_SILENCE_TIMEOUT_MILLIS,
                 WRITE_INTERVAL_NANOS);
     }
@@ -335,10 +335,7 @@ class PeerTransportTest {
 
     private PeerTls createTls(CertificateAuthority authority, String name) throws Exception {
         CertificateAuthority.Credentials issued = authority.issueCredentials(name, "localhost");
-        return new PeerTls(
-                writeFile(authority.getCredentials().certificate()),
-                writeFile(issued.certificate()),
-                writeFile(issued.privateKey()));
+        return new PeerTls(List.of(authority.getCertificate()), issued.parseIdentity());
     }
 
     private SSLContext createJdkContext(CertificateAuthority trusted, CertificateAuthority.Credentials credentials)

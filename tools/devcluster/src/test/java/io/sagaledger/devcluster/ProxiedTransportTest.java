@@ -12,8 +12,7 @@ import io.sagaledger.transport.TransportConfig;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -25,7 +24,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -43,9 +41,6 @@ class ProxiedTransportTest {
     private PeerTransport acceptor;
     private InetSocketAddress acceptorAddress;
     private int frameCount;
-
-    @TempDir
-    private Path directory;
 
     @BeforeEach
     void startTransports() throws Exception {
@@ -143,10 +138,7 @@ class ProxiedTransportTest {
 
     private PeerTransport createTransport(int node, CertificateAuthority authority) throws Exception {
         CertificateAuthority.Credentials issued = authority.issueCredentials(NodeIds.format(node), "localhost");
-        var tls = new PeerTls(
-                writeFile(authority.getCredentials().certificate()),
-                writeFile(issued.certificate()),
-                writeFile(issued.privateKey()));
+        var tls = new PeerTls(List.of(authority.getCertificate()), issued.parseIdentity());
         var config = new TransportConfig(
                 "cluster",
                 "settings",
@@ -155,13 +147,9 @@ class ProxiedTransportTest {
                 _ -> true,
                 NodeIds::format,
                 _ -> Optional.of(new InetSocketAddress(LOOPBACK, proxy.getPort())),
-                tls,
+                () -> tls,
                 TransportConfig.DEFAULT_SILENCE_TIMEOUT_MILLIS,
                 0);
         return new PeerTransport(config, EventLoops.createGroup("peer-io", 1));
-    }
-
-    private Path writeFile(String content) throws IOException {
-        return Files.writeString(Files.createTempFile(directory, "tls", ".pem"), content);
     }
 }

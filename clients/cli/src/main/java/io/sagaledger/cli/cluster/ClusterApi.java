@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The routes under {@code /v1/cluster}. They are idempotent, so they are retried across nodes. */
 final class ClusterApi implements AutoCloseable {
@@ -39,7 +40,15 @@ final class ClusterApi implements AutoCloseable {
             List<Integer> unhealthyShards,
             List<Integer> ownedShards,
             List<Integer> recoveringShards,
-            List<Integer> blockedShards) {}
+            List<Integer> blockedShards,
+            @Nullable TlsState tls) {}
+
+    record TlsState(
+            String certificate,
+            String expires,
+            @Nullable String issuer,
+            List<String> authorities,
+            @Nullable String reloadError) {}
 
     private final AdminClient admin;
     private final String scheme;

@@ -10,6 +10,7 @@ import io.sagaledger.server.config.NodeAddress;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -24,7 +25,9 @@ import picocli.CommandLine.Parameters;
 /** The {@code cluster} commands. Each may be interrupted and repeated. */
 @Command(
         name = "cluster",
-        description = "Add, replace, drain and remove nodes, move shards between them, and finalize upgrades.")
+        description =
+                "Add, replace, drain and remove nodes, move shards between them, renew certificates and finalize upgrades.",
+        subcommands = RenewCertificatesCommand.class)
 public final class ClusterCommand {
     private static final int DEFAULT_API_PORT = 7100;
     private static final Duration ACTIVATION_POLL_INTERVAL = Duration.ofSeconds(1);
@@ -80,6 +83,21 @@ public final class ClusterCommand {
             ClusterReport report = ClusterReport.fetchReport(client);
             System.out.println(json ? ApiJson.format(report) : report.formatText());
             return report.isHealthy() ? 0 : ApiInvocation.EXIT_NEGATIVE_RESULT;
+        }
+    }
+
+    @Command(
+            name = "certificates",
+            description =
+                    "Show the certificates that the nodes have loaded. Exits with 3 if one is unknown, refused or expires within 30 days.")
+    int showCertificates(
+            @Mixin ConnectionOptions connection,
+            @Option(names = "--json", description = "Print JSON instead of a table.") boolean json)
+            throws IOException, InterruptedException {
+        try (ClusterApi client = new ClusterApi(connection.createConfig())) {
+            CertificateReport report = CertificateReport.fetchReport(client);
+            System.out.println(json ? ApiJson.format(report) : report.formatText());
+            return report.needsAction(Instant.now()) ? ApiInvocation.EXIT_NEGATIVE_RESULT : 0;
         }
     }
 

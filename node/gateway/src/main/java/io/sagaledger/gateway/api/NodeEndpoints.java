@@ -25,8 +25,10 @@ import org.jspecify.annotations.Nullable;
 final class NodeEndpoints {
     private static final HttpReply PROBE_PASSED =
             HttpReply.ofJson("{\"status\":\"ok\"}\n".getBytes(StandardCharsets.UTF_8));
-    private static final HttpReply NOT_READY =
-            HttpReply.ofProblem(503, "not_ready", "this node is drained, stopping, behind or without a majority");
+    private static final HttpReply NOT_READY = HttpReply.ofProblem(
+            503,
+            "not_ready",
+            "this node is drained, stopping, behind or without a majority, or its certificate has expired");
     private static final HttpReply NOT_CAUGHT_UP =
             HttpReply.ofProblem(503, "not_ready", "this node cannot serve every shard");
     private static final HttpReply OPENAPI_FILE = HttpReply.ofContent("application/yaml", readOpenApiFile());

@@ -84,7 +84,8 @@ public final class ConnectionInitializer extends ChannelInitializer<Channel> {
         }
         connections.add(channel);
         connection.startIdleTimer(config.limits().idleTimeoutMillis());
-        SslContext sslContext = config.sslContext();
+        SslContext sslContext =
+                config.sslContext() == null ? null : config.sslContext().get();
         Http1Handler http1Handler = new Http1Handler(connection);
         channel.pipeline().addLast(connection.getArrivals());
         if (sslContext != null) {

@@ -52,13 +52,30 @@ public final class ClusterDirectory {
         return addresses.stream().filter(address -> address.node() == node).findFirst();
     }
 
+    /** Returns the nodes of the cluster. The configuration also lists the initial nodes that were removed. */
+    public List<NodeAddress> listMembers() {
+        return addresses.stream()
+                .filter(address -> findClusterEntry(clusterRoot.withArray("nodes"), address.node())
+                        .isPresent())
+                .toList();
+    }
+
+    public AuthorityFiles getAuthorityFiles() {
+        return new AuthorityFiles(directory);
+    }
+
+    /** Returns false once the directory of {@code node} has been moved to its machine. */
+    public boolean hasNodeData(int node) {
+        return Files.exists(getDataDirectory(node));
+    }
+
     public Path getNodeDirectory(int node) {
         return directory.resolve(NodeIds.format(node));
     }
 
     /** Returns whether the cluster uses TLS with an authority whose key is not in the directory. */
     public boolean needsSuppliedCertificate() {
-        return usesTls() && !Files.exists(directory.resolve(ClusterInitializer.CA_KEY_FILE));
+        return usesTls() && !getAuthorityFiles().hasKey();
     }
 
     /** The change writes the directory of a new or replaced node, and lists the node. Its data directory is empty, so it recovers. */
@@ -69,7 +86,8 @@ public final class ClusterDirectory {
         address.checkUnused(addresses);
         checkWritable();
         checkEmpty(getDataDirectory(node));
-        CertificateAuthority authority = usesTls() && !needsSuppliedCertificate() ? loadAuthority() : null;
+        CertificateAuthority authority =
+                usesTls() && !needsSuppliedCertificate() ? getAuthorityFiles().loadAuthority() : null;
         List<String> lines = new ArrayList<>(configLines);
         if (findAddress(node).isPresent()) {
             int index = findConfigLine(node);
@@ -122,18 +140,13 @@ public final class ClusterDirectory {
         }
     }
 
-    private CertificateAuthority loadAuthority() throws IOException, GeneralSecurityException {
-        return CertificateAuthority.load(new CertificateAuthority.Credentials(
-                Files.readString(directory.resolve(TlsFiles.CA_CERTIFICATE_FILE)),
-                Files.readString(directory.resolve(ClusterInitializer.CA_KEY_FILE))));
-    }
-
     private void writeNodeDirectory(NodeAddress address, @Nullable CertificateAuthority authority, List<String> lines)
             throws IOException, GeneralSecurityException {
         Files.createDirectories(getDataDirectory(address.node()), OwnerOnly.DIRECTORY);
         Path nodeDirectory = getNodeDirectory(address.node());
         if (authority != null) {
-            ClusterInitializer.writeNodeCertificate(authority, address, nodeDirectory);
+            getAuthorityFiles()
+                    .writeNodeFiles(authority, address.node(), address.host(), CertificateAuthority.DEFAULT_VALIDITY);
         }
         if (!address.isLoopback()) {
             ClusterInitializer.writePrivateFile(
@@ -164,7 +177,7 @@ public final class ClusterDirectory {
                 .findFirst();
     }
 
-    private boolean usesTls() {
+    public boolean usesTls() {
         return clusterRoot.path("nodes").path(0).path("url").asText().startsWith("https:");
     }
 

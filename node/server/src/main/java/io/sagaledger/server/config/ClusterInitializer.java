@@ -35,8 +35,6 @@ public final class ClusterInitializer {
     public static final String CONFIG_FILE = "sagaledger.yaml";
     public static final String CLUSTER_FILE = "cluster.json";
 
-    static final String CA_KEY_FILE = "ca.key";
-
     /** The content of a cluster that does not start empty. */
     public interface InitialData {
         long getKeyHashSeed();
@@ -94,7 +92,7 @@ public final class ClusterInitializer {
     }
 
     private void checkUnused() {
-        Stream<Path> files = Stream.of(CONFIG_FILE, CLUSTER_FILE, CA_KEY_FILE, TlsFiles.CA_CERTIFICATE_FILE)
+        Stream<Path> files = Stream.of(CONFIG_FILE, CLUSTER_FILE, AuthorityFiles.KEY_FILE, TlsFiles.CA_CERTIFICATE_FILE)
                 .map(directory::resolve);
         Stream.concat(files, nodes.stream().map(this::getNodeDirectory))
                 .filter(Files::exists)
@@ -141,29 +139,11 @@ public final class ClusterInitializer {
     }
 
     private void writeCertificates() throws IOException, GeneralSecurityException {
-        CertificateAuthority authority = new CertificateAuthority("sagaledger " + cluster.id());
-        String caCertificate = authority.getCredentials().certificate();
-        writeCertificate(directory.resolve(TlsFiles.CA_CERTIFICATE_FILE), caCertificate);
-        writePrivateFile(
-                directory.resolve(CA_KEY_FILE), authority.getCredentials().privateKey());
+        AuthorityFiles files = new AuthorityFiles(directory);
+        CertificateAuthority authority = files.createFirstAuthority(cluster.id());
         for (NodeAddress node : nodes) {
-            writeNodeCertificate(authority, node, getNodeDirectory(node));
+            files.writeNodeFiles(authority, node.node(), node.host(), CertificateAuthority.DEFAULT_VALIDITY);
         }
-    }
-
-    static void writeNodeCertificate(CertificateAuthority authority, NodeAddress node, Path nodeDirectory)
-            throws IOException, GeneralSecurityException {
-        CertificateAuthority.Credentials issued = authority.issueCredentials(NodeIds.format(node.node()), node.host());
-        writeCertificate(
-                nodeDirectory.resolve(TlsFiles.CA_CERTIFICATE_FILE),
-                authority.getCredentials().certificate());
-        writeCertificate(nodeDirectory.resolve(TlsFiles.CERTIFICATE_FILE), issued.certificate());
-        writePrivateFile(nodeDirectory.resolve(TlsFiles.PRIVATE_KEY_FILE), issued.privateKey());
-    }
-
-    /** The private key that is written next syncs the directory. */
-    private static void writeCertificate(Path file, String pem) throws IOException {
-        writeAndSync(file, pem);
     }
 
     private String formatConfig() {

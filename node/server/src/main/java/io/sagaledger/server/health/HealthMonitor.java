@@ -13,12 +13,14 @@ import io.sagaledger.server.config.NodeConfig;
 import io.sagaledger.server.dispatch.RequestDispatcher;
 import io.sagaledger.server.placement.Membership;
 import io.sagaledger.server.thread.NodeThreads;
+import io.sagaledger.server.tls.TlsReloader;
 import io.sagaledger.server.upgrade.NodeDescriptions;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Samples the state of the consensus and worker threads, so that probes and metrics never wait for those threads. */
 public final class HealthMonitor {
@@ -30,6 +32,7 @@ public final class HealthMonitor {
     private final RequestDispatcher requests;
     private final Membership membership;
     private final Watchdog watchdog;
+    private final @Nullable TlsReloader tls;
     private final Poller<Health> replicaHealth = new Poller<>(Health.ISOLATED, this::queryReplicaHealth);
     private final Poller<ClusterView> clusterView =
             new Poller<>(new ClusterView(false, List.of()), this::queryClusterView);
@@ -49,7 +52,9 @@ public final class HealthMonitor {
             NodeDescriptions descriptions,
             RequestDispatcher requests,
             Membership membership,
-            Watchdog watchdog) {
+            Watchdog watchdog,
+            @Nullable TlsReloader tls) {
+        this.tls = tls;
         this.watchdog = watchdog;
         this.config = config;
         this.threads = threads;
@@ -103,7 +108,10 @@ public final class HealthMonitor {
 
     /** Returns whether this node is worth sending requests to. A fault that every node would meet does not count. */
     public boolean isReady() {
-        return membership.isInService() && processHealth.canServe() && readiness.isReady(System.nanoTime());
+        return membership.isInService()
+                && processHealth.canServe()
+                && readiness.isReady(System.nanoTime())
+                && (tls == null || !tls.hasExpiredCertificate());
     }
 
     /** Returns whether this node is ready, all its replicas are current and it reaches every shard. */

@@ -23,6 +23,7 @@ import io.sagaledger.server.backup.continuous.ContinuousBackup;
 import io.sagaledger.server.health.BackgroundAudit;
 import io.sagaledger.server.health.HealthMonitor;
 import io.sagaledger.server.health.RecoveryMonitor;
+import io.sagaledger.server.tls.TlsReloader;
 import io.sagaledger.server.usage.ParticipantMetrics;
 import io.sagaledger.storage.StorageMetrics;
 import io.sagaledger.storage.archive.ArchiveMetrics;
@@ -336,6 +337,20 @@ public final class NodeMetrics {
         addCounter(
                 "backup_uploaded_bytes", "Bytes of logs and bases that this node uploaded", backup::getUploadedBytes);
         addCounter("backup_failures", "Failed attempts to upload or prune a backup", backup::getFailureCount);
+    }
+
+    public void registerTls(TlsReloader tls) {
+        addLabelledGauge(
+                "certificate_expiry_timestamp_seconds",
+                "Unix time at which a loaded certificate expires",
+                () -> tls.getStatus().expiryTimes().entrySet().stream()
+                        .collect(Collectors.toMap(
+                                expiry -> Labels.of("certificate", expiry.getKey()),
+                                expiry -> expiry.getValue().getEpochSecond())));
+        addGauge(
+                "certificate_reload_failing",
+                "1 while the node refuses the content of its TLS files",
+                () -> tls.findReloadError().isPresent() ? 1 : 0);
     }
 
     public MetricSnapshots collectMetrics() {

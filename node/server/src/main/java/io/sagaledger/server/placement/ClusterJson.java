@@ -9,12 +9,15 @@ import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.gateway.BuildVersion;
 import io.sagaledger.placement.ClusterMap;
 import io.sagaledger.server.config.NodeAddress;
+import io.sagaledger.server.tls.TlsReloader;
+import io.sagaledger.server.tls.TlsStatus;
 import io.sagaledger.server.upgrade.UpgradeFinalizer;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The JSON results of the cluster routes. */
 final class ClusterJson {
@@ -57,7 +60,7 @@ final class ClusterJson {
         return root;
     }
 
-    static ObjectNode formatLocalState(int node, ClusterMap map, ConsensusNode consensus) {
+    static ObjectNode formatLocalState(int node, ClusterMap map, ConsensusNode consensus, @Nullable TlsReloader tls) {
         ObjectNode root = JsonNodeFactory.instance
                 .objectNode()
                 .put("id", NodeIds.format(node))
@@ -84,6 +87,20 @@ final class ClusterJson {
         root.put("health", consensus.getHealth().getLabel());
         unreachablePeers.stream().map(NodeIds::format).forEach(root.putArray("unreachable_peers")::add);
         consensus.listBlockedRecoveries().forEach(root.putArray("blocked_shards")::add);
+        if (tls != null) {
+            putTlsState(root.putObject("tls"), tls);
+        }
         return root;
+    }
+
+    private static void putTlsState(ObjectNode state, TlsReloader tls) {
+        TlsStatus status = tls.getStatus();
+        state.put("certificate", status.certificate())
+                .put("expires", status.getFirstExpiry().getValue().toString());
+        if (status.issuer() != null) {
+            state.put("issuer", status.issuer());
+        }
+        status.authorities().forEach(state.putArray("authorities")::add);
+        tls.findReloadError().ifPresent(error -> state.put("reload_error", error));
     }
 }

@@ -14,6 +14,7 @@ import io.sagaledger.placement.RebalancePlanner;
 import io.sagaledger.server.config.NodeAddress;
 import io.sagaledger.server.config.NodeConfig;
 import io.sagaledger.server.thread.Mailbox;
+import io.sagaledger.server.tls.TlsReloader;
 import io.sagaledger.server.upgrade.UpgradeFinalizer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,18 +37,21 @@ public final class ClusterRoutes {
     private final Mailbox<PlacementAgent> placement;
     private final Mailbox<ConsensusNode> consensus;
     private final UpgradeFinalizer finalizer;
+    private final @Nullable TlsReloader tls;
 
     public ClusterRoutes(
             NodeConfig config,
             Membership membership,
             Mailbox<PlacementAgent> placement,
             Mailbox<ConsensusNode> consensus,
-            UpgradeFinalizer finalizer) {
+            UpgradeFinalizer finalizer,
+            @Nullable TlsReloader tls) {
         this.config = config;
         this.membership = membership;
         this.placement = placement;
         this.consensus = consensus;
         this.finalizer = finalizer;
+        this.tls = tls;
     }
 
     public List<ExtraRoute> createRoutes() {
@@ -125,7 +130,7 @@ public final class ClusterRoutes {
 
     private CompletableFuture<ObjectNode> queryLocalState() {
         return consensus.postQuery(
-                node -> ClusterJson.formatLocalState(config.self().node(), membership.getMap(), node));
+                node -> ClusterJson.formatLocalState(config.self().node(), membership.getMap(), node, tls));
     }
 
     private CompletableFuture<ObjectNode> changeMap(Consumer<ClusterMapBuilder> change) {

@@ -36,6 +36,7 @@ public final class NodeThreads {
     private final ActorThread placementThread;
     private final ExecutorService storageReadPool;
     private final ScheduledExecutorService timer;
+    private final ScheduledExecutorService blockingTimer;
     private final Consumer<Throwable> onFatalError;
 
     public NodeThreads(int workerCount, long batchIntervalNanos, Consumer<Throwable> onFatalError) {
@@ -51,6 +52,7 @@ public final class NodeThreads {
         storageReadPool = createPool("storage-read", STORAGE_READ_THREADS);
         storageReads = new BatchingExecutor(storageReadPool);
         timer = Executors.newSingleThreadScheduledExecutor(createThreadFactory("timer"));
+        blockingTimer = Executors.newSingleThreadScheduledExecutor(createThreadFactory("blocking-timer"));
     }
 
     /** Starts the threads, which run each actor from its {@link Actor#start}. */
@@ -79,6 +81,15 @@ public final class NodeThreads {
 
     /** Repeats {@code task}, which must not block, on the timer thread. */
     public void scheduleTask(Duration interval, Runnable task) {
+        repeatTask(timer, interval, task);
+    }
+
+    /** Repeats {@code task}, which may block on a file, on a thread that no request depends on. */
+    public void scheduleBlockingTask(Duration interval, Runnable task) {
+        repeatTask(blockingTimer, interval, task);
+    }
+
+    private void repeatTask(ScheduledExecutorService executor, Duration interval, Runnable task) {
         // A scheduled executor would otherwise store the error in a future and silently stop repeating the task.
         Runnable guardedTask = () -> {
             try {
@@ -87,12 +98,13 @@ public final class NodeThreads {
                 onFatalError.accept(error);
             }
         };
-        var _ = timer.scheduleWithFixedDelay(guardedTask, 0, interval.toNanos(), TimeUnit.NANOSECONDS);
+        var _ = executor.scheduleWithFixedDelay(guardedTask, 0, interval.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     /** Stops producers before consumers, and interrupts no thread: an interrupt would close the file that it is using. */
     public void stopThreads() throws InterruptedException {
         stopPool(timer);
+        stopPool(blockingTimer);
         placementThread.stopThread();
         cycles.stopThreads();
         for (ExecutorService pool : List.of(wal, storageWrites, storageReadPool)) {

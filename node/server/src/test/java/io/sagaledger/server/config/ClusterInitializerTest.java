@@ -56,7 +56,10 @@ class ClusterInitializerTest {
 
     @Test
     void syncsEachFileAndItsDirectoryAfterTheLastWrite() {
-        assertThat(lastWriteTimes).containsKey(directory.resolve("s1n1/" + TlsFiles.CERTIFICATE_FILE));
+        // The three TLS files and the configuration are written under temporary names.
+        assertThat(lastWriteTimes.keySet())
+                .filteredOn(file -> directory.resolve("s1n1").equals(file.getParent()))
+                .hasSizeGreaterThanOrEqualTo(4);
         lastWriteTimes.forEach((file, writeTime) -> {
             assertThat(lastSyncTimes.get(file)).as("sync of %s", file).isAfter(writeTime);
             assertThat(lastSyncTimes.get(file.getParent()))

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.server.tls.TlsReloader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -36,7 +38,10 @@ class ConfigLoaderTest {
         assertThat(config).isEqualTo(ConfigLoader.loadConfig(directory.resolve("sagaledger.yaml"), node, null));
         assertThat(config.self()).isEqualTo(new NodeAddress(node, "b.example", "b.example", 7106, 7107));
         assertThat(config.dataDirectory()).isEqualTo(directory.resolve("s2n2/data"));
-        assertThat(config.tls().loadApiContext().isServer()).isTrue();
+        assertThat(new TlsReloader(config.tls(), NodeIds.format(config.self().node()), InstantSource.system())
+                        .getApiContext()
+                        .isServer())
+                .isTrue();
     }
 
     @Test
