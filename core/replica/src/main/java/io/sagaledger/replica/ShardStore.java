@@ -27,6 +27,9 @@ public interface ShardStore extends HistoryWriter {
     /** Restores the checkpoint at which the store was opened, or returns null if there is none. */
     <T> @Nullable T loadCheckpoint(Restorer<T> restorer);
 
+    /** Reads the memory that {@link #mightContain} needs for {@code keyHashes}. The result has no meaning. */
+    long prefetchKeys(long[] keyHashes);
+
     /** Returns false if no record from the key cutoff on has {@code keyHash}. Uses memory only. */
     boolean mightContain(long keyHash);
 

@@ -73,6 +73,7 @@ public final class Stubs {
             case "estimateTableBytes",
                     "estimateInFlightBytes",
                     "getStateHash",
+                    "prefetchKeys",
                     "getKeyCutoffMillis",
                     "getHistoryCutoffMillis" -> 0L;
             case "listEndpointCalls" -> List.of();
@@ -129,7 +130,7 @@ public final class Stubs {
                 yield null;
             }
             case "isCheckpointDamaged", "isBacklogged" -> false;
-            case "getNextOffset" -> 1L;
+            case "getNextOffset", "prefetchKeys" -> 1L;
             default -> null;
         });
     }

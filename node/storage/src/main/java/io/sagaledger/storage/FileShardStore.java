@@ -183,6 +183,11 @@ final class FileShardStore implements ShardStore, Closeable {
     }
 
     @Override
+    public long prefetchKeys(long[] keyHashes) {
+        return index.prefetchKeys(keyHashes);
+    }
+
+    @Override
     public boolean mightContain(long keyHash) {
         return index.mightContain(keyHash);
     }

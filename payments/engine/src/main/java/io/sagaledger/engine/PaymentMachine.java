@@ -225,6 +225,11 @@ public final class PaymentMachine implements ReplicatedStateMachine {
     }
 
     @Override
+    public long prefetchKeys(long[] keyHashes) {
+        return state.sagas.prefetchKeys(keyHashes, keyHashes.length);
+    }
+
+    @Override
     public KeyUsage checkKey(long keyHash, MachineRequest write, LongPredicate mightContain) {
         return write instanceof FencedWrite fenced
                 ? updateKeys.checkKey(keyHash, fenced, mightContain)

@@ -60,7 +60,7 @@ final class Prefetcher {
     }
 
     private long readRows() {
-        long sum = state.sagas.prefetchKeys(keyHashes);
+        long sum = state.sagas.prefetchKeys(keyHashes.buffer, keyHashes.size());
         for (int index = 0; index < keyHashes.size(); index++) {
             sagaSlots.add(state.sagas.guessSlot(keyHashes.get(index)));
         }

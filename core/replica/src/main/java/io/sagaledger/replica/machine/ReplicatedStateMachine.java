@@ -55,6 +55,9 @@ public interface ReplicatedStateMachine {
     /** Returns the hash under which the owner reserves the key of a keyed write until it is applied. */
     long hashKey(MachineRequest write);
 
+    /** Reads the memory that {@link #checkKey} needs for {@code keyHashes}. The result has no meaning. */
+    long prefetchKeys(long[] keyHashes);
+
     /** Returns what memory tells of the key of a keyed write. {@code mightContain} tests a hash against the history's filters. */
     KeyUsage checkKey(long keyHash, MachineRequest write, LongPredicate mightContain);
 

@@ -6,9 +6,11 @@ import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.admission.ForwardRefusal;
 import io.sagaledger.replica.admission.ForwardedWrite;
 import io.sagaledger.replica.log.EntryBuilder;
+import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.KeyUsage;
 import io.sagaledger.replica.machine.MachineRequest;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
+import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +24,23 @@ final class KeyDeduplicator {
     private final EntryBuilder entry;
     private final Predicate<ForwardedWrite> isFenced;
     private final LongPredicate historyFilter;
-    private final LongHashSet reservedHashes = new LongHashSet();
+    private final ReservedHashes reservedHashes = new ReservedHashes();
     private final LongArrayDeque hashesInLogOrder = new LongArrayDeque();
+    private int appliedKeyCount;
+
+    /** Keeps the compiler from eliminating the prefetches. */
+    @SuppressWarnings("unused")
+    private long prefetchSink;
+
+    private static final class ReservedHashes extends LongHashSet {
+        long prefetchSlots(long[] keyHashes) {
+            long sum = 0;
+            for (long keyHash : keyHashes) {
+                sum += keyHash == 0 ? 0 : keys[hashKey(keyHash) & mask];
+            }
+            return sum;
+        }
+    }
 
     KeyDeduplicator(OwnerPorts ports, EntryBuilder entry, Predicate<ForwardedWrite> isFenced) {
         this.isFenced = isFenced;
@@ -32,10 +49,23 @@ final class KeyDeduplicator {
         historyFilter = ports.store()::mightContain;
     }
 
-    /** Appends the write if its key is unused, and a retry marker otherwise. */
-    void appendWriteOrRetry(ForwardedWrite forwarded) {
+    /** Returns the key hash of each write, or 0 if it has no key, and reads the memory that their checks need. */
+    long[] prefetchKeys(List<ForwardedWrite> writes) {
         ReplicatedStateMachine machine = ports.getMachine();
-        long keyHash = machine.hashKey(forwarded.write());
+        long[] keyHashes = new long[writes.size()];
+        for (int index = 0; index < keyHashes.length; index++) {
+            MachineRequest write = writes.get(index).write();
+            keyHashes[index] = write.getIdempotency() == Idempotency.KEYED ? machine.hashKey(write) : 0;
+        }
+        prefetchSink = reservedHashes.prefetchSlots(keyHashes)
+                + machine.prefetchKeys(keyHashes)
+                + ports.store().prefetchKeys(keyHashes);
+        return keyHashes;
+    }
+
+    /** Appends the write if its key is unused, and a retry marker otherwise. */
+    void appendWriteOrRetry(ForwardedWrite forwarded, long keyHash) {
+        ReplicatedStateMachine machine = ports.getMachine();
         // If a reserved hash belongs to another key, the origin finds no original and forwards the write again.
         if (!reservedHashes.add(keyHash)) {
             appendRetry(forwarded);
@@ -59,8 +89,20 @@ final class KeyDeduplicator {
         }
     }
 
-    void releaseOldestKey() {
-        reservedHashes.remove(hashesInLogOrder.removeFirst());
+    void countAppliedKey() {
+        appliedKeyCount++;
+    }
+
+    void releaseAppliedKeys() {
+        long[] keyHashes = new long[appliedKeyCount];
+        for (int index = 0; index < keyHashes.length; index++) {
+            keyHashes[index] = hashesInLogOrder.removeFirst();
+        }
+        prefetchSink = reservedHashes.prefetchSlots(keyHashes);
+        for (long keyHash : keyHashes) {
+            reservedHashes.remove(keyHash);
+        }
+        appliedKeyCount = 0;
     }
 
     private void onKeyChecked(ForwardedWrite forwarded, long keyHash, boolean used) {
@@ -82,7 +124,7 @@ final class KeyDeduplicator {
         if (isFenced.test(forwarded)) {
             return ForwardRefusal.UNAVAILABLE;
         }
-        return ports.hasCapacity(forwarded, hashesInLogOrder.size())
+        return ports.hasCapacity(forwarded, hashesInLogOrder.size() - appliedKeyCount)
                 ? checkDestination(forwarded.write())
                 : ForwardRefusal.NO_CAPACITY;
     }

@@ -21,7 +21,9 @@ import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import io.sagaledger.replica.machine.WorkClass;
 import io.sagaledger.replica.worker.HostContext;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -37,6 +39,7 @@ final class Owner implements CallOwner {
     /** Every message acknowledges the reverse channel. The log keeps one of those per channel in this time, which saves 3 B per message. */
     private static final long ACKNOWLEDGEMENT_INTERVAL_NANOS = 50_000_000;
 
+    private static final int MAX_RECEIVED_COUNT = 64;
     private static final int MAX_TIMERS_PER_TICK = 1024;
     private static final long RECONCILIATION_TIMEOUT_NANOS = 4_000_000_000L;
 
@@ -50,6 +53,7 @@ final class Owner implements CallOwner {
     /** By the id origin of a replica's writes, the highest fenced id. */
     private final TreeMap<Long, Long> fences = new TreeMap<>();
 
+    private List<ForwardedWrite> receivedWrites = new ArrayList<>();
     private long unappliedBytes;
     private long nextProposalNanos = Long.MIN_VALUE;
     private long proposedCutNumber;
@@ -104,13 +108,33 @@ final class Owner implements CallOwner {
         return status.term() == epoch && context.getNowNanos() < status.leaseExpiryNanos();
     }
 
-    void admitWrite(ForwardedWrite forwarded) {
+    /** Queues {@code forwarded} until the end of the cycle at most, so that the cache misses of several key checks overlap. */
+    void receiveWrite(ForwardedWrite forwarded) {
+        receivedWrites.add(forwarded);
+        if (receivedWrites.size() == MAX_RECEIVED_COUNT) {
+            admitReceivedWrites();
+        }
+    }
+
+    private void admitReceivedWrites() {
+        // A refusal's callback can submit another write.
+        while (!receivedWrites.isEmpty()) {
+            List<ForwardedWrite> batch = receivedWrites;
+            receivedWrites = new ArrayList<>(batch.size());
+            long[] keyHashes = keys.prefetchKeys(batch);
+            for (int index = 0; index < keyHashes.length; index++) {
+                admitWrite(batch.get(index), keyHashes[index]);
+            }
+        }
+    }
+
+    private void admitWrite(ForwardedWrite forwarded, long keyHash) {
         if (mayHaveLostSettings() || isFenced(forwarded)) {
             ports.refuseWrite(forwarded, ForwardRefusal.UNAVAILABLE);
         } else if (!hasCapacity(forwarded.write())) {
             ports.refuseWrite(forwarded, ForwardRefusal.OVERLOADED);
         } else if (forwarded.write().getIdempotency() == Idempotency.KEYED) {
-            keys.appendWriteOrRetry(forwarded);
+            keys.appendWriteOrRetry(forwarded, keyHash);
         } else if (!ports.hasCapacity(forwarded, 0)) {
             ports.refuseWrite(forwarded, ForwardRefusal.NO_CAPACITY);
         } else {
@@ -124,6 +148,7 @@ final class Owner implements CallOwner {
     }
 
     void addFence(int originNode, ForwardFence fence) {
+        admitReceivedWrites();
         fences.merge(fence.idOrigin(), fence.requestId(), Math::max);
         entry.addRetry(NodeIds.getSite(originNode), fence.requestId());
     }
@@ -193,10 +218,11 @@ final class Owner implements CallOwner {
     }
 
     void onKeyedWriteApplied() {
-        keys.releaseOldestKey();
+        keys.countAppliedKey();
     }
 
     void onEntryApplied(LogEntry applied) {
+        keys.releaseAppliedKeys();
         unappliedBytes -= applied.payload().length;
         activateRequiredFeatureLevel();
     }
@@ -229,6 +255,7 @@ final class Owner implements CallOwner {
 
     /** Proposes the next entry if the entry interval has passed, and returns when to call again. */
     long flushDecisions() {
+        admitReceivedWrites();
         if (hasWork() && context.getNowNanos() >= nextProposalNanos) {
             ports.receiver().proposeMessages();
             proposeEntry();

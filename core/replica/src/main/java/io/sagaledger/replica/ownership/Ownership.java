@@ -97,7 +97,7 @@ public final class Ownership {
     /** Admits a write only in the epoch that it names. */
     public void admitWrite(ForwardedWrite forwarded) {
         if (owner != null && owner.getEpoch() == forwarded.epoch() && owner.hasLease()) {
-            owner.admitWrite(forwarded);
+            owner.receiveWrite(forwarded);
         } else {
             ports.refuseWrite(forwarded, ForwardRefusal.UNAVAILABLE);
         }

@@ -25,10 +25,6 @@ public final class IndexView {
     /** The end of the newest history range that is not indexed, or 0. */
     private final long unindexedEndOffset;
 
-    /** Keeps the compiler from eliminating the prefetch of {@link #mightContain}. */
-    @SuppressWarnings("unused")
-    private long prefetchSink;
-
     /** {@code firstKeyOffset} is the offset below which all keys have expired. */
     IndexView(List<RecentKeys> tables, List<Run> runs, long unindexedEndOffset, long firstKeyOffset) {
         this.tables = tables.toArray(RecentKeys[]::new);
@@ -53,19 +49,29 @@ public final class IndexView {
                 .toList();
     }
 
+    /** Loops this short let the cache misses of all keys overlap (journal/key-index.md). The result has no meaning. */
+    long prefetchKeys(long[] keyHashes) {
+        long[] fingerprints = new long[keyHashes.length];
+        for (int index = 0; index < fingerprints.length; index++) {
+            fingerprints[index] = Fingerprints.computeFingerprint(keyHashes[index]);
+        }
+        long sum = 0;
+        for (BloomFilter filter : filters) {
+            for (long fingerprint : fingerprints) {
+                sum += filter.prefetchBlock(fingerprint);
+            }
+        }
+        for (RecentKeys table : tables) {
+            for (long fingerprint : fingerprints) {
+                sum += table.prefetchSlot(fingerprint);
+            }
+        }
+        return sum;
+    }
+
     /** Returns false if no unexpired key has {@code keyHash}. Uses memory only. */
     boolean mightContain(long keyHash) {
         long fingerprint = Fingerprints.computeFingerprint(keyHash);
-        // A loop this short lets the cache misses of all filters overlap (journal/key-index.md).
-        long sum = 0;
-        for (BloomFilter filter : filters) {
-            sum += filter.prefetchBlock(fingerprint);
-        }
-        for (RecentKeys table : tables) {
-            sum += table.prefetchSlot(fingerprint);
-        }
-        prefetchSink = sum;
-
         boolean found = !coveredInMemory;
         for (BloomFilter filter : filters) {
             found |= filter.mightContain(fingerprint);

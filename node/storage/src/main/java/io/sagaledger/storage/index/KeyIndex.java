@@ -125,6 +125,11 @@ public final class KeyIndex {
         }
     }
 
+    /** Reads the memory that {@link #mightContain} needs for {@code keyHashes}. The result has no meaning. */
+    public long prefetchKeys(long[] keyHashes) {
+        return view.prefetchKeys(keyHashes);
+    }
+
     /** Returns false if no unexpired key has {@code keyHash}. Never waits for a file: it returns true while a filter is not cached. */
     public boolean mightContain(long keyHash) {
         boolean wasCaching = remainingCacheSeconds > 0;

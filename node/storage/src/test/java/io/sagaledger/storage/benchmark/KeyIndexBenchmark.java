@@ -16,6 +16,7 @@ import java.util.SplittableRandom;
  * Preloaded records are empty, so that a day's keys fit in 3 GB.
  */
 public final class KeyIndexBenchmark {
+    private static final int PROBE_BATCH_SIZE = 32;
     private static final int PROBE_COUNT = 2_000_000;
     private static final int TRANSFER_COUNT = 1_000_000;
     private static final int BATCH_SIZE = 1000;
@@ -56,10 +57,15 @@ public final class KeyIndexBenchmark {
 
     private static void measureProbes(ShardStore store) {
         long startNanos = System.nanoTime();
-        long positiveCount = new SplittableRandom(-1)
-                .longs(PROBE_COUNT)
-                .filter(store::mightContain)
-                .count();
+        var absentKeys = new SplittableRandom(-1);
+        long positiveCount = 0;
+        for (int count = 0; count < PROBE_COUNT; count += PROBE_BATCH_SIZE) {
+            long[] keyHashes = absentKeys.longs(PROBE_BATCH_SIZE).toArray();
+            store.prefetchKeys(keyHashes);
+            for (long keyHash : keyHashes) {
+                positiveCount += store.mightContain(keyHash) ? 1 : 0;
+            }
+        }
         System.out.printf(
                 "mightContain: %d ns, %.2f%% false positives%n",
                 (System.nanoTime() - startNanos) / PROBE_COUNT, 100.0 * positiveCount / PROBE_COUNT);

@@ -1,6 +1,5 @@
 package io.sagaledger.engine.saga;
 
-import com.carrotsearch.hppc.LongArrayList;
 import io.sagaledger.codec.Row;
 import io.sagaledger.engine.history.TransferRow;
 import io.sagaledger.ledger.table.SlotIndex;
@@ -52,10 +51,10 @@ final class SagaKeyIndex {
     }
 
     /** See {@link RowMap#prefetchRows}. */
-    long prefetchBuckets(LongArrayList keyHashes) {
+    long prefetchBuckets(long[] keyHashes, int count) {
         long sum = 0;
-        for (int position = 0; position < keyHashes.size(); position++) {
-            sum += index.prefetchBuckets((int) keyHashes.get(position));
+        for (int position = 0; position < count; position++) {
+            sum += index.prefetchBuckets((int) keyHashes[position]);
         }
         return sum;
     }

@@ -256,8 +256,8 @@ public final class SagaTable {
         return keyIndex.guessSlot(keyHash);
     }
 
-    public long prefetchKeys(LongArrayList keyHashes) {
-        return keyIndex.prefetchBuckets(keyHashes);
+    public long prefetchKeys(long[] keyHashes, int count) {
+        return keyIndex.prefetchBuckets(keyHashes, count);
     }
 
     /** Prefetches the rows in {@code slots} and what they point to, and adds their payers to {@code payers}. A slot may be stale. */
