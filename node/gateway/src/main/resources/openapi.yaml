@@ -1687,7 +1687,7 @@ components:
             - retire_signing_secrets
         id: {oneOf: [{$ref: '#/components/schemas/AccountId'}, {type: string}]}
         key: {$ref: '#/components/schemas/Key'}
-        legs: {$ref: '#/components/schemas/NewLegs'}
+        legs: {type: array, nullable: true, items: {$ref: '#/components/schemas/NewLeg'}}
         payer: {$ref: '#/components/schemas/AccountId'}
         payee: {$ref: '#/components/schemas/AccountId'}
         amount: {$ref: '#/components/schemas/Amount'}
@@ -1695,7 +1695,7 @@ components:
         basis_points: {type: integer}
         timeout_ms: {type: integer, format: int64}
         reference: {$ref: '#/components/schemas/Reference'}
-        metadata: {$ref: '#/components/schemas/Metadata'}
+        metadata: {type: object, nullable: true, additionalProperties: {type: string}}
         voidable: {type: boolean}
         reason_code: {$ref: '#/components/schemas/ReasonCode'}
         wait: {$ref: '#/components/schemas/Wait'}
