@@ -14,6 +14,7 @@ import io.sagaledger.devcluster.FileTrees;
 import io.sagaledger.devcluster.LocalCluster;
 import io.sagaledger.devcluster.NetworkProfile;
 import io.sagaledger.server.backup.continuous.ArchivedCut;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -82,6 +83,7 @@ class ContinuousBackupTest {
             archive = new TestArchive(directory, source);
             source.setLocalHistorySeconds(LOCAL_HISTORY_SECONDS);
             source.startNodes();
+            useFormerArchive(source, directory.resolve("former"));
             runUnderLoad(source);
             source.getFaults().killNodes(SURVIVING_SITES);
         }
@@ -96,6 +98,19 @@ class ContinuousBackupTest {
     void stopCluster() {
         client.close();
         restored.close();
+    }
+
+    private static void useFormerArchive(LocalCluster source, Path directory) throws Exception {
+        ApiCaller operator = createOperator(source);
+        operator.getResult("PUT /v1/retention", null, "{'archive_url':'file://%s'}".formatted(directory));
+        waitUntil(() ->
+                readMetric(List.of(operator), "backup_uploaded_bytes_total").sum() > 0);
+    }
+
+    private static ApiCaller createOperator(LocalCluster cluster) throws IOException {
+        return new ApiCaller(
+                cluster.getNodes().stream().map(node -> node.url()).toList(),
+                cluster.readClusterFile().getOperatorToken());
     }
 
     private void runUnderLoad(LocalCluster source) throws Exception {
@@ -197,9 +212,7 @@ class ContinuousBackupTest {
         client.getAudit(true).get();
         assertThat(FileTrees.listTree(archive.getObjectDirectory()))
                 .containsExactlyInAnyOrderElementsOf(objectsOfSource);
-        var operator = new ApiCaller(
-                List.of(restored.getNodes().getFirst().url()),
-                restored.readClusterFile().getOperatorToken());
+        ApiCaller operator = createOperator(restored);
         assertThat(readMetric(List.of(operator), "backup_age_seconds")).containsExactly(0.0);
     }
 

@@ -36,7 +36,10 @@ import java.util.concurrent.TimeUnit;
 public final class ClusterRestorer implements ClusterInitializer.InitialData {
     private static final Duration MAX_CLOCK_ERROR = Duration.ofMinutes(1);
     private static final String KEY_FILE_NAME = "archive.key";
-    private static final int VERIFICATION_THREAD_COUNT = 8;
+    private static final int MAX_THREAD_COUNT = 8;
+
+    /** Each writer decodes the tables of one shard. */
+    private static final long HEAP_BYTES_PER_WRITER = 2L << 30;
 
     private final Path backupDirectory;
     private final RestoreOptions options;
@@ -106,7 +109,7 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
                 ? Long.MIN_VALUE
                 : restoreMillis - TimeUnit.HOURS.toMillis(retention.historyHours());
         try (ObjectStoreCache stores = new ObjectStoreCache(options.keyFile())) {
-            return BlockingTasks.runInParallel(sharding.getGroupCount(), VERIFICATION_THREAD_COUNT, shard -> {
+            return BlockingTasks.runInParallel(sharding.getGroupCount(), MAX_THREAD_COUNT, shard -> {
                 try (ShardArchive archive = openArchive(shard)) {
                     return new RestoredCatalog(stores::getStore, retention.archiveUrl(), shard)
                             .computeCatalog(
@@ -165,11 +168,13 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
     @Override
     public void writeReplicas(ClusterIdentity cluster, int node, StorageFileSystem fileSystem) throws IOException {
         Topology topology = cluster.createInitialTopology();
-        for (int shard = 0; shard < sharding.getGroupCount(); shard++) {
+        int threadCount = Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_WRITER, 1, MAX_THREAD_COUNT);
+        BlockingTasks.runInParallel(sharding.getGroupCount(), threadCount, shard -> {
             if (topology.getNode(shard, NodeIds.getSite(node)) == node) {
                 writeReplica(cluster.id(), shard, fileSystem);
             }
-        }
+            return shard;
+        });
     }
 
     private void writeReplica(String clusterId, int shard, StorageFileSystem fileSystem) throws IOException {

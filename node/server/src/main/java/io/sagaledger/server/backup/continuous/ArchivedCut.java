@@ -52,12 +52,12 @@ public final class ArchivedCut {
         long endMillis = time == null ? Long.MAX_VALUE : time.toEpochMilli();
         Map<String, String> baseKeys = BackupObjects.findBaseKeysByCluster(store);
         if (baseKeys.isEmpty() || (clusterId != null && !baseKeys.containsKey(clusterId))) {
-            throw new IOException("%s has no backup%s"
+            throw new IOException("the archive has no backup in %s%s"
                     .formatted(
                             store.formatUrl("backup"),
                             baseKeys.isEmpty()
                                     ? ""
-                                    : " of cluster %s, only of %s".formatted(clusterId, baseKeys.keySet())));
+                                    : " for cluster %s, only for %s".formatted(clusterId, baseKeys.keySet())));
         }
         List<List<ShardCatalog>> clusters = new ArrayList<>();
         for (Map.Entry<String, String> entry : baseKeys.entrySet()) {
@@ -101,7 +101,7 @@ public final class ArchivedCut {
     }
 
     private static String describeCluster(List<ShardCatalog> catalogs) {
-        return "that of cluster %s starts at %s"
+        return "cluster %s has a backup from %s on"
                 .formatted(
                         catalogs.getFirst().getObjects().clusterId(),
                         Instant.ofEpochMilli(summarizeBaseTimes(catalogs).getMin()));
@@ -122,7 +122,7 @@ public final class ArchivedCut {
             }
         }
         throw new IOException(
-                "the archive has no cut that is complete for all shards%s; the first follows the bases of all shards, and %s"
+                "the archive has no cut that is complete for all shards%s; a cut must follow a base of every shard; %s"
                         .formatted(
                                 endMillis == Long.MAX_VALUE ? " yet" : " before " + Instant.ofEpochMilli(endMillis),
                                 describeCluster(catalogs)));

@@ -47,6 +47,12 @@ public final class ContinuousBackup implements AutoCloseable {
 
     private static final int MAX_UPLOADED_CUTS_PER_INTERVAL = 3;
 
+    /**
+     * An archive with its own threads, so that one that hangs does not delay its successor. One thread uploads bases, which limits a node to
+     * one additional snapshot.
+     */
+    private record Target(String url, ObjectStore store, ExecutorService logThreads, ExecutorService baseThread) {}
+
     private record OwnedShard(ShardUploader uploader, BackgroundJob logJob, BackgroundJob baseJob, long startMillis) {
         /** Counts from the start of the ownership until this node has uploaded a cut. */
         long getRecoveryPointMillis() {
@@ -64,16 +70,12 @@ public final class ContinuousBackup implements AutoCloseable {
     private final LongSupplier logClock;
     private final Topology topology;
     private final BackupManifest description;
-    private final ExecutorService logThreads = createPool("backup-log-", LOG_THREAD_COUNT);
-
-    /** One thread, so that a node has at most one additional snapshot. */
-    private final ExecutorService baseThread = createPool("backup-base-", 1);
 
     private final Map<Integer, OwnedShard> ownedShards = new ConcurrentHashMap<>();
     private final LongAdder uploadedBytes = new LongAdder();
     private final LongAdder failureCount = new LongAdder();
     private @Nullable String url;
-    private @Nullable ObjectStore store;
+    private @Nullable Target target;
     private volatile Set<Integer> currentShards = Set.of();
     private volatile long nextCutNanos = System.nanoTime();
 
@@ -106,10 +108,9 @@ public final class ContinuousBackup implements AutoCloseable {
     /** Starts the work that is due, without blocking. One thread calls it every {@link #POLL_INTERVAL}. */
     public void pollShards(Settings settings, List<ShardStatus> replicas) {
         Retention retention = settings.retention();
-        String currentUrl = retention == null ? null : retention.archiveUrl();
-        selectArchive(currentUrl);
-        ObjectStore currentStore = store;
-        if (currentUrl == null || currentStore == null) {
+        selectArchive(retention == null ? null : retention.archiveUrl());
+        Target currentTarget = target;
+        if (currentTarget == null) {
             return;
         }
         Set<Integer> shards = replicas.stream()
@@ -124,8 +125,7 @@ public final class ContinuousBackup implements AutoCloseable {
                 .removeIf(entry ->
                         !shards.contains(entry.getKey()) && entry.getValue().isIdle());
         for (int shard : shards) {
-            OwnedShard owned =
-                    ownedShards.computeIfAbsent(shard, _ -> createOwnedShard(currentUrl, currentStore, shard));
+            OwnedShard owned = ownedShards.computeIfAbsent(shard, _ -> createOwnedShard(currentTarget, shard));
             owned.logJob().startIfIdle();
             if (owned.uploader().isBaseDue() && !owned.logJob().isFailing()) {
                 owned.baseJob().startIfIdle();
@@ -141,12 +141,16 @@ public final class ContinuousBackup implements AutoCloseable {
             return;
         }
         url = newUrl;
-        store = null;
+        close();
         refusalMillis = 0;
         ownedShards.clear();
         if (newUrl != null && stores.isWritable(newUrl)) {
             try {
-                store = checkConfidentiality(stores.getStore(newUrl));
+                target = new Target(
+                        newUrl,
+                        checkConfidentiality(stores.getStore(newUrl)),
+                        createPool("backup-log-", LOG_THREAD_COUNT),
+                        createPool("backup-base-", 1));
             } catch (IOException error) {
                 refusalMillis = System.currentTimeMillis();
                 failureCount.increment();
@@ -169,11 +173,11 @@ public final class ContinuousBackup implements AutoCloseable {
         return candidate;
     }
 
-    private OwnedShard createOwnedShard(String currentUrl, ObjectStore currentStore, int shard) {
+    private OwnedShard createOwnedShard(Target archive, int shard) {
         var uploader = new ShardUploader(
-                new BackupObjects(currentStore, config.cluster().id(), shard),
+                new BackupObjects(archive.store(), config.cluster().id(), shard),
                 new QueuedReplicaAccess(
-                        shard, currentUrl, threads.workers.get(topology.getWorker(shard)), threads.consensus),
+                        shard, archive.url(), threads.workers.get(topology.getWorker(shard)), threads.consensus),
                 description,
                 config.archive().backupInterval().dividedBy(MAX_UPLOADED_CUTS_PER_INTERVAL),
                 uploadedBytes::add);
@@ -181,13 +185,13 @@ public final class ContinuousBackup implements AutoCloseable {
                 uploader,
                 new BackgroundJob(
                         "log backup of shard=" + shard,
-                        logThreads,
+                        archive.logThreads(),
                         MAX_LOG_RETRY_DELAY,
                         failureCount,
                         uploader::uploadLog),
                 new BackgroundJob(
                         "base backup of shard=" + shard,
-                        baseThread,
+                        archive.baseThread(),
                         MAX_BASE_RETRY_DELAY,
                         failureCount,
                         () -> uploader.uploadBase(config.archive().backupRetention())),
@@ -226,10 +230,13 @@ public final class ContinuousBackup implements AutoCloseable {
         return failureCount.sum();
     }
 
-    /** Call it after the last {@link #pollShards}. */
+    /** Interrupts the uploads without waiting for them. It must not overlap {@link #pollShards}. */
     @Override
     public void close() {
-        logThreads.shutdownNow();
-        baseThread.shutdownNow();
+        if (target != null) {
+            target.logThreads().shutdownNow();
+            target.baseThread().shutdownNow();
+            target = null;
+        }
     }
 }

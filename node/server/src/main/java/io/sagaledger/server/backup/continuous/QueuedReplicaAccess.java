@@ -10,6 +10,7 @@ import io.sagaledger.server.backup.BlockingTasks;
 import io.sagaledger.server.thread.Mailbox;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
@@ -58,7 +59,7 @@ final class QueuedReplicaAccess implements ReplicaAccess {
 
     @Override
     public @Nullable Export createExport() throws IOException {
-        CompletableFuture<Optional<Export>> result = new CompletableFuture<>();
+        CompletableFuture<Optional<QueuedExport>> result = new CompletableFuture<>();
         worker.postTask(host -> findPosition(host)
                 .ifPresentOrElse(
                         position -> Objects.requireNonNull(host.findBackupSource(shard))
@@ -71,7 +72,12 @@ final class QueuedReplicaAccess implements ReplicaAccess {
                                         () -> result.completeExceptionally(
                                                 new IOException("cannot write the state to the local disk"))),
                         () -> result.complete(Optional.empty())));
-        return awaitResult(result).orElse(null);
+        try {
+            return awaitResult(result).orElse(null);
+        } catch (InterruptedIOException error) {
+            var _ = result.thenAccept(export -> export.ifPresent(QueuedExport::close));
+            throw error;
+        }
     }
 
     private static <T> T awaitResult(CompletableFuture<T> result) throws IOException {

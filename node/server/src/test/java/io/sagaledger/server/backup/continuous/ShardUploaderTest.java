@@ -69,7 +69,7 @@ class ShardUploaderTest {
         assertThat(findCutNumber(time.minusMillis(1))).isEqualTo(1);
         assertThat(findCutNumber(time.plusMillis(999))).isEqualTo(2);
         assertThatThrownBy(() -> findCutNumber(time.minusSeconds(60)))
-                .hasMessageContainingAll("no backup before", "starts at 2027-01-08T23:59:56Z");
+                .hasMessageContainingAll("no backup before", "has a backup from 2027-01-08T23:59:56Z");
     }
 
     @Test
@@ -215,7 +215,7 @@ class ShardUploaderTest {
         assertThat(findCutNumber(time)).isEqualTo(1);
         assertThat(ArchivedCut.findCut(store, "restored", null).getCutNumber()).isEqualTo(3);
         assertThatThrownBy(() -> ArchivedCut.findCut(store, "other", null))
-                .hasMessageContaining("no backup of cluster other");
+                .hasMessageContaining("for cluster other, only for [restored, source]");
     }
 
     @Test
