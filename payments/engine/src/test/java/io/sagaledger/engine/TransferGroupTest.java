@@ -34,6 +34,7 @@ import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.model.operation.transfer.VoidHold;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ShardCapacity;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -341,10 +342,10 @@ class TransferGroupTest {
         int admittedCount = 0;
         while (cluster.submitRequest(fixture.bank, fixture.createRequest("key" + admittedCount, terms))
                 instanceof Response.Transfer) {
-            assertThat(++admittedCount).isLessThan(400);
+            assertThat(++admittedCount).isLessThan(100);
         }
 
-        assertThat(admittedCount).isGreaterThan(300);
+        assertThat(admittedCount).isGreaterThan(70);
         TestCluster.assertProblem(
                 cluster.submitRequest(fixture.bank, fixture.createRequest("next", terms)), ErrorCode.OVERLOADED);
         assertThat(cluster.submitRequest(fixture.bank, fixture.createRequest("key0", terms)))
@@ -352,6 +353,29 @@ class TransferGroupTest {
         assertThat(cluster.submitRequest(
                         fixture.shop, fixture.createRequest("key", PAYEES[0], PAYERS[1], 1, PAYEES[0], PAYERS[2], 1)))
                 .isInstanceOf(Response.Transfer.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void slowsABurstOfGroupsBeforeTheirCommonShardMustFailThem(boolean commonPayer) {
+        fixture = new GroupFixture(null, new TestCluster(Integer.MAX_VALUE));
+        cluster = fixture.cluster;
+        var capacity = new ShardCapacity(200_000, 0, ShardCapacity.UNLIMITED_BYTES, ShardCapacity.UNLIMITED_BYTES);
+        List<TransferId> ids = new ArrayList<>();
+        for (int shard = 0; shard < PAYERS.length; shard++) {
+            cluster.startRequest(Principal.OPERATOR, new SetCapacity(shard, capacity))
+                    .join();
+            long[] terms = {PAYERS[shard], PAYEES[0], 1, commonPayer ? PAYERS[1] : PAYERS[shard], PAYEES[1], 1};
+            while (cluster.submitRequest(fixture.bank, fixture.createRequest("key" + ids.size(), terms))
+                    instanceof Response.Transfer leg) {
+                ids.add(leg.attributes().group().groupId());
+            }
+        }
+
+        assertThat(ids)
+                .hasSizeGreaterThan(30)
+                .extracting(id -> fixture.awaitOutcome(id).state())
+                .containsOnly(TransferState.COMPLETED);
     }
 
     private Response.GroupStatus startApprovingGroup() {

@@ -23,6 +23,7 @@ import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ShardCapacity;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,8 +45,11 @@ public final class CapacityGuard {
     /** The records, entries and index entry of a transfer without its texts. */
     private static final int HISTORY_BYTES = 160;
 
-    /** Bounds the branches that a multi-account read or a snapshot copies on the apply thread. */
-    private static final long MAX_GROUP_BYTES = 65_536L * GroupTable.LEG_BYTES;
+    /** Bounds the branches of one participant that a multi-account read copies on the apply thread. */
+    private static final long MAX_GROUP_BYTES = 32 << 20;
+
+    /** The groups of this shard and those of all others then take two fifths, which is within a participant's half. */
+    private static final int GROUP_HEAP_DIVISOR = 5;
 
     private final MachineContext context;
     private final Ledger ledger;
@@ -138,21 +142,34 @@ public final class CapacityGuard {
                 : createMemoryProblem("open sagas");
     }
 
-    /** Checks a group or a branch of {@code legCount} legs, of which this shard starts {@code sagaCount}. */
-    public Response.@Nullable Problem checkGroup(Principal principal, int participantId, int legCount, int sagaCount) {
-        UsageCounter usedBytes = groups.getUsedBytes();
-        long addedBytes = (long) GroupTable.LEG_BYTES * legCount;
-        if (!hasShare(
-                principal,
-                usedBytes.get(participantId) + addedBytes,
-                MAX_GROUP_BYTES - usedBytes.getTotal() - addedBytes)) {
-            // Groups end within seconds, so a batch that can wait repeats the line.
-            return new Response.Problem(
-                    ErrorCode.OVERLOADED,
-                    "Shard %d has too many open transfer groups of this participant. The request had no effect."
-                            .formatted(context.getShard()));
+    /**
+     * Checks a new group that this shard would coordinate. Another shard can only fail a group for which it has no capacity, so each
+     * coordinator keeps to its part of what the participant may use there. It assumes that the shards have equal capacities.
+     */
+    public Response.@Nullable Problem checkGroup(int participantId, Set<Integer> shards) {
+        long budgetBytes = Math.min(MAX_GROUP_BYTES, getSagaHeapBytes() / GROUP_HEAP_DIVISOR);
+        for (int shard : shards) {
+            long maxBytes = shard == context.getShard()
+                    ? budgetBytes
+                    : budgetBytes / context.getSharding().shardCount();
+            if (groups.getDemandBytes(participantId, shard) > maxBytes) {
+                // Groups end within seconds, so a batch that can wait repeats the line.
+                return new Response.Problem(
+                        ErrorCode.OVERLOADED,
+                        "This participant has too many open transfer groups on shard %d. The request had no effect."
+                                .formatted(shard));
+            }
         }
-        return checkSaga(principal, participantId, Math.max(0, sagaCount - 1));
+        return null;
+    }
+
+    /** Checks the sagas of {@code legCount} legs that start together. */
+    public Response.@Nullable Problem checkLegs(Principal principal, int participantId, int legCount) {
+        return checkSaga(principal, participantId, Math.max(0, legCount - 1));
+    }
+
+    private long getSagaHeapBytes() {
+        return Math.max(capacity.reservedHeapBytes(), capacity.heapBytes() - getPermanentBytes());
     }
 
     /** Rows and texts have separate tables, so the freed space of one is of no use to the other. */
@@ -177,8 +194,7 @@ public final class CapacityGuard {
     }
 
     private long getUnallocatedSagaBytes() {
-        return Math.max(capacity.heapBytes() - getPermanentBytes(), capacity.reservedHeapBytes())
-                - getAllocatedSagaBytes();
+        return getSagaHeapBytes() - getAllocatedSagaBytes();
     }
 
     /**

@@ -4,6 +4,7 @@ import io.sagaledger.codec.ChunkReader;
 import io.sagaledger.codec.SnapshotPart;
 import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.table.UsageCounter;
+import io.sagaledger.model.GroupLeg;
 import io.sagaledger.model.TransferId;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 /** The open groups that one shard coordinates, and its branches of any shard's groups. */
 public final class GroupTable {
     /** The heap of one leg in a group or in a branch, with its index entries. It is part of the feature level, because it decides refusals. */
-    public static final int LEG_BYTES = 512;
+    private static final int LEG_BYTES = 512;
+
+    /** Rounds up the row of the saga of a leg. */
+    private static final int SAGA_BYTES = 256;
 
     private final MachineContext context;
     private final NavigableMap<Long, OpenGroup> groupsBySequence = new TreeMap<>();
@@ -26,6 +30,9 @@ public final class GroupTable {
     private final Set<Long> committedSequences = new TreeSet<>();
     private final Set<Long> committedGroupNumbers = new TreeSet<>();
     private final UsageCounter usedBytes = new UsageCounter();
+
+    /** By shard, what the groups that this shard coordinates use there. */
+    private final Map<Integer, UsageCounter> demandByShard = new TreeMap<>();
 
     public GroupTable(MachineContext context) {
         this.context = context;
@@ -38,6 +45,26 @@ public final class GroupTable {
 
     public UsageCounter getUsedBytes() {
         return usedBytes;
+    }
+
+    /** Returns the bytes that the open groups of {@code participantId}, which this shard coordinates, use on {@code shard}. */
+    public long getDemandBytes(int participantId, int shard) {
+        UsageCounter demand = demandByShard.get(shard);
+        return demand == null ? 0 : demand.get(participantId);
+    }
+
+    /** Returns, by shard, the bytes of a group's record, branches and sagas. */
+    private Map<Integer, Long> estimateDemandBytes(List<GroupLeg> legs, int detailBytes) {
+        Map<Integer, Long> bytesByShard =
+                new TreeMap<>(Map.of(context.getShard(), (long) LEG_BYTES * legs.size() + detailBytes));
+        for (GroupLeg leg : legs) {
+            bytesByShard.merge(
+                    context.getSharding().getShard(leg.payer()),
+                    (long) LEG_BYTES + SAGA_BYTES + detailBytes,
+                    Long::sum);
+            bytesByShard.merge(context.getSharding().getShard(leg.payee()), (long) LEG_BYTES, Long::sum);
+        }
+        return bytesByShard;
     }
 
     public @Nullable OpenGroup findGroup(TransferId id) {
@@ -59,18 +86,23 @@ public final class GroupTable {
             committedSequences.add(group.id().sequence());
         }
         if (groupsBySequence.put(group.id().sequence(), group) == null) {
-            usedBytes.add(group.participantId(), getBytes(group));
+            countGroup(group, 1);
         }
     }
 
     public void removeGroup(OpenGroup group) {
         groupsBySequence.remove(group.id().sequence());
         committedSequences.remove(group.id().sequence());
-        usedBytes.add(group.participantId(), -getBytes(group));
+        countGroup(group, -1);
     }
 
-    private static long getBytes(OpenGroup group) {
-        return (long) LEG_BYTES * group.legs().size() + group.details().length;
+    private void countGroup(OpenGroup group, int sign) {
+        usedBytes.add(
+                group.participantId(), sign * ((long) LEG_BYTES * group.legs().size() + group.details().length));
+        estimateDemandBytes(group.legs(), group.details().length)
+                .forEach((shard, bytes) -> demandByShard
+                        .computeIfAbsent(shard, _ -> new UsageCounter())
+                        .add(group.participantId(), sign * bytes));
     }
 
     public @Nullable Branch findBranch(TransferId groupId) {

@@ -86,7 +86,7 @@ final class GroupBranches {
     ApplyResult checkAdmission(Principal principal, int participantId, List<GroupLeg> legs) {
         List<GroupLeg> paidLegs =
                 legs.stream().filter(leg -> isOwnAccount(leg.payer())).toList();
-        Response.Problem problem = state.capacity.checkGroup(principal, participantId, legs.size(), paidLegs.size());
+        Response.Problem problem = state.capacity.checkLegs(principal, participantId, paidLegs.size());
         if (problem != null) {
             return new ApplyResult.Ready(problem);
         }

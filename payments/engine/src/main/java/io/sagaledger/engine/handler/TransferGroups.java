@@ -42,7 +42,11 @@ public final class TransferGroups {
                 participantId = Principal.OPERATOR.participantId();
             }
         }
-        ApplyResult refusal = branches.checkAdmission(caller.principal(), participantId, request.legs());
+        Response.Problem problem = state.capacity.checkGroup(
+                participantId, OpenGroup.listShards(request.legs(), state.context.getSharding()));
+        ApplyResult refusal = problem == null
+                ? branches.checkAdmission(caller.principal(), participantId, request.legs())
+                : new ApplyResult.Ready(problem);
         if (refusal != null) {
             return refusal;
         }
