@@ -82,6 +82,7 @@ Each file records one design decision: the problem, the options, their numbers a
 | [Threads and peer connections](threads.md) |
 | [From 20,000 transfers/s towards 300,000 on one host](throughput.md) |
 | [Measured trade-offs](trade-offs.md) |
+| [Transfer groups](transfer-groups.md) |
 | [Transfer fields, refunded amounts and hold notices](transfer-fields.md) |
 | [Operators' roles, the audit log and secret rotation](operator-access.md) |
 | [Tiered history](tiered-history.md) |
