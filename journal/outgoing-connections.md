@@ -32,6 +32,22 @@ Fast checks with `shutdown-sessions` gave 1.0 to 1.5 s for the faults of a site.
 was wrong: the slowest request took 6.3 s. So was the guess that dead connections in its pool were the cause: `http-server-close` gave 5.4 and 5.8 s, and was removed again.
 The cause was that HAProxy [never set the timeout](site-faults.md#clients).
 
+A request that the node has acknowledged still takes over 2 s on a silent connection, because TCP keep-alives count whole seconds. Two remedies were rejected:
+
+- **HTTP/2 to the nodes**, so that any later request trips `tcp-ut` for the whole connection. At 30 requests/s on one busy host, the slowest took 1.6, 1.9 and 3.5 s,
+  against 2.2, 2.2 and 2.3 s with HTTP/1.1 during the same three faults.
+- **`retry-on response-timeout`** with a short timeout was not run. The proxy would return a retry's 429 or 503, which promises that the request had no effect, although
+  its first attempt may have had one.
+
+In the same run the Java client took at most 1.2 s and an event reader 1.4 s, for silent connections, a paused site and a cut-off site. The cluster had no other load.
+
+## Commands
+
+Most of a command's time is the start of its JVM. picocli's classes are too old for the class data archive, and take 0.4 s. JSON and TLS are now initialized on
+other cores meanwhile, and picocli no longer probes for Groovy and JDBC. Medians of five alternating runs against a TLS cluster without delays, on a busy host:
+`transfer create` fell from 1.54 to 1.46 s, and `cluster status` from 1.44 to 1.17 s. The two changes were not measured separately. An ahead-of-time cache instead of the
+archive gained about 0.1 s but took 9 s to write, and was rejected.
+
 ## Approval posts
 
 An endpoint sends no keep-alive lines. A timeout of half the time to the deadline would fail endpoints that answer in 5 to 10 s, which 0.2.0 allows. So a post stays open,

@@ -173,6 +173,16 @@ Two things limit the larger clusters:
 With `worker_threads: 4`, every size is faster but scales less well. 5 x 1 reaches 320,000 to 480,000/s in five runs (median
 440,000). 5 x 10 has a p99 of 478 ms at 2,400,000/s, which is 55% of linear, then 535 ms at 3,200,000/s and 538 ms at 3,600,000/s.
 
+### 400 M accounts
+
+An earlier build on 5 x 10, with the default configuration, 200 shards and no routing by shard. Each rate runs for 60 s from 15 generators,
+which read back 2% of the keys and balances. Creating the accounts takes about a minute.
+
+| `transfers` per second | p50, ms | p99, ms | p99.9, ms | Max, ms | Misses | Node CPU per transfer, us |
+|---|---|---|---|---|---|---|
+| 1,000,000 (target: p99 500 ms) | 330 | 465 | 548 | 829 | 0 | 82 |
+| 1,500,000 | 367 | 532 | 674 | 1,258 | 0 | 61 |
+
 ## The storm
 
 1. One 8-core generator could not run the storm. It fell seconds behind its schedule when the first verdicts became due, before any
