@@ -25,13 +25,15 @@ of the second definition is unconditional without a new field. The cost is that 
 ## Measurements
 
 `bench --workload instant --nodes-per-site 1 --shards 20 --accounts 1000000 --warmup-s 18 --duration-s 12 --check-fraction 0.02`, at 100,000/s on a
-32-core host with a load average of 20 to 74 from other work. The runs did not alternate.
+32-core host with a load average of 20 to 103 from other work. The runs did not alternate.
 
 | Version | p50; p99, ms | Nodes' CPU per transfer | Written per replica | Misses |
 |---|---|---|---|---|
 | Seven commits, two generator threads | 903; 1,344 | 97 us | 204 B | 0 |
 | The same, profiled. The generator fell 1.1 s behind. | 2,443; 10,189 | 114 us | | 2,864 expired |
 | Five commits, eight generator threads, profiled | 620; 825 | 88 us | 190 B | 0 |
+| The same, not profiled, at a load average of 103 | 1,928; unbounded | 98 us | 211 B | 963,101 refused, with the warm-up |
+| `peak`, for comparison | 289; 405 | 75 us | 164 B | 0 |
 
 | Change | Share of a process's Java samples, before; after |
 |---|---|
