@@ -10,6 +10,7 @@ Each file records one design decision: the problem, the options, their numbers a
 | [Cache misses and memory fences on the workers](apply-misses.md) |
 | [Assumptions about the platform](assumptions.md) |
 | [Backup and restore](backup.md) |
+| [Continuous backup](continuous-backup.md) |
 | [Baseline](baseline.md) |
 | [The 30 s limit in `bench`](bench-deadlines.md) |
 | [Bounded work and disk use per request](bounded-requests.md) |

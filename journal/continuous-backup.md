@@ -1,0 +1,53 @@
+# Continuous backup
+
+## Problem
+
+A full backup copies every checkpoint and all local history, so it runs daily at best. The target is a recovery point of 60 s at 60,000 transfers/s,
+across takeovers and outages, without work on the payment path.
+
+## What is uploaded
+
+Only the chosen option was built. The other figures are estimates.
+
+| Option | Cost |
+|---|---|
+| Snapshots at every cut | A copy-on-write copy of 2.9 GB of accounts, and its upload, twice a minute |
+| The log, buffered by every replica until it is uploaded | 200 MB of heap per site and minute of outage, or 55 B more on every disk per transfer |
+| The log, read from the memory of consensus (chosen) | No copy, and one stored time per cut on the apply thread |
+
+Every replica holds its log since its checkpoint and up to 8 MiB before, so a new owner can continue. When an outage outlasts that, a new base
+replaces the missing log, and the outage is not restorable. The archive's listing is the only record of progress: a replicated one would be wrong
+after the archive loses an object. Committed entries are equal everywhere, so uploads need no fencing.
+
+A base has only the history that is not archived. History grows faster than the log, so the rule "four times as much log as the base would
+have" becomes true just after a segment is archived, when there is almost none. The log still describes every transfer a second time for `backup_days`.
+
+## Cuts
+
+The first plan reused the background audit's cuts, but those leave out the control shard. `CutAdvancer` takes two rounds and captures nothing. Cut numbers derived from
+the clock would need no coordinator, but would lengthen every channel message. An interval of 5 s would create a million objects a day on an idle cluster with
+60 shards, so it is 15 s.
+
+After a forced recovery the archive has two branches of a shard's log. The old branch of one shard and a peer that has reconciled with the
+new branch can both reach one cut number, and are then inconsistent. Names therefore contain the sum of all generations. The price is a new base of every
+shard after any generation.
+
+A gap after an outage and a deleted object look alike in a listing, so each log object names its predecessor and its base.
+
+## Restore
+
+The replay runs `ShardHost` and `NodeStorage` on one thread per shard and exports the cut, and the restore of a full backup does the rest. A
+separate, lighter replayer would have missed the catalog updates that tiered history added to the log.
+
+Archived history stays in the archive. Copying a day of keys at peak into five replicas would write 2.3 TB on one host. The restore reads that history
+once to verify it, because a cluster that cannot index its keys refuses new transfers. The restored cluster depends on the source's objects for ever.
+
+## Encryption
+
+The ciphers are the JDK's, in the STREAM construction. Each 16 KiB block repeats the header, which costs 0.3% with the tag, and saves a second request for each ranged read. A key that `init`
+generates was rejected: it would be lost with the cluster, and the backup with it. Removing the signing secrets from an unencrypted backup was rejected, because
+every approval would fail after a restore.
+
+## Not solved
+
+Only the owner uploads. One site without access to the archive therefore stops the recovery point of the whole cluster, until the operator answers the alert.
