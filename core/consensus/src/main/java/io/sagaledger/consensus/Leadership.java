@@ -126,7 +126,13 @@ final class Leadership {
 
     /** Returns whether three other sites would keep the group, so that they can elect one of them without this leader's entries. */
     private boolean hasElectableMajority() {
-        return Quorums.isQuorum(state.members.getSiteMask(peer -> keepsGroup(peer.getOwnershipPolicy())))
+        int siteMask = state.members.getSiteMask(peer -> keepsGroup(peer.getOwnershipPolicy()));
+        if (node.getHealth() == Health.DEGRADED) {
+            // This leader's links can be the cause of a follower's lag, which then lasts as long as its term.
+            siteMask |=
+                    state.members.getSiteMask(peer -> peer == Health.LAGGING) & ~state.members.getDegradedSiteMask();
+        }
+        return Quorums.isQuorum(siteMask)
                 && IntStream.range(0, SITE_COUNT)
                                 .filter(site -> state.members.canLead(site, QUORUM_SIZE))
                                 .count()

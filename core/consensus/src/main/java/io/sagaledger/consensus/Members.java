@@ -85,6 +85,17 @@ final class Members {
         return mask;
     }
 
+    /** Returns a bit for each peer site whose node is degraded, which a worse health of its replica hides. */
+    int getDegradedSiteMask() {
+        int mask = 0;
+        for (int site = 0; site < SITE_COUNT; site++) {
+            if (summaries[site] != null && links[site].getMonitor().isPeerDegraded()) {
+                mask |= 1 << site;
+            }
+        }
+        return mask;
+    }
+
     /** Returns whether this replica and the peers that serve are no majority, so that commits wait for the one at {@code site}. */
     boolean lacksMajorityWithout(int site) {
         return !Quorums.isQuorum((getSiteMask(Health::canServe) | (1 << node.site)) & ~(1 << site));

@@ -45,7 +45,7 @@ class DegradedNetworkTest {
 
     @Test
     void replacesLeaderWhoseLinksCarryOnlyHeartbeats() {
-        cluster.heartbeatOnlyNode = SICK_NODE;
+        cluster.dropsDataFrame = (source, _, _) -> source == SICK_NODE;
 
         long takeoverMillis = cluster.runUntil(this::isOwnedByOthers);
 
@@ -71,6 +71,26 @@ class DegradedNetworkTest {
         cluster.sendLossProbabilities[SICK_NODE] = 0;
 
         assertThat(cluster.runUntil(cluster::isBalanced)).isGreaterThan(5_000L);
+    }
+
+    @Test
+    void movesGroupFromDegradedLeaderWhoseLinkMakesAFollowerLag() {
+        cluster.payloadBytes = 200;
+        cluster.startLoad(100, 90_000);
+        cluster.dropsDataFrame = (source, destination, frame) ->
+                source == SICK_NODE && destination == 4 && frame.length > cluster.payloadBytes;
+        for (int follower : List.of(0, 2)) {
+            cluster.getNode(follower).applyDelayMillis = group -> group == SICK_NODE ? 1_200 : 0;
+        }
+        setUnrepairedLoss(cluster.getNode(3), Set.of(0, 2, 4));
+        cluster.runFor(30_000);
+        assertThat(cluster.getMemberNodes(SICK_NODE))
+                .map(node -> node.statuses.get(SICK_NODE).health())
+                .containsExactly(Health.SLOW, Health.HEALTHY, Health.SLOW, Health.DEGRADED, Health.LAGGING);
+
+        setUnrepairedLoss(cluster.getNode(SICK_NODE), Set.of(0, 2, 4));
+
+        assertThat(cluster.runUntil(this::isOwnedByOthers)).isLessThan(8_000);
     }
 
     @Test

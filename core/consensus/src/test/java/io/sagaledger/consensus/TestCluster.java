@@ -21,6 +21,10 @@ final class TestCluster {
         {0, 20, 40, 60, 80}, {20, 0, 30, 50, 70}, {40, 30, 0, 30, 50}, {60, 50, 30, 0, 30}, {80, 70, 50, 30, 0}
     };
 
+    interface FramePredicate {
+        boolean matchesFrame(int source, int destination, byte[] frame);
+    }
+
     final SplittableRandom random;
     final int groupCount;
     final int[][] members;
@@ -38,8 +42,8 @@ final class TestCluster {
 
     /** 0 for no limit. */
     double dataBytesPerMillisecond;
-    /** Of this node's frames, only heartbeats arrive. */
-    int heartbeatOnlyNode = NodeIds.NONE;
+    /** Does not apply to heartbeats. */
+    FramePredicate dropsDataFrame = (_, _, _) -> false;
 
     final int[] extraSendDelayMillis = new int[MEMBER_COUNT];
     final double[] sendLossProbabilities = new double[MEMBER_COUNT];
@@ -92,7 +96,7 @@ final class TestCluster {
 
     /** Sends a frame that is not a heartbeat. It waits for the earlier ones if the link has a bandwidth limit. */
     void sendDataFrame(int source, int destination, byte[] frame) {
-        if (source == heartbeatOnlyNode) {
+        if (dropsDataFrame.matchesFrame(source, destination, frame)) {
             return;
         }
         if (dataBytesPerMillisecond == 0) {
