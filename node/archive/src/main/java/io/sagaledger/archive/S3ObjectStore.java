@@ -3,14 +3,23 @@ package io.sagaledger.archive;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
+import javax.net.ssl.TrustManager;
+import javax.net.ssl.TrustManagerFactory;
 import org.apache.commons.io.function.Uncheck;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
@@ -57,21 +66,48 @@ final class S3ObjectStore implements ObjectStore {
                     .overrideConfiguration(overrides -> overrides
                             .defaultProfileFile(ProfileFile.aggregator().build())
                             .apiCallTimeout(REQUEST_TIMEOUT))
-                    .httpClientBuilder(Apache5HttpClient.builder()
-                            .maxConnections(MAX_CONNECTION_COUNT)
-                            .connectionTimeout(CONNECT_TIMEOUT)
-                            .socketTimeout(SOCKET_TIMEOUT))
+                    .httpClientBuilder(createHttpClientBuilder())
                     .build();
         }
         return client;
+    }
+
+    private Apache5HttpClient.Builder createHttpClientBuilder() {
+        Apache5HttpClient.Builder builder = Apache5HttpClient.builder()
+                .maxConnections(MAX_CONNECTION_COUNT)
+                .connectionTimeout(CONNECT_TIMEOUT)
+                .socketTimeout(SOCKET_TIMEOUT);
+        String caBundle = settings.caBundle();
+        return caBundle == null
+                ? builder
+                : builder.tlsTrustManagersProvider(() -> readTrustManagers(Path.of(caBundle)));
+    }
+
+    private static TrustManager[] readTrustManagers(Path file) {
+        try (InputStream input = Files.newInputStream(file)) {
+            KeyStore certificates = KeyStore.getInstance(KeyStore.getDefaultType());
+            certificates.load(null, null);
+            for (Certificate certificate :
+                    CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+                certificates.setCertificateEntry("ca-" + certificates.size(), certificate);
+            }
+            var factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            factory.init(certificates);
+            return factory.getTrustManagers();
+        } catch (IOException | GeneralSecurityException error) {
+            throw SdkClientException.create("AWS_CA_BUNDLE=%s cannot be read: %s".formatted(file, error), error);
+        }
     }
 
     @Override
     public void putObject(String key, long size, Content content) throws IOException {
         String fullKey = resolveKey(key);
         Duration timeout = REQUEST_TIMEOUT.plusSeconds(size / MIN_UPLOAD_BYTES_PER_SECOND);
+        // The SDK enforces the timeout by interrupting this thread.
         RequestBody body = RequestBody.fromContentProvider(
-                () -> Uncheck.get(content::openStream), size, "application/octet-stream");
+                () -> new UninterruptibleInputStream(Uncheck.get(content::openStream)),
+                size,
+                "application/octet-stream");
         var _ = sendRequest(
                 key,
                 s3 -> s3.putObject(

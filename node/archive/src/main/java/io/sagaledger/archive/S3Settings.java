@@ -24,8 +24,15 @@ import software.amazon.awssdk.profiles.ProfileFile;
  * Where a bucket is and how to sign requests to it. The SDK's default providers are not used, because they contact instance metadata.
  *
  * @param prefix empty, or ends with a slash
+ * @param caBundle a PEM file of the trusted certificates, or null for those of the JDK
  */
-record S3Settings(String bucket, String prefix, URI endpoint, String region, AwsCredentialsProvider credentials) {
+record S3Settings(
+        String bucket,
+        String prefix,
+        URI endpoint,
+        String region,
+        AwsCredentialsProvider credentials,
+        @Nullable String caBundle) {
     static S3Settings parse(URI url, Map<String, String> environment) {
         if (url.getAuthority() == null || url.getUserInfo() != null) {
             throw new IllegalArgumentException("it must name a bucket and no credentials");
@@ -41,7 +48,8 @@ record S3Settings(String bucket, String prefix, URI endpoint, String region, Aws
                 path.isEmpty() ? "" : path + "/",
                 URI.create(endpoint),
                 region,
-                () -> readCredentials(environment));
+                () -> readCredentials(environment),
+                environment.get("AWS_CA_BUNDLE"));
     }
 
     private static Optional<String> findValue(

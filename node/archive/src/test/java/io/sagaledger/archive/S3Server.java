@@ -22,9 +22,30 @@ final class S3Server implements AutoCloseable {
     private static final Duration START_TIMEOUT = Duration.ofSeconds(90);
 
     private final Process process;
+    private final Path certificateFile;
     private final Map<String, Integer> ports = new HashMap<>();
 
     S3Server(Path directory) throws IOException, InterruptedException {
+        certificateFile = directory.resolve("certificate.pem");
+        new ProcessBuilder(
+                        "openssl",
+                        "req",
+                        "-x509",
+                        "-nodes",
+                        "-newkey",
+                        "rsa:2048",
+                        "-subj",
+                        "/CN=s3",
+                        "-addext",
+                        "subjectAltName=IP:127.0.0.1",
+                        "-keyout",
+                        "key.pem",
+                        "-out",
+                        certificateFile.toString())
+                .directory(directory.toFile())
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .start()
+                .waitFor();
         List<String> command = new ArrayList<>(List.of(
                 "weed",
                 "-logtostderr",
@@ -38,15 +59,20 @@ final class S3Server implements AutoCloseable {
                 "-master.volumeSizeLimitMB=64",
                 "-s3.port.iceberg=0",
                 "-volume.minFreeSpace=0",
+                "-volume.max=64",
+                "-s3.cert.file=" + certificateFile,
+                "-s3.key.file=" + directory.resolve("key.pem"),
                 "-filer.localSocket=filer.sock",
                 "-s3.localSocket=s3.sock"));
         List<ServerSocket> sockets = new ArrayList<>();
+        List<String> options = new ArrayList<>(List.of("s3.port.https"));
         for (String service : List.of("master", "volume", "filer", "s3")) {
-            for (String option : List.of(service + ".port", service + ".port.grpc")) {
-                sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
-                ports.put(option, sockets.getLast().getLocalPort());
-                command.add("-" + option + "=" + ports.get(option));
-            }
+            options.addAll(List.of(service + ".port", service + ".port.grpc"));
+        }
+        for (String option : options) {
+            sockets.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+            ports.put(option, sockets.getLast().getLocalPort());
+            command.add("-" + option + "=" + ports.get(option));
         }
         for (ServerSocket socket : sockets) {
             socket.close();
@@ -67,9 +93,18 @@ final class S3Server implements AutoCloseable {
     }
 
     ObjectStore openStore(String prefix, Map<String, String> environment) {
-        return new S3ObjectStore(S3Settings.parse(
-                URI.create("s3://ledger/%s?endpoint=http://127.0.0.1:%d".formatted(prefix, ports.get("s3.port"))),
-                environment));
+        return new S3ObjectStore(S3Settings.parse(createUrl("http", prefix), environment));
+    }
+
+    ObjectStore openTlsStore(String prefix) {
+        Map<String, String> environment = new HashMap<>(ENVIRONMENT);
+        environment.put("AWS_CA_BUNDLE", certificateFile.toString());
+        return new S3ObjectStore(S3Settings.parse(createUrl("https", prefix), environment));
+    }
+
+    URI createUrl(String scheme, String prefix) {
+        return URI.create("s3://ledger/%s?endpoint=%s://127.0.0.1:%d"
+                .formatted(prefix, scheme, ports.get(scheme.equals("https") ? "s3.port.https" : "s3.port")));
     }
 
     private void waitUntilWritable(Path log) throws IOException, InterruptedException {
