@@ -166,6 +166,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses its new TLS files, and would fail after a restart; its log names the cause"
+      - alert: SagaledgerArchiveObjectLost
+        expr: sagaledger_archive_lost_objects > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Archived history is missing or damaged; the log of {{ $labels.instance }} names the objects to restore"
       - alert: SagaledgerDiskSlow
         expr: rate(sagaledger_wal_sync_seconds_total[5m]) / rate(sagaledger_wal_syncs_total[5m]) > 0.02
         for: 5m

@@ -19,7 +19,7 @@ sources named. None was tested with a real power failure.
 | The directory lock lasts until its channel is closed | `FileLock` Javadoc | Wrong: closing any channel of the file can release it, and a refused second attempt in the same JVM did close one. **Fixed** by not opening the file again. |
 | The lock lasts although nothing keeps its `FileLock` | `FileLockTable` of JDK 25 | Holds: the channel's table has a strong reference. |
 | A signal does not fail or skip a sync | `FileChannelImpl` of JDK 25 | Holds: it repeats the call after `EINTR`. `LocalFile` repeats short reads and writes. |
-| No interrupt closes a data file | Every `interrupt`, `shutdownNow` and `cancel(true)` in this project | Holds: none reaches a node's threads. It must stay so, because a failed read counts as damage, and a damaged checkpoint is deleted. |
+| No interrupt closes a data file | Every `interrupt`, `shutdownNow` and `cancel(true)` in this project | Holds for this project's own calls, but not for the [S3 client](#the-archive). It must stay so, because a failed read counts as damage, and a damaged checkpoint is deleted. |
 | `ATOMIC_MOVE` replaces its target | `UnixFileSystem` of JDK 25 | Holds: it is one `rename`, with no fallback to a copy. The Javadoc leaves replacement open. |
 | A failed sync of the witness stops the node | `MappedMemoryUtils` of JDK 25 | Holds: it throws `UncheckedIOException`, which `TaskScope` treats as fatal. |
 | `Files.getFileStore` names the file system of a path | `LinuxFileStore` of JDK 25 | Not for stacked mounts: it returns the lowest. A disk mounted exactly over a tmpfs mount point would get an unsynced witness. **Fixed** by syncing on every file system. |
@@ -27,6 +27,22 @@ sources named. None was tested with a real power failure.
 
 One assumption is not needed: that a torn write spares the rest of its block. WAL batches are padded to 4 KiB. History pages are 1 KiB,
 so a torn append can damage synced pages next to it; these fail their checksums and are copied from a peer.
+
+## The archive
+
+The sources are those of `sdk-core` 2.59.7 and the S3 API reference. The sources of the SDK's `s3` and `apache5-client` modules were not available, and
+only SeaweedFS was tested.
+
+| Assumption | Source | Result |
+|---|---|---|
+| A timeout only fails its request | `SyncTimeoutTask` | Wrong: it interrupts the thread. An upload reads history through the `FileChannel` that serves all reads, and the interrupt closed it. **Fixed** by reading the content on another thread. |
+| `apiCallTimeout` bounds a download | `ClientOverrideConfiguration`, `ResponseInputStream` | Only until the stream is returned. After that the socket timeout bounds each read, and `ArchiveReads` has its own deadline. |
+| Closing a response is cheap | `ResponseInputStream` | Not with the Apache client, which reads the rest first. Reads ask for exact ranges, so little is left. |
+| An upload with a wrong `size` fails | `RequestBody`, and a test with and without TLS | Only if the content is shorter. Longer content is truncated silently; history is read back, and other objects end with a checksum or are listed in a manifest. |
+| Listings are sorted and support `StartAfter` | ListObjectsV2 | Not in directory buckets, which refuse path-style requests anyway. **Documented.** |
+| The client verifies the server's certificate | A test | Holds. It ignored `AWS_CA_BUNDLE`, which a private store needs. **Added.** |
+
+The first S3 test waits about 13 s because SeaweedFS answers `master is warming up` for 15 s after its start.
 
 ## Netty
 

@@ -36,3 +36,12 @@ The error is a 424. Released clients and proxies treat a 503 as a failed node, s
 Closing the open block at each archive update would have archived the last few hundred records of a slow shard. It broke 44 of 200 simulator seeds: event
 cursors and index runs store the end of the history and expect the next record there, and an early close leaves a gap. Blocks now close only when full, and the
 simulator uses blocks of 16 records so that its runs reach the archive.
+
+## Findings of an independent check
+
+**A degraded leader that never resigned.** It resigned only if three followers would keep the group. Its own lossy links made them lag, a lagging replica
+keeps no group, and a second site was degraded. In one simulator seed it led for 36 s, and no audit completed. Lagging followers on nodes that are
+not degraded now count, and it resigned after 2.3 s.
+
+**The scrub** shares the rate of the local one but not its code, which reads files on a queue that must not block. Its position is not replicated, because
+that would make idle shards log entries. A pass starts at a random segment instead, so frequent changes of owner still cover all of them.

@@ -374,11 +374,16 @@ tests:
     input_series:
       - {series: 'sagaledger_archive_lag_seconds{instance="a"}', values: 2x10 60+60x30}
       - {series: 'sagaledger_archive_failures_total{instance="a"}', values: 0 1x9 60+60x30}
+      - {series: 'sagaledger_archive_lost_objects{instance="a"}', values: 0 1 0x17 1x20}
     promql_expr_test:
       - expr: &ArchiveLagging count without (alertname, alertstate, severity, job) (ALERTS{alertname="SagaledgerArchiveLagging", alertstate="firing"})
         eval_time: 24m
         exp_samples: []
       - {expr: *ArchiveLagging, eval_time: 27m, exp_samples: [{labels: '{}', value: 1}]}
+      - expr: &ArchiveObjectLost count without (alertname, alertstate, severity, job) (ALERTS{alertname="SagaledgerArchiveObjectLost", alertstate="firing"})
+        eval_time: 24m
+        exp_samples: []
+      - {expr: *ArchiveObjectLost, eval_time: 27m, exp_samples: [{labels: '{instance="a"}', value: 1}]}
       - expr: &ArchiveFailing count without (alertname, alertstate, severity, job) (ALERTS{alertname="SagaledgerArchiveFailing", alertstate="firing"})
         eval_time: 24m
         exp_samples: []

@@ -5,7 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
- * Divides a node's heap, so that no mix of requests exhausts it. The state and the key filters have fixed limits within a pool. The
+ * Divides a node's heap, so that no mix of requests exhausts it. The state, the key filters and the archive have fixed limits within a pool. The
  * parts that drain by themselves each have a reserve outside the pool, and borrow what the others leave of it. Thread-safe.
  */
 public final class MemoryPlan {
@@ -26,6 +26,8 @@ public final class MemoryPlan {
         /** The replicas' tables. */
         STATE(0, 0.7),
         KEY_FILTERS(0, 0.125),
+        /** Uploads of history and reads from the archive. */
+        ARCHIVE(0, 0.175),
         LOGS(48, 1),
         /** Clients' connections, requests and results, and the posts to approval endpoints. */
         REQUESTS(64, 0.375),
@@ -118,11 +120,14 @@ public final class MemoryPlan {
         return Math.max(MIN_PEER_QUEUE_BYTES, getLimitBytes(Part.PEER_FRAMES) - getUsedBytes(Part.PEER_FRAMES));
     }
 
-    /** Returns what the state and the key filters leave of the pool. */
+    /** Returns what the state, the key filters and the archive leave of the pool. */
     public long getUnusedPoolBytes() {
-        return poolBytes
-                - Math.min(getUsedBytes(Part.STATE), getLimitBytes(Part.STATE))
-                - getUsedBytes(Part.KEY_FILTERS);
+        return Math.max(
+                0,
+                poolBytes
+                        - Math.min(getUsedBytes(Part.STATE), getLimitBytes(Part.STATE))
+                        - getUsedBytes(Part.KEY_FILTERS)
+                        - getUsedBytes(Part.ARCHIVE));
     }
 
     private long getUsedBytes(Part part) {

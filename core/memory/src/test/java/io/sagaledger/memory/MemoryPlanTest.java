@@ -26,6 +26,7 @@ class MemoryPlanTest {
 
             long totalBytes =
                     fillPart(plan, Part.KEY_FILTERS) + (random.nextBoolean() ? fillPart(plan, Part.STATE) : 0);
+            totalBytes += random.nextBoolean() ? fillPart(plan, Part.ARCHIVE) : 0;
             for (Part part : borrowers) {
                 totalBytes += fillPart(plan, part);
             }

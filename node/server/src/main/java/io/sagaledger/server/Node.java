@@ -154,10 +154,10 @@ public final class Node implements AutoCloseable {
         onFatalError = recordError.andThen(featureLevel::recordError).andThen(fatalErrorHandler);
         topology = config.cluster().createInitialTopology();
         tls = config.tls() == null ? null : new TlsReloader(config.tls(), NodeIds.format(node), InstantSource.system());
-        archivePorts = new NodeArchivePorts(config);
         long maxHeapBytes = Runtime.getRuntime().maxMemory();
         replicaCount = Math.ceilDiv(topology.sharding().getGroupCount(), topology.initialNodesPerSite());
         memory = MemoryPlan.createFromJvmLimits(replicaCount);
+        archivePorts = new NodeArchivePorts(config, memory);
         diskSpace = new DiskSpace(config.dataDirectory(), maxHeapBytes);
         capacity = new NodeCapacity(memory, diskSpace::getFreeBytes);
         capacity.setDiskReserveBytes(diskSpace.getReserveBytes());

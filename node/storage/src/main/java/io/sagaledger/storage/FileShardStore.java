@@ -84,8 +84,8 @@ final class FileShardStore implements ShardStore, Closeable {
         history.advanceTime(metadata.position().timeMillis());
         repair = new HistoryRepair(context, history, peers, counters.repairedRangeCount(), this::resumeIndexing);
         expiry = new HistoryExpiry(history, this::resumeIndexing);
-        archiver = new Archiver(context, archive, history, expiry, members, repair::reportDamage);
         archiveReads = new ArchiveReads(context, archive);
+        archiver = new Archiver(context, archive, archiveReads, history, expiry, members, repair::reportDamage);
         index = new KeyIndex(context, runFiles, history, this::createIndexedView, summaryBudget, repair::reportDamage);
         installer = new SnapshotInstaller(context, peers, checkpoints, runFiles, archiver);
         exporter = new ShardExporter(getSource());
@@ -220,11 +220,13 @@ final class FileShardStore implements ShardStore, Closeable {
             try {
                 return runRead(task, localReader, onResult, onFailure);
             } catch (ArchiveView.BlockingRequiredException _) {
-                return () -> {
-                    ViewReader reader = createReader(true);
-                    archiveReads.submitRead(
-                            participantId, () -> runRead(task, reader, onResult, onFailure), onArchiveFailure);
-                };
+                return () -> archiveReads.submitRead(
+                        participantId,
+                        () -> {
+                            ViewReader reader = createReader(true);
+                            return () -> runRead(task, reader, onResult, onFailure);
+                        },
+                        onArchiveFailure);
             }
         });
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.consensus.DiskState;
 import io.sagaledger.replica.ShardStore;
+import io.sagaledger.storage.archive.ArchiveLimits;
 import io.sagaledger.storage.archive.ArchivePorts;
 import io.sagaledger.storage.file.Witness;
 import java.io.IOException;
@@ -35,6 +36,8 @@ final class TestNode implements Witness, StorageListener {
 
     /** Whether tasks that use the archive never end. */
     boolean archiveHangs;
+
+    ArchiveLimits archiveLimits = ArchiveLimits.MAX;
 
     private Mark mark;
 
@@ -97,7 +100,12 @@ final class TestNode implements Witness, StorageListener {
                 (destination, frame) -> cluster.sendFrame(id, destination, frame),
                 this,
                 new ArchivePorts(
-                        url -> archiveStores.getStore(url), archiveExecutor, archiveExecutor, Runnable::run, null));
+                        url -> archiveStores.getStore(url),
+                        archiveExecutor,
+                        archiveExecutor,
+                        Runnable::run,
+                        archiveLimits,
+                        null));
     }
 
     /** Returns false if the node stopped before {@code condition} held. */

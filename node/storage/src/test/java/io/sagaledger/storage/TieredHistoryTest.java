@@ -2,11 +2,16 @@ package io.sagaledger.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.archive.ObjectStore;
+import io.sagaledger.replica.machine.ArchivePolicy;
 import io.sagaledger.replica.machine.HistoryRecord;
+import io.sagaledger.storage.archive.ArchiveLimits;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -168,6 +173,112 @@ class TieredHistoryTest {
 
         shard.cluster.nodes.getFirst().restartProcess();
         shard.replicas.forEach(TestReplica::verifyRecords);
+    }
+
+    @Test
+    void scrubNamesEveryLostObjectUntilItIsRestored() throws IOException {
+        shard.runSeconds(3, 40);
+        shard.runSeconds(20, 0);
+        assertLocalHistoryIsDropped();
+        Map<String, byte[]> originals = new TreeMap<>();
+        for (String key : shard.listKeys("")) {
+            if (!key.endsWith(".children")) {
+                originals.put(key, shard.store.readObject(key));
+                byte[] content = shard.store.readObject(key);
+                content[content.length - 5]++;
+                shard.store.putObject(key, content);
+            }
+        }
+        shard.store.deleteObject(shard.listKeys(".pages").getLast());
+        TestNode owner = moveOwnership();
+
+        shard.runSeconds(4 * originals.size(), 0);
+        assertThat(owner.storage.getArchiveMetrics().lostObjectCount()).isEqualTo(originals.size());
+        assertThat(originals.keySet())
+                .allSatisfy(key -> assertThat(owner.warnings)
+                        .filteredOn(warning -> warning.contains(key))
+                        .hasSize(1));
+
+        for (Map.Entry<String, byte[]> original : originals.entrySet()) {
+            shard.store.putObject(original.getKey(), original.getValue());
+        }
+        moveOwnership();
+        shard.runSeconds(3 * originals.size(), 0);
+        assertThat(owner.storage.getArchiveMetrics().lostObjectCount()).isZero();
+    }
+
+    @Test
+    void scrubReportsALostParentUntilItExpires() throws IOException {
+        shard.runSeconds(3, 40);
+        shard.runSeconds(20, 0);
+        shard.store.deleteObject(shard.listKeys(".children").getFirst());
+        TestNode owner = moveOwnership();
+
+        shard.runSeconds(120, 0);
+        assertThat(owner.storage.getArchiveMetrics().lostObjectCount()).isOne();
+
+        shard.historySeconds = 10;
+        shard.runSeconds(5, 0);
+        assertThat(owner.storage.getArchiveMetrics().lostObjectCount()).isZero();
+    }
+
+    @Test
+    void scrubWaitsOutAnOutageAndPausesAfterItsPass() throws IOException {
+        shard.runSeconds(3, 40);
+        shard.runSeconds(20, 0);
+        TestNode owner = moveOwnership();
+        shard.store.setOutage(() -> true);
+        shard.runSeconds(20, 0);
+        assertThat(owner.storage.getArchiveMetrics().lostObjectCount()).isZero();
+
+        shard.store.setOutage(() -> false);
+        shard.runSeconds(120, 0);
+        assertThat(owner.storage.getArchiveMetrics().scrubbedBytes())
+                .isEqualTo(shard.store.listObjects("test/history/").stream()
+                        .filter(object -> !object.key().endsWith(".children"))
+                        .mapToLong(ObjectStore.ObjectSummary::size)
+                        .sum());
+
+        long requestCount = shard.store.getRequestCount();
+        shard.runSeconds(20, 0);
+        assertThat(shard.store.getRequestCount()).isEqualTo(requestCount);
+    }
+
+    /** The new owner starts a pass of the scrub at once. */
+    private TestNode moveOwnership() {
+        shard.epoch++;
+        return shard.cluster.nodes.get(++shard.owner);
+    }
+
+    @Test
+    void endsSegmentsAtTheKeyLimitOfASmallHeap() throws IOException {
+        TestNode owner = shard.cluster.nodes.getFirst();
+        owner.archiveLimits = new ArchiveLimits(10, 4);
+        owner.sizes = StorageSizes.DEFAULT;
+        owner.restartProcess();
+        shard.setUrl(ArchivingShard.URL);
+        shard.runSeconds(1, 1_000);
+        shard.runSeconds(20, 0);
+
+        assertThat(shard.listKeys(".pages")).hasSizeGreaterThan(15);
+        assertThat(shard.countFileBytes(2, "history-")).isZero();
+        shard.replicas.getLast().verifyRecords();
+    }
+
+    @Test
+    void scrubReplacesALostObjectWhileTheNodesHaveItsHistory() throws IOException {
+        shard.cluster.nodes.forEach(
+                node -> node.store.setArchivePolicy(new ArchivePolicy(ArchivingShard.URL, 1_000_000)));
+        shard.runSeconds(3, 40);
+        shard.runSeconds(20, 0);
+        String key = shard.listKeys(".pages").getFirst();
+        shard.store.deleteObject(key);
+        TestNode owner = moveOwnership();
+
+        shard.runSeconds(120, 0);
+
+        assertThat(shard.listKeys(".pages").getFirst()).startsWith(key.substring(0, key.indexOf('-')));
+        assertThat(owner.storage.getArchiveMetrics().lostObjectCount()).isZero();
     }
 
     @Test

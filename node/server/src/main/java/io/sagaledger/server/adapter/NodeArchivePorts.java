@@ -2,7 +2,9 @@ package io.sagaledger.server.adapter;
 
 import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.archive.ObjectStoreCache;
+import io.sagaledger.memory.MemoryPlan;
 import io.sagaledger.server.config.NodeConfig;
+import io.sagaledger.storage.archive.ArchiveLimits;
 import io.sagaledger.storage.archive.ArchivePorts;
 import java.io.Closeable;
 import java.io.IOException;
@@ -14,27 +16,34 @@ import java.util.concurrent.TimeUnit;
 
 /** The threads and object stores of a node's tiered history. The watchdog ignores them, because an archive's outage is no fault of the node. */
 public final class NodeArchivePorts implements ArchivePorts.StoreProvider, Closeable {
-    private static final int READ_THREAD_COUNT = 32;
     private static final int REQUEST_THREAD_COUNT = 128;
     private static final long IDLE_TIMEOUT_SECONDS = 60;
 
     private final NodeConfig config;
+    private final MemoryPlan memory;
+    private final ArchiveLimits limits;
     private final ObjectStoreCache stores;
     private final ExecutorService uploads = createPool("archive-upload-", 1);
-    private final ExecutorService reads = createPool("archive-read-", READ_THREAD_COUNT);
+    private final ExecutorService reads;
     private final ExecutorService requests = createPool("archive-request-", REQUEST_THREAD_COUNT);
 
-    public NodeArchivePorts(NodeConfig config) {
+    public NodeArchivePorts(NodeConfig config, MemoryPlan memory) {
         this.config = config;
+        this.memory = memory;
+        limits = ArchiveLimits.createForHeap(memory.getLimitBytes(MemoryPlan.Part.ARCHIVE));
+        reads = createPool("archive-read-", limits.readCount());
         stores = new ObjectStoreCache(config.archive().keyFile());
     }
 
     public ArchivePorts createPorts() {
-        return new ArchivePorts(this, uploads, reads, requests, config.tuning().localHistoryMillis());
+        return new ArchivePorts(
+                this, uploads, reads, requests, limits, config.tuning().localHistoryMillis());
     }
 
+    /** A node that never uses an archive leaves its heap to the other parts. */
     @Override
     public ObjectStore getStore(String url) throws IOException {
+        memory.recordUsage(MemoryPlan.Part.ARCHIVE, limits.getHeapBytes());
         return stores.getStore(url);
     }
 

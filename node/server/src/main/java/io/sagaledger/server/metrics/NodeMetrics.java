@@ -161,6 +161,14 @@ public final class NodeMetrics {
                 "Bytes of history and key indexes uploaded and verified",
                 () -> archive.get().uploadedBytes());
         addCounter(
+                "archive_scrubbed_bytes",
+                "Bytes of archived history that the scrub has verified",
+                () -> archive.get().scrubbedBytes());
+        addGauge(
+                "archive_lost_objects",
+                "Objects of archived history that are missing or damaged",
+                () -> archive.get().lostObjectCount());
+        addCounter(
                 "archive_failures",
                 "Failed uploads, checks, deletions and reads of archived history",
                 () -> archive.get().failureCount());

@@ -18,6 +18,7 @@ public record ArchivePorts(
         Executor uploadExecutor,
         Executor readExecutor,
         Executor requestExecutor,
+        ArchiveLimits limits,
         @Nullable Long localHistoryMillis) {
     /** Owns the stores that it returns. Thread-safe. */
     @FunctionalInterface
@@ -30,12 +31,11 @@ public record ArchivePorts(
     }
 
     /** For storage that never gets an archive policy. */
-    public static final ArchivePorts NONE = new ArchivePorts(
-            url -> {
-                throw new IOException("this process cannot open url=" + url);
-            },
-            Runnable::run,
-            Runnable::run,
-            Runnable::run,
-            null);
+    public static final ArchivePorts NONE = createInline(url -> {
+        throw new IOException("this process cannot open url=" + url);
+    });
+
+    static ArchivePorts createInline(StoreProvider stores) {
+        return new ArchivePorts(stores, Runnable::run, Runnable::run, Runnable::run, ArchiveLimits.MAX, null);
+    }
 }

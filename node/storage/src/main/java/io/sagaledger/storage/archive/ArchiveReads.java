@@ -2,50 +2,28 @@ package io.sagaledger.storage.archive;
 
 import io.sagaledger.storage.history.ArchiveException;
 import io.sagaledger.storage.task.ReadTracker;
-import io.sagaledger.storage.task.SerialExecutor;
 import io.sagaledger.storage.task.ShardContext;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Runs one replica's reads that wait for the archive, and bounds their duration and the threads that one participant uses. Belongs to the worker thread. */
+/** Runs one replica's reads that wait for the archive, and bounds their number and duration. Belongs to the worker thread. */
 public final class ArchiveReads {
-    private static final int MAX_READ_COUNT = 4096;
+    private static final int MAX_READS_PER_PARTICIPANT = 4096;
     private static final int TIMEOUT_SECONDS = 10;
-    private static final int THREADS_PER_PARTICIPANT = 4;
-
-    private final class ParticipantQueues {
-        final List<SerialExecutor> executors = Stream.generate(
-                        () -> new SerialExecutor(archive.getPorts().readExecutor()))
-                .limit(THREADS_PER_PARTICIPANT)
-                .toList();
-        int nextIndex;
-        int openCount;
-
-        Executor selectExecutor() {
-            nextIndex = (nextIndex + 1) % executors.size();
-            return executors.get(nextIndex);
-        }
-    }
-
-    private record OpenRead(
-            long deadlineSecond, ReadTracker.Generation generation, Consumer<String> onFailure, AtomicBoolean ended) {}
 
     private final ShardContext context;
     private final NodeArchive archive;
 
-    /** The reads that are queued or running, even after their timeout, in order of submission. */
-    private final Set<OpenRead> openReads = new LinkedHashSet<>();
+    /** The unanswered reads, in order of submission. */
+    private final SequencedSet<OpenRead> openReads = new LinkedHashSet<>();
 
-    private final Map<Integer, ParticipantQueues> queuesByParticipantId = new HashMap<>();
+    private final Map<Integer, Integer> openCountsByParticipantId = new HashMap<>();
     private long currentSecond;
 
     public ArchiveReads(ShardContext context, NodeArchive archive) {
@@ -53,61 +31,106 @@ public final class ArchiveReads {
         this.archive = archive;
     }
 
-    /** Runs {@code read} in the background, and then either its result or {@code onFailure} on the worker. */
-    public void submitRead(int participantId, Supplier<Runnable> read, Consumer<String> onFailure) {
-        ParticipantQueues queues = queuesByParticipantId.computeIfAbsent(participantId, _ -> new ParticipantQueues());
-        if (queues.openCount >= MAX_READ_COUNT) {
-            onFailure.accept("%d reads of the caller are already waiting for the archive".formatted(MAX_READ_COUNT));
+    /**
+     * Runs a read in the background, and then either its result or {@code onFailure} on the worker.
+     *
+     * @param readFactory runs on the worker when the read leaves the queue, so that a queued read retains no view of the history
+     */
+    public void submitRead(int participantId, Supplier<Supplier<Runnable>> readFactory, Consumer<String> onFailure) {
+        if (openCountsByParticipantId.getOrDefault(participantId, 0) >= MAX_READS_PER_PARTICIPANT) {
+            onFailure.accept(
+                    "%d reads of the caller are already waiting for the archive".formatted(MAX_READS_PER_PARTICIPANT));
             return;
         }
-        var openRead = new OpenRead(
-                currentSecond + TIMEOUT_SECONDS, context.readTracker().beginRead(), onFailure, new AtomicBoolean());
-        openReads.add(openRead);
-        queues.openCount++;
-        context.submitTask(queues.selectExecutor(), () -> {
-            Runnable callback = openRead.ended().get() ? () -> {} : runRead(read, onFailure);
-            context.postToWorker(() -> {
-                openReads.remove(openRead);
-                if (--queues.openCount == 0) {
-                    queuesByParticipantId.remove(participantId);
-                }
-                endRead(openRead, callback);
-            });
-        });
-    }
-
-    private Runnable runRead(Supplier<Runnable> read, Consumer<String> onFailure) {
-        try {
-            return read.get();
-        } catch (ArchiveException error) {
-            return () -> failRead(error, onFailure);
-        }
-    }
-
-    private void failRead(ArchiveException error, Consumer<String> onFailure) {
-        archive.reportFailure(context, error);
-        onFailure.accept(Objects.requireNonNull(error.getMessage()));
-    }
-
-    private void endRead(OpenRead read, Runnable callback) {
-        if (!read.ended().getAndSet(true)) {
-            callback.run();
-            context.readTracker().endRead(read.generation());
-        }
+        var read = new OpenRead(participantId, readFactory, onFailure);
+        openReads.add(read);
+        openCountsByParticipantId.merge(participantId, 1, Integer::sum);
+        archive.getReadScheduler().addRead(read);
     }
 
     /** Call it once per second. */
     public void advanceSecond() {
         currentSecond++;
-        for (OpenRead read : openReads.stream()
-                .takeWhile(open -> open.deadlineSecond() <= currentSecond)
-                .toList()) {
-            endRead(
-                    read,
-                    () -> failRead(
-                            new ArchiveException(
-                                    "the archive did not answer within %d s".formatted(TIMEOUT_SECONDS), false, null),
-                            read.onFailure()));
+        archive.getReadScheduler().removeAbandonedReads();
+        while (!openReads.isEmpty() && openReads.getFirst().deadlineSecond <= currentSecond) {
+            openReads.getFirst().expireRead();
+        }
+    }
+
+    private final class OpenRead implements ReadScheduler.Read {
+        private final long deadlineSecond = currentSecond + TIMEOUT_SECONDS;
+        private final int participantId;
+        private final Supplier<Supplier<Runnable>> readFactory;
+        private final Consumer<String> onFailure;
+        private ReadTracker.@Nullable Generation generation;
+
+        OpenRead(int participantId, Supplier<Supplier<Runnable>> readFactory, Consumer<String> onFailure) {
+            this.participantId = participantId;
+            this.readFactory = readFactory;
+            this.onFailure = onFailure;
+        }
+
+        @Override
+        public int getParticipantId() {
+            return participantId;
+        }
+
+        @Override
+        public boolean isAbandoned() {
+            return !context.scope().isActive();
+        }
+
+        @Override
+        public void startRead() {
+            context.postToWorker(this::submitTask);
+        }
+
+        private void submitTask() {
+            if (!openReads.contains(this)) {
+                archive.getReadScheduler().removeRead(this);
+                return;
+            }
+            generation = context.readTracker().beginRead();
+            Supplier<Runnable> read = readFactory.get();
+            context.submitTask(archive.getPorts().readExecutor(), () -> {
+                Runnable callback = runRead(read);
+                archive.getReadScheduler().removeRead(this);
+                context.postToWorker(() -> endRead(callback));
+            });
+        }
+
+        private Runnable runRead(Supplier<Runnable> read) {
+            try {
+                return read.get();
+            } catch (ArchiveException error) {
+                return () -> reportFailure(error);
+            }
+        }
+
+        void expireRead() {
+            if (archive.getReadScheduler().tryCancelRead(this)) {
+                // A participant's flood is no failure of the archive, and must not fire its alert.
+                endRead(() -> onFailure.accept(
+                        "the read waited %d s behind other reads of the archive".formatted(TIMEOUT_SECONDS)));
+                return;
+            }
+            String message = "the archive did not answer within %d s".formatted(TIMEOUT_SECONDS);
+            endRead(() -> reportFailure(new ArchiveException(message, false, null)));
+        }
+
+        private void reportFailure(ArchiveException error) {
+            archive.reportFailure(context, error);
+            onFailure.accept(Objects.requireNonNull(error.getMessage()));
+        }
+
+        private void endRead(Runnable callback) {
+            if (openReads.remove(this)) {
+                openCountsByParticipantId.computeIfPresent(participantId, (_, count) -> count == 1 ? null : count - 1);
+                callback.run();
+                if (generation != null) {
+                    context.readTracker().endRead(generation);
+                }
+            }
         }
     }
 }

@@ -16,21 +16,28 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
-import java.util.Arrays;
 import java.util.Enumeration;
 import java.util.List;
+import org.apache.commons.io.IOUtils;
 
 /** Uploads the objects of one shard to {@code location}, and reads each one back. Methods block. */
 record ArchiveWriter(
         ShardObjects objects, ArchiveLocation location, long epoch, long version, KeyHashPredictor keyHashPredictor) {
 
-    ArchivedRange uploadSegment(HistoryView history, long firstPage, long endPage, long endMillis) throws IOException {
+    /** Ends the segment before {@code maxEndPage} if the heap has no room for more keys. */
+    ArchivedRange uploadSegment(HistoryView history, long firstPage, long maxEndPage, long endMillis)
+            throws IOException {
+        int maxKeyCount = objects.archive().getPorts().limits().segmentKeyCount();
+        long endPage = maxEndPage;
         var keys = new BucketIndex.KeyCollector();
         RecordCursor cursor = new RecordCursor(history, keyHashPredictor);
         cursor.seekToPage(firstPage);
         while (cursor.getNextFrameOffset() < Pages.getStartOffset(endPage) && cursor.moveToNext()) {
             if (cursor.isIndexed()) {
                 keys.addKey(cursor.readRecord().keyHash(), cursor.getOffset());
+            }
+            if (keys.countKeys() >= maxKeyCount) {
+                endPage = Math.min(endPage, Pages.getPage(cursor.getNextFrameOffset()) + 1);
             }
         }
         var segment = new ArchivedRange(location, epoch, version, 0, firstPage, endPage, endMillis, keys.countKeys());
@@ -93,9 +100,11 @@ record ArchiveWriter(
             Checksums.putTrailer(Checksums.deriveSalt(key) + unit, content, unit * unitBytes, unitBytes);
         }
         getStore().putObject(key, content);
-        if (!Arrays.equals(getStore().readObject(key), content)) {
-            throw new IOException("archive object %s differs from its upload"
-                    .formatted(getStore().formatUrl(key)));
+        try (InputStream stored = getStore().openObject(key)) {
+            if (!IOUtils.contentEquals(stored, new ByteArrayInputStream(content))) {
+                throw new IOException("archive object %s differs from its upload"
+                        .formatted(getStore().formatUrl(key)));
+            }
         }
         objects.archive().recordUpload(content.length);
     }

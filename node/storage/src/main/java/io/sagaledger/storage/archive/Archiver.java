@@ -14,6 +14,7 @@ import io.sagaledger.storage.history.Pages;
 import io.sagaledger.storage.task.IoTask;
 import io.sagaledger.storage.task.ShardContext;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class Archiver {
     private static final long MIN_SEAL_INTERVAL_MILLIS = 1_000;
     private static final long MAX_SEAL_INTERVAL_MILLIS = 3_600_000;
+    private static final long DELETION_INTERVAL_MILLIS = 3_600_000;
     private static final int SEALS_PER_LOCAL_PERIOD = 4;
     private static final int MAX_CHECKED_SEGMENTS_PER_TASK = 64;
 
@@ -33,12 +35,14 @@ public final class Archiver {
     private final HistoryExpiry expiry;
     private final Supplier<int[]> members;
     private final LongConsumer onDamagedPage;
+    private final ArchiveScrubber scrubber;
     private volatile @Nullable String readUrl;
     private @Nullable String uploadUrl;
     private long localHistoryMillis;
     private long keyCutoffMillis = Long.MIN_VALUE;
     private long historyCutoffMillis = Long.MIN_VALUE;
     private boolean taskDue;
+    private boolean scrubDue;
     private boolean taskRunning;
 
     // The update that was last passed to the log. It is applied, unless its epoch ends first.
@@ -48,6 +52,7 @@ public final class Archiver {
     // Only the running task uses these: the pages before which this node has checked segments, and deleted objects.
     private long checkedPage;
     private long deletedPage;
+    private long deletionMillis;
 
     private volatile long lagMillis;
     private volatile long archivedBytes;
@@ -55,6 +60,7 @@ public final class Archiver {
     public Archiver(
             ShardContext context,
             NodeArchive archive,
+            ArchiveReads reads,
             HistoryLog history,
             HistoryExpiry expiry,
             Supplier<int[]> members,
@@ -65,6 +71,7 @@ public final class Archiver {
         this.expiry = expiry;
         this.members = members;
         this.onDamagedPage = onDamagedPage;
+        scrubber = new ArchiveScrubber(context, archive, reads);
     }
 
     public void setPolicy(ArchivePolicy policy) {
@@ -112,6 +119,7 @@ public final class Archiver {
 
     /** Call it once per second. */
     public void advanceSecond() {
+        scrubDue = true;
         taskDue = true;
     }
 
@@ -129,6 +137,10 @@ public final class Archiver {
     public void maintainArchive(long nowMillis, long epoch, @Nullable Consumer<ByteWriter> log) {
         ArchiveCatalog catalog = history.getCatalog();
         String url = uploadUrl;
+        if (scrubDue) {
+            scrubDue = false;
+            scrubber.advanceSecond(createObjects(catalog), catalog, log != null, nowMillis);
+        }
         if (!taskDue) {
             return;
         }
@@ -160,6 +172,7 @@ public final class Archiver {
         CatalogUpdate update = log == null
                 ? null
                 : new CatalogUpdate(context, createObjects(catalog), catalog, history.createView(), cutoffs, members);
+        List<ArchivedRange> rangesWithLoss = scrubber.listRangesWithLoss();
         taskRunning = true;
         context.submitTask(archive.getPorts().uploadExecutor(), () -> {
             if (url != null) {
@@ -167,9 +180,10 @@ public final class Archiver {
             }
             runStep(() -> checkReleasedSegments(catalog, firstLocalPage));
             if (update != null) {
-                deleteExpiredObjects(catalog);
+                deleteExpiredObjects(catalog, nowMillis);
             }
-            ArchiveCatalog updated = update == null ? catalog : update.computeCatalog(url, epoch, this::runStep);
+            ArchiveCatalog updated =
+                    update == null ? catalog : update.computeCatalog(url, epoch, rangesWithLoss, this::runStep);
             context.postToWorker(() -> {
                 taskRunning = false;
                 expiry.setArchivedPage(checkedPage);
@@ -203,13 +217,16 @@ public final class Archiver {
         }
     }
 
-    /** Deletes only under this cluster's prefix, including uploads that were never logged. A former store is not retried before the next expiry. */
-    private void deleteExpiredObjects(ArchiveCatalog catalog) {
+    /** Deletes only under this cluster's prefix. It repeats after an interval, because pins expire and a former store can return. */
+    private void deleteExpiredObjects(ArchiveCatalog catalog, long nowMillis) {
         long firstPage = catalog.bounds().firstPage();
-        if (firstPage > deletedPage) {
+        if (firstPage > deletedPage || (firstPage > 0 && nowMillis - deletionMillis >= DELETION_INTERVAL_MILLIS)) {
+            deletionMillis = nowMillis;
             for (ArchiveLocation location : catalog.locations()) {
                 runStep(() -> {
-                    createObjects(catalog).deleteObjectsBefore(location.url(), firstPage);
+                    createObjects(catalog)
+                            .openDeletion(location.url(), archive.getClusterId())
+                            .deleteObjectsBefore(firstPage, nowMillis);
                     deletedPage = location.equals(catalog.locations().getLast()) ? firstPage : deletedPage;
                 });
             }
@@ -225,6 +242,10 @@ public final class Archiver {
         } catch (IOException | RuntimeException error) {
             archive.reportFailure(context, error);
         }
+    }
+
+    int getLostObjectCount() {
+        return scrubber.getLostObjectCount();
     }
 
     long getLagMillis() {

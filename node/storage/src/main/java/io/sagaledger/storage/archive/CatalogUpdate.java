@@ -11,6 +11,7 @@ import io.sagaledger.storage.history.Pages;
 import io.sagaledger.storage.task.IoTask;
 import io.sagaledger.storage.task.ShardContext;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,7 @@ final class CatalogUpdate {
     private static final int MAX_SEGMENTS_PER_UPDATE = 64;
     private static final int MAX_RELEASED_PAGES_PER_UPDATE = 128 << 10;
 
-    /** Bounds the keys that an upload sorts on the heap: about 20 MB for 64 MiB of transfers. */
+    /** Bounds what a failed upload repeats. */
     private static final int SEGMENTS_PER_FILE = 4;
 
     /** The log times before which keys are forgotten, history leaves the nodes, and history is deleted. */
@@ -49,7 +50,8 @@ final class CatalogUpdate {
     }
 
     /** Uploads to {@code url} unless it is null. {@code stepRunner} runs each step at once and handles its failure, which does not prevent the other steps. */
-    ArchiveCatalog computeCatalog(@Nullable String url, long epoch, Consumer<IoTask> stepRunner) {
+    ArchiveCatalog computeCatalog(
+            @Nullable String url, long epoch, List<ArchivedRange> rangesWithLoss, Consumer<IoTask> stepRunner) {
         if (history.firstPage() > catalog.bounds().releasedPage()) {
             // Only expiry deletes unreleased pages.
             catalog = catalog.withBounds(catalog.bounds().withFirstPage(history.firstPage()));
@@ -60,6 +62,7 @@ final class CatalogUpdate {
             var location = new ArchiveLocation(url, objects.archive().getClusterId());
             var writer = new ArchiveWriter(objects, location, epoch, catalog.version(), context.keyHashPredictor());
             catalog = catalog.selectLocation(location);
+            stepRunner.accept(() -> replaceLostObjects(url, rangesWithLoss));
             stepRunner.accept(() -> releaseSegments(url));
             stepRunner.accept(() -> uploadSegment(writer));
             stepRunner.accept(() -> mergeIndexes(writer));
@@ -94,6 +97,20 @@ final class CatalogUpdate {
         return page;
     }
 
+    private void replaceLostObjects(String url, List<ArchivedRange> rangesWithLoss) throws IOException {
+        if (rangesWithLoss.stream()
+                .anyMatch(range -> range.firstPage() >= catalog.bounds().releasedPage()
+                        && ArchiveScrubber.isInUse(objects, catalog, range))) {
+            discardUnreleasedSegments(url);
+        }
+    }
+
+    /** An unmounted directory lacks every object, and must not cause uploads. */
+    private void discardUnreleasedSegments(String url) throws IOException {
+        objects.archive().checkShared(url, members.get());
+        catalog = catalog.discardUnreleasedSegments();
+    }
+
     /** Months can pass between an upload and its release, so the pages are verified again. */
     private void releaseSegments(String url) throws IOException {
         long limitPage =
@@ -113,8 +130,7 @@ final class CatalogUpdate {
             }
         } catch (ArchiveException error) {
             if (error.isObjectLost()) {
-                objects.archive().checkShared(url, members.get());
-                catalog = catalog.discardUnreleasedSegments();
+                discardUnreleasedSegments(url);
             }
             throw error;
         }

@@ -22,8 +22,10 @@ public final class NodeArchive {
     private final String clusterId;
     private final int node;
     private final ArchivePorts ports;
+    private final ReadScheduler readScheduler;
     private final LongSupplier monotonicNanos;
     private final AtomicLong uploadedBytes = new AtomicLong();
+    private final AtomicLong scrubbedBytes = new AtomicLong();
     private final AtomicLong failureCount = new AtomicLong();
     private final LinkedHashMap<String, List<ArchivedRange>> childrenByKey = new LinkedHashMap<>();
     private volatile @Nullable String markedUrl;
@@ -33,12 +35,17 @@ public final class NodeArchive {
         this.clusterId = clusterId;
         this.node = node;
         this.ports = ports;
+        readScheduler = new ReadScheduler(ports.limits().readCount());
         this.monotonicNanos = monotonicNanos;
         nextWarningNanos = monotonicNanos.getAsLong();
     }
 
     String getClusterId() {
         return clusterId;
+    }
+
+    ReadScheduler getReadScheduler() {
+        return readScheduler;
     }
 
     ArchivePorts getPorts() {
@@ -84,6 +91,10 @@ public final class NodeArchive {
         }
     }
 
+    void recordScrub(long byteCount) {
+        scrubbedBytes.addAndGet(byteCount);
+    }
+
     void recordUpload(long byteCount) {
         uploadedBytes.addAndGet(byteCount);
     }
@@ -102,8 +113,10 @@ public final class NodeArchive {
     public ArchiveMetrics getMetrics(List<Archiver> archivers) {
         return new ArchiveMetrics(
                 uploadedBytes.get(),
+                scrubbedBytes.get(),
                 failureCount.get(),
                 archivers.stream().mapToLong(Archiver::getLagMillis).max().orElse(0),
-                archivers.stream().mapToLong(Archiver::getArchivedBytes).sum());
+                archivers.stream().mapToLong(Archiver::getArchivedBytes).sum(),
+                archivers.stream().mapToInt(Archiver::getLostObjectCount).sum());
     }
 }

@@ -18,7 +18,7 @@ public final class RestoredCatalog {
 
     /** Reads like a node whose {@code archive_url} is {@code url}. */
     public RestoredCatalog(ArchivePorts.StoreProvider stores, @Nullable String url, int shard) {
-        var ports = new ArchivePorts(stores, Runnable::run, Runnable::run, Runnable::run, null);
+        var ports = ArchivePorts.createInline(stores);
         objects = new ShardObjects(new NodeArchive("", 0, ports, () -> 0), shard, url);
     }
 

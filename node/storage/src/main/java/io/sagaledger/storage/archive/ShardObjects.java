@@ -4,6 +4,7 @@ import io.sagaledger.archive.ObjectDamagedException;
 import io.sagaledger.archive.ObjectNotFoundException;
 import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.storage.NodeStorage;
 import io.sagaledger.storage.file.Checksums;
 import io.sagaledger.storage.file.Directory;
@@ -27,16 +28,16 @@ import org.jspecify.annotations.Nullable;
  */
 record ShardObjects(
         NodeArchive archive, int shard, @Nullable String currentUrl) {
-    private static final int KEYS_PER_LISTING = 1000;
+
     private static final int PAGES_PER_READ = 1024;
 
     /** Keys sort by the end page that follows this prefix, which is their order of expiry. */
-    String formatPrefix(String clusterId) {
+    static String formatPrefix(String clusterId, int shard) {
         return clusterId + "/history/" + shard + "/";
     }
 
-    String formatPrefix(String clusterId, long endPage) {
-        return formatPrefix(clusterId) + String.format(Locale.ROOT, "%015d", endPage);
+    static String formatPrefix(String clusterId, int shard, long endPage) {
+        return formatPrefix(clusterId, shard) + String.format(Locale.ROOT, "%015d", endPage);
     }
 
     String formatPagesKey(ArchivedRange segment) {
@@ -52,7 +53,7 @@ record ShardObjects(
     }
 
     private String formatKey(ArchivedRange range, String extension) {
-        return formatPrefix(range.location().clusterId(), range.endPage()) + "-" + range.firstPage() + "-"
+        return formatPrefix(range.location().clusterId(), shard, range.endPage()) + "-" + range.firstPage() + "-"
                 + range.tier() + "-" + range.epoch() + "-" + range.version() + "." + extension;
     }
 
@@ -83,14 +84,22 @@ record ShardObjects(
         return children;
     }
 
-    private List<ArchivedRange> readChildren(ArchivedRange parent) {
+    List<ArchivedRange> readChildren(ArchivedRange parent) {
         String key = formatChildrenKey(parent);
         byte[] content = readVerified(
                 parent,
                 key,
                 store -> store.readObject(key),
                 bytes -> Checksums.hasValidTrailer(Checksums.deriveSalt(key), bytes, 0, bytes.length));
-        return new ByteReader(content).readList(ArchivedRange::readFrom);
+        try {
+            List<ArchivedRange> children = new ByteReader(content).readList(ArchivedRange::readFrom);
+            if (children.stream().anyMatch(child -> child.tier() != parent.tier() - 1)) {
+                throw new MalformedDataException("a child is not one tier below tier=" + parent.tier());
+            }
+            return children;
+        } catch (MalformedDataException cause) {
+            throw createDamagedObjectError(key, cause);
+        }
     }
 
     PageBuffer readPages(ArchivedRange segment, long firstPage, int pageCount) {
@@ -120,13 +129,19 @@ record ShardObjects(
     }
 
     BucketIndex openIndex(ArchivedRange range) {
-        return new BucketIndex(
-                range, (part, firstBlock, blockCount) -> readIndexBlocks(range, part, firstBlock, blockCount));
-    }
+        return new BucketIndex(range, new BucketIndex.BlockSource() {
+            @Override
+            public byte[] readBlocks(int part, int firstBlock, int blockCount) {
+                String key = formatIndexKey(range, part);
+                return readUnits(
+                        range, key, Checksums.deriveSalt(key), BucketIndex.BLOCK_BYTES, firstBlock, blockCount);
+            }
 
-    private byte[] readIndexBlocks(ArchivedRange range, int part, int firstBlock, int blockCount) {
-        String key = formatIndexKey(range, part);
-        return readUnits(range, key, Checksums.deriveSalt(key), BucketIndex.BLOCK_BYTES, firstBlock, blockCount);
+            @Override
+            public RuntimeException createDamageError(int part, MalformedDataException cause) {
+                return createDamagedObjectError(formatIndexKey(range, part), cause);
+            }
+        });
     }
 
     /** Throws unless this node can read the end of the segment of {@code page}, its ancestors, and a sample of its root's index. Returns the segment. */
@@ -174,11 +189,11 @@ record ShardObjects(
         try {
             byte[] bytes = read.readFrom(archive.getPorts().stores().getStore(url));
             if (!isValid.test(bytes)) {
-                throw new ArchiveException("archive object %s is damaged".formatted(key), true, null);
+                throw createDamagedObjectError(key, null);
             }
             return bytes;
         } catch (ObjectDamagedException cause) {
-            throw new ArchiveException("archive object %s is damaged".formatted(key), true, cause);
+            throw createDamagedObjectError(key, cause);
         } catch (ObjectNotFoundException cause) {
             throw new ArchiveException("archive object %s is missing".formatted(key), true, cause);
         } catch (IOException cause) {
@@ -186,19 +201,11 @@ record ShardObjects(
         }
     }
 
-    /** Deletes this cluster's objects that end at or before {@code page}. */
-    void deleteObjectsBefore(String url, long page) throws IOException {
-        ObjectStore store = archive.getPorts().stores().getStore(url);
-        String endKey = formatPrefix(archive.getClusterId(), page + 1);
-        List<String> keys;
-        do {
-            keys = store.listObjects(formatPrefix(archive.getClusterId()), "", KEYS_PER_LISTING).stream()
-                    .map(ObjectStore.ObjectSummary::key)
-                    .filter(key -> key.compareTo(endKey) < 0)
-                    .toList();
-            for (String key : keys) {
-                store.deleteObject(key);
-            }
-        } while (keys.size() == KEYS_PER_LISTING);
+    HistoryDeletion openDeletion(String url, String clusterId) throws IOException {
+        return new HistoryDeletion(archive.getPorts().stores().getStore(url), clusterId, shard);
+    }
+
+    private static ArchiveException createDamagedObjectError(String key, @Nullable Exception cause) {
+        return new ArchiveException("archive object %s is damaged".formatted(key), true, cause);
     }
 }

@@ -3,6 +3,7 @@ package io.sagaledger.storage.index;
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.ColumnCodec;
+import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.storage.block.OpenBlock;
 import io.sagaledger.storage.history.ArchivedRange;
 import io.sagaledger.storage.history.Pages;
@@ -19,7 +20,8 @@ public final class BucketIndex {
     public static final int BLOCK_BYTES = 4096;
 
     private static final int BUCKETS_PER_PART = 2048;
-    private static final int MAX_BLOCKS_PER_READ = 128;
+    private static final int MAX_BLOCKS_PER_READ = 64;
+    private static final int EXPECTED_OVERFLOW_BLOCKS = 4;
 
     /** 88% of a block, at which few buckets overflow. */
     private static final int MEAN_BITS_PER_BUCKET = 28_500;
@@ -31,21 +33,28 @@ public final class BucketIndex {
     @FunctionalInterface
     public interface BlockSource {
         byte[] readBlocks(int part, int firstBlock, int blockCount);
+
+        /** Returns what to throw for a block of {@code part} that has a valid checksum and invalid content. */
+        default RuntimeException createDamageError(int part, MalformedDataException cause) {
+            return cause;
+        }
     }
 
     /** Collects the keys of a segment on the heap. */
     public static final class KeyCollector {
         private final List<RecentKeys> tables = new ArrayList<>();
+        private long keyCount;
 
         public void addKey(long keyHash, long offset) {
             if (tables.isEmpty() || tables.getLast().isFull()) {
                 tables.add(new RecentKeys(KEYS_PER_TABLE, offset));
             }
             tables.getLast().addEntry(Fingerprints.computeFingerprint(keyHash), offset);
+            keyCount++;
         }
 
         public long countKeys() {
-            return tables.stream().mapToLong(RecentKeys::getCount).sum();
+            return keyCount;
         }
     }
 
@@ -68,6 +77,19 @@ public final class BucketIndex {
 
     public int getPartCount() {
         return Math.toIntExact(Math.ceilDiv(bucketCount, BUCKETS_PER_PART));
+    }
+
+    public long getBucketCount() {
+        return bucketCount;
+    }
+
+    /** Reads every block of the buckets from {@code firstBucket} up to but excluding {@code endBucket}. */
+    public void verifyBuckets(long firstBucket, long endBucket) {
+        EntryCursor cursor =
+                new RangeCursor(firstBucket * bucketWidth, Math.min(EntryCursor.END, endBucket * bucketWidth));
+        while (cursor.readNextFingerprint() != EntryCursor.END) {
+            // The source verifies the blocks.
+        }
     }
 
     /** Returns, highest first, the offsets of all records with {@code keyHash}, and possibly some others. */
@@ -107,7 +129,8 @@ public final class BucketIndex {
         long endFingerprint = getFirstFingerprint(part);
         long partEndFingerprint = Math.min(EntryCursor.END, getFirstFingerprint(part + 1));
         entries.skipEntriesBefore(endFingerprint);
-        ByteWriter blocks = new ByteWriter();
+        ByteWriter blocks = new ByteWriter(
+                ((int) Math.min(bucketCount, BUCKETS_PER_PART) + EXPECTED_OVERFLOW_BLOCKS) * BLOCK_BYTES);
         ByteWriter block = new ByteWriter();
         byte[] padding = new byte[BLOCK_BYTES];
         boolean continues;
@@ -148,8 +171,7 @@ public final class BucketIndex {
             }
             ByteReader block = new ByteReader(loadedBlocks, loadedPosition, BLOCK_BYTES);
             loadedPosition += BLOCK_BYTES;
-            continues = block.readBoolean();
-            int entryCount = RunBlocks.readBlock(block, entries);
+            int entryCount = decodeBlock(block);
             continues = continues && entries[2 * entryCount - 2] < endFingerprint;
             int keptCount = 0;
             for (int index = 0; index < 2 * entryCount; index += 2) {
@@ -158,6 +180,19 @@ public final class BucketIndex {
                 }
             }
             return keptCount;
+        }
+
+        private int decodeBlock(ByteReader block) {
+            try {
+                continues = block.readBoolean();
+                int entryCount = RunBlocks.readBlock(block, entries);
+                if (continues && entryCount == 0) {
+                    throw new MalformedDataException("an empty index block has a continuation");
+                }
+                return entryCount;
+            } catch (MalformedDataException cause) {
+                throw source.createDamageError(part, cause);
+            }
         }
 
         private boolean loadBlocks() {

@@ -37,6 +37,7 @@ import io.sagaledger.storage.StorageConfig;
 import io.sagaledger.storage.StorageListener;
 import io.sagaledger.storage.StoragePorts;
 import io.sagaledger.storage.StorageSizes;
+import io.sagaledger.storage.archive.ArchiveLimits;
 import io.sagaledger.storage.archive.ArchivePorts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -229,6 +230,7 @@ public final class NodeProcess {
                         writeThreads.createExecutor(delayNanos),
                         readThreads.createExecutor(delayNanos),
                         Runnable::run,
+                        ArchiveLimits.MAX,
                         LOCAL_HISTORY_MILLIS));
         return NodeStorage.open(config, ports);
     }
