@@ -74,6 +74,9 @@ before the first refusal and 490,000/s with few refusals. The first 429 came 1 t
 - The first second of a flood is slow, probably because it runs code that is not compiled yet. With the corrected `decisions` flood, 5 x 1 nodes had
   759 ms in that second, at most 390 ms afterwards, and 596 ms over 15 s. The delay is known only one commit later, so avoiding it needs a limit on
   how fast a participant's rate may rise. That was not built, because it would delay every large batch.
+- Beside a flood, the controller's model serves about 74% of its capacity, because its delay reaches the dominance limit's 20 ms there. At 40 ms it serves over 90%.
+  That was not adopted: the table above suggests that each millisecond costs the others about 8, which would exceed their 550 ms. A comparison of both
+  values on a host that builds saturated showed only noise.
 - In an overload the rate oscillates by about 25%, with a period of 5 s.
 
 ## Count

@@ -41,6 +41,9 @@ and stopped after every 15 ms, for a time that rose from 7 to 40 ms.
 | Build | Workers | Refusals at s2 | Seconds with a p99 above 700 ms | Slowest transfer, s |
 |---|---|---|---|---|
 | `f51e4855` | 5 | 43,589 | 9 | 5.8 |
-| All three changes | 5 | 0 | 2 | 2.2 |
+| All three changes, first version | 5 | 0 | 2 | 2.2 |
+| The final version, at a load average above 100 | 2 | 0 | 0 | 1.2 |
 
 A harsher fault, with one core for 40% of the time, caused no refusal on `f51e4855`: the node lost its leases, as a dead one does.
+
+`verify --seed 7101 --rounds 1` passed with 16 faults, including the clock jump and the returning site of the earlier P12 failure, at a load average near 75.
