@@ -2,15 +2,13 @@ package io.sagaledger.model;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
-import io.sagaledger.codec.MalformedDataException;
 import io.sagaledger.replica.machine.MachineSettings;
 import io.sagaledger.replica.machine.Principal;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiFunction;
-import java.util.stream.Collectors;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.PSortedMap;
@@ -58,18 +56,6 @@ public record Settings(
 
     /** The versions from this one on follow a forced recovery or a restore. */
     public static final long FIRST_RECOVERED_VERSION = 1 << 24;
-
-    /** Set in the encoded feature level if {@code operatorTokens} follow. Levels 1 and 2 end at the feature level. */
-    private static final long HAS_OPERATOR_TOKENS = 1L << Integer.SIZE;
-
-    /** Like {@link #HAS_OPERATOR_TOKENS}, for the participants' previous signing secrets. */
-    private static final long HAS_PREVIOUS_SECRETS = HAS_OPERATOR_TOKENS << 1;
-
-    /** Like {@link #HAS_OPERATOR_TOKENS}, for the participants' credit approval URLs. */
-    private static final long HAS_CREDIT_APPROVAL_URLS = HAS_OPERATOR_TOKENS << 2;
-
-    /** Like {@link #HAS_OPERATOR_TOKENS}, for the participants' controls and the registered currencies. */
-    private static final long HAS_ACCOUNT_RULES = HAS_OPERATOR_TOKENS << 3;
 
     /** Ids have 31 bits. */
     private static final long RECOVERED_ID_COUNT = (1L << 31) - FIRST_RECOVERED_VERSION;
@@ -223,37 +209,18 @@ public record Settings(
     }
 
     public Settings withVersion(long newVersion) {
-        return new Settings(
-                newVersion,
-                participants,
-                participantsById,
-                tokens,
-                fees,
-                properties,
-                retention,
-                featureLevel,
-                operatorTokens,
-                idRanges,
-                registeredCurrencies);
+        return copyWith(copy -> copy.version = newVersion);
     }
 
     public Settings withParticipant(Participant participant) {
-        PSortedMap<Long, IdRange> newRanges = getIdRangesExcept(participant.name());
-        for (IdRange range : participant.controls().idRanges()) {
-            newRanges = newRanges.plus(range.from(), range);
-        }
-        return new Settings(
-                version,
-                participants.plus(participant.name(), participant),
-                participantsById.plus(participant.id(), participant),
-                tokens,
-                fees,
-                properties,
-                retention,
-                featureLevel,
-                operatorTokens,
-                newRanges,
-                registeredCurrencies);
+        return copyWith(copy -> {
+            copy.participants = participants.plus(participant.name(), participant);
+            copy.participantsById = participantsById.plus(participant.id(), participant);
+            copy.idRanges = getIdRangesExcept(participant.name());
+            for (IdRange range : participant.controls().idRanges()) {
+                copy.idRanges = copy.idRanges.plus(range.from(), range);
+            }
+        });
     }
 
     /** Adds or replaces each of {@code newParticipants}. */
@@ -266,108 +233,31 @@ public record Settings(
     }
 
     public Settings withTokens(Map<String, Principal> newTokens) {
-        return new Settings(
-                version,
-                participants,
-                participantsById,
-                toSorted(newTokens),
-                fees,
-                properties,
-                retention,
-                featureLevel,
-                operatorTokens,
-                idRanges,
-                registeredCurrencies);
+        return copyWith(copy -> copy.tokens = toSorted(newTokens));
     }
 
     public Settings withFees(Map<String, FeeSchedule> newFees) {
-        return new Settings(
-                version,
-                participants,
-                participantsById,
-                tokens,
-                toSorted(newFees),
-                properties,
-                retention,
-                featureLevel,
-                operatorTokens,
-                idRanges,
-                registeredCurrencies);
+        return copyWith(copy -> copy.fees = toSorted(newFees));
     }
 
     public Settings withProperties(Map<String, String> newProperties) {
-        return new Settings(
-                version,
-                participants,
-                participantsById,
-                tokens,
-                fees,
-                toSorted(newProperties),
-                retention,
-                featureLevel,
-                operatorTokens,
-                idRanges,
-                registeredCurrencies);
+        return copyWith(copy -> copy.properties = toSorted(newProperties));
     }
 
     public Settings withRetention(@Nullable Retention newRetention) {
-        return new Settings(
-                version,
-                participants,
-                participantsById,
-                tokens,
-                fees,
-                properties,
-                newRetention,
-                featureLevel,
-                operatorTokens,
-                idRanges,
-                registeredCurrencies);
+        return copyWith(copy -> copy.retention = newRetention);
     }
 
     public Settings withFeatureLevel(int newFeatureLevel) {
-        return new Settings(
-                version,
-                participants,
-                participantsById,
-                tokens,
-                fees,
-                properties,
-                retention,
-                newFeatureLevel,
-                operatorTokens,
-                idRanges,
-                registeredCurrencies);
+        return copyWith(copy -> copy.featureLevel = newFeatureLevel);
     }
 
     public Settings withOperatorTokens(OperatorTokens newTokens) {
-        return new Settings(
-                version,
-                participants,
-                participantsById,
-                tokens,
-                fees,
-                properties,
-                retention,
-                featureLevel,
-                newTokens,
-                idRanges,
-                registeredCurrencies);
+        return copyWith(copy -> copy.operatorTokens = newTokens);
     }
 
     public Settings withRegisteredCurrencies(List<String> codes) {
-        return new Settings(
-                version,
-                participants,
-                participantsById,
-                tokens,
-                fees,
-                properties,
-                retention,
-                featureLevel,
-                operatorTokens,
-                idRanges,
-                codes);
+        return copyWith(copy -> copy.registeredCurrencies = codes);
     }
 
     private static <V> PSortedMap<String, V> toSorted(Map<String, V> map) {
@@ -375,85 +265,55 @@ public record Settings(
     }
 
     public void writeTo(ByteWriter writer) {
-        writer.writeVarLong(version);
-        writer.writeMap(participants, Participant::writeTo);
-        writer.writeMap(tokens, Principal::writeTo);
-        writer.writeMap(fees, FeeSchedule::writeTo);
-        writer.writeMap(properties, (value, target) -> target.writeString(value));
-        writer.writeNullable(retention, Retention::writeTo);
-        boolean hasOperatorTokens = !operatorTokens.equals(OperatorTokens.INITIAL);
-        Map<String, List<String>> previousSecrets = participants.values().stream()
-                .filter(participant -> !participant.previousSigningSecrets().isEmpty())
-                .collect(Collectors.toMap(Participant::name, Participant::previousSigningSecrets));
-        Map<String, String> creditApprovalUrls = participants.values().stream()
-                .filter(participant -> participant.creditApprovalUrl() != null)
-                .collect(Collectors.toMap(Participant::name, Participant::creditApprovalUrl));
-        Map<String, ParticipantControls> controls = participants.values().stream()
-                .filter(participant -> !participant.controls().equals(ParticipantControls.NONE))
-                .collect(Collectors.toMap(Participant::name, Participant::controls));
-        boolean hasAccountRules = !controls.isEmpty() || !registeredCurrencies.isEmpty();
-        writer.writeVarLong(featureLevel
-                | (hasAccountRules ? HAS_ACCOUNT_RULES : 0)
-                | (creditApprovalUrls.isEmpty() ? 0 : HAS_CREDIT_APPROVAL_URLS)
-                | (hasOperatorTokens ? HAS_OPERATOR_TOKENS : 0)
-                | (previousSecrets.isEmpty() ? 0 : HAS_PREVIOUS_SECRETS));
-        if (hasOperatorTokens) {
-            operatorTokens.writeTo(writer);
-        }
-        if (!previousSecrets.isEmpty()) {
-            writer.writeMap(
-                    previousSecrets,
-                    (secrets, target) -> target.writeList(secrets, (secret, output) -> output.writeString(secret)));
-        }
-        if (!creditApprovalUrls.isEmpty()) {
-            writer.writeMap(creditApprovalUrls, (url, target) -> target.writeString(url));
-        }
-        if (hasAccountRules) {
-            writer.writeMap(controls, ParticipantControls::writeTo);
-            writer.writeList(registeredCurrencies, (code, target) -> target.writeString(code));
-        }
+        SettingsCodec.writeSettings(this, writer);
     }
 
     public static Settings readFrom(ByteReader reader) {
-        Settings settings = EMPTY.withVersion(reader.readVarLong())
-                .withParticipants(reader.readMap(Participant::readFrom))
-                .withTokens(reader.readMap(Principal::readFrom))
-                .withFees(reader.readMap(FeeSchedule::readFrom))
-                .withProperties(reader.readMap(ByteReader::readString))
-                .withRetention(reader.readNullable(Retention::readFrom));
-        long levelAndFlags = reader.readVarLong();
-        if ((levelAndFlags & HAS_OPERATOR_TOKENS) != 0) {
-            settings = settings.withOperatorTokens(OperatorTokens.readFrom(reader));
-        }
-        if ((levelAndFlags & HAS_PREVIOUS_SECRETS) != 0) {
-            settings = settings.withParticipantValues(
-                    reader.readMap(source -> source.readList(ByteReader::readString)),
-                    (participant, secrets) -> participant.withSigningSecrets(participant.signingSecret(), secrets));
-        }
-        if ((levelAndFlags & HAS_CREDIT_APPROVAL_URLS) != 0) {
-            settings = settings.withParticipantValues(
-                    reader.readMap(ByteReader::readString), Participant::withCreditApprovalUrl);
-        }
-        if ((levelAndFlags & HAS_ACCOUNT_RULES) != 0) {
-            settings = settings.withParticipantValues(
-                            reader.readMap(ParticipantControls::readFrom), Participant::withControls)
-                    .withRegisteredCurrencies(reader.readList(ByteReader::readString));
-        }
-        return settings.withFeatureLevel((int) levelAndFlags);
+        return SettingsCodec.readSettings(reader);
     }
 
-    /** Sets a field that is encoded apart from the participants. */
-    private <V> Settings withParticipantValues(
-            Map<String, V> valuesByName, BiFunction<Participant, V, Participant> setter) {
-        Settings result = this;
-        for (var entry : valuesByName.entrySet()) {
-            Participant participant = participants.get(entry.getKey());
-            if (participant == null) {
-                throw new MalformedDataException(
-                        "participant=%s has a setting but does not exist".formatted(entry.getKey()));
-            }
-            result = result.withParticipant(setter.apply(participant, entry.getValue()));
+    private Settings copyWith(Consumer<Builder> change) {
+        var copy = new Builder(this);
+        change.accept(copy);
+        return new Settings(
+                copy.version,
+                copy.participants,
+                copy.participantsById,
+                copy.tokens,
+                copy.fees,
+                copy.properties,
+                copy.retention,
+                copy.featureLevel,
+                copy.operatorTokens,
+                copy.idRanges,
+                copy.registeredCurrencies);
+    }
+
+    private static final class Builder {
+        private long version;
+        private PSortedMap<String, Participant> participants;
+        private PSortedMap<Integer, Participant> participantsById;
+        private PSortedMap<String, Principal> tokens;
+        private PSortedMap<String, FeeSchedule> fees;
+        private PSortedMap<String, String> properties;
+        private @Nullable Retention retention;
+        private int featureLevel;
+        private OperatorTokens operatorTokens;
+        private PSortedMap<Long, IdRange> idRanges;
+        private List<String> registeredCurrencies;
+
+        Builder(Settings source) {
+            version = source.version;
+            participants = source.participants;
+            participantsById = source.participantsById;
+            tokens = source.tokens;
+            fees = source.fees;
+            properties = source.properties;
+            retention = source.retention;
+            featureLevel = source.featureLevel;
+            operatorTokens = source.operatorTokens;
+            idRanges = source.idRanges;
+            registeredCurrencies = source.registeredCurrencies;
         }
-        return result;
     }
 }

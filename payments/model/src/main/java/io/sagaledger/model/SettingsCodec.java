@@ -1,0 +1,122 @@
+package io.sagaledger.model;
+
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.codec.MalformedDataException;
+import io.sagaledger.model.Settings.FeeSchedule;
+import io.sagaledger.model.Settings.Participant;
+import io.sagaledger.replica.machine.Principal;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes {@link Settings}. Levels 1 and 2 end with the feature level, whose high bits announce the optional sections after it. */
+final class SettingsCodec {
+    private static final long HAS_OPERATOR_TOKENS = 1L << Integer.SIZE;
+    private static final long HAS_PREVIOUS_SECRETS = HAS_OPERATOR_TOKENS << 1;
+    private static final long HAS_CREDIT_APPROVAL_URLS = HAS_OPERATOR_TOKENS << 2;
+
+    /** The participants' controls and the registered currencies. */
+    private static final long HAS_ACCOUNT_RULES = HAS_OPERATOR_TOKENS << 3;
+
+    private SettingsCodec() {}
+
+    static void writeSettings(Settings settings, ByteWriter writer) {
+        writer.writeVarLong(settings.version());
+        writer.writeMap(settings.participants(), Participant::writeTo);
+        writer.writeMap(settings.tokens(), Principal::writeTo);
+        writer.writeMap(settings.fees(), FeeSchedule::writeTo);
+        writer.writeMap(settings.properties(), SettingsCodec::writeString);
+        writer.writeNullable(settings.retention(), Retention::writeTo);
+        boolean hasOperatorTokens = !settings.operatorTokens().equals(OperatorTokens.INITIAL);
+        Map<String, List<String>> previousSecrets =
+                collectValues(settings, Participant::previousSigningSecrets, List.of());
+        Map<String, String> creditApprovalUrls = collectValues(settings, Participant::creditApprovalUrl, null);
+        Map<String, ParticipantControls> controls =
+                collectValues(settings, Participant::controls, ParticipantControls.NONE);
+        boolean hasAccountRules =
+                !controls.isEmpty() || !settings.registeredCurrencies().isEmpty();
+        writer.writeVarLong(settings.featureLevel()
+                | (hasAccountRules ? HAS_ACCOUNT_RULES : 0)
+                | (creditApprovalUrls.isEmpty() ? 0 : HAS_CREDIT_APPROVAL_URLS)
+                | (hasOperatorTokens ? HAS_OPERATOR_TOKENS : 0)
+                | (previousSecrets.isEmpty() ? 0 : HAS_PREVIOUS_SECRETS));
+        if (hasOperatorTokens) {
+            settings.operatorTokens().writeTo(writer);
+        }
+        if (!previousSecrets.isEmpty()) {
+            writer.writeMap(
+                    previousSecrets, (secrets, target) -> target.writeList(secrets, SettingsCodec::writeString));
+        }
+        if (!creditApprovalUrls.isEmpty()) {
+            writer.writeMap(creditApprovalUrls, SettingsCodec::writeString);
+        }
+        if (hasAccountRules) {
+            writer.writeMap(controls, ParticipantControls::writeTo);
+            writer.writeList(settings.registeredCurrencies(), SettingsCodec::writeString);
+        }
+    }
+
+    static Settings readSettings(ByteReader reader) {
+        Settings settings = Settings.EMPTY
+                .withVersion(reader.readVarLong())
+                .withParticipants(reader.readMap(Participant::readFrom))
+                .withTokens(reader.readMap(Principal::readFrom))
+                .withFees(reader.readMap(FeeSchedule::readFrom))
+                .withProperties(reader.readMap(ByteReader::readString))
+                .withRetention(reader.readNullable(Retention::readFrom));
+        long levelAndFlags = reader.readVarLong();
+        if ((levelAndFlags & HAS_OPERATOR_TOKENS) != 0) {
+            settings = settings.withOperatorTokens(OperatorTokens.readFrom(reader));
+        }
+        if ((levelAndFlags & HAS_PREVIOUS_SECRETS) != 0) {
+            settings = applyValues(
+                    settings,
+                    reader.readMap(source -> source.readList(ByteReader::readString)),
+                    (participant, secrets) -> participant.withSigningSecrets(participant.signingSecret(), secrets));
+        }
+        if ((levelAndFlags & HAS_CREDIT_APPROVAL_URLS) != 0) {
+            settings =
+                    applyValues(settings, reader.readMap(ByteReader::readString), Participant::withCreditApprovalUrl);
+        }
+        if ((levelAndFlags & HAS_ACCOUNT_RULES) != 0) {
+            settings = applyValues(settings, reader.readMap(ParticipantControls::readFrom), Participant::withControls)
+                    .withRegisteredCurrencies(reader.readList(ByteReader::readString));
+        }
+        return settings.withFeatureLevel((int) levelAndFlags);
+    }
+
+    private static void writeString(String value, ByteWriter writer) {
+        writer.writeString(value);
+    }
+
+    /** Returns, by participant name, the values of a field that differ from {@code defaultValue}. */
+    private static <V> Map<String, V> collectValues(
+            Settings settings, Function<Participant, @Nullable V> getter, @Nullable V defaultValue) {
+        Map<String, V> valuesByName = new TreeMap<>();
+        for (Participant participant : settings.participants().values()) {
+            V value = getter.apply(participant);
+            if (value != null && !value.equals(defaultValue)) {
+                valuesByName.put(participant.name(), value);
+            }
+        }
+        return valuesByName;
+    }
+
+    private static <V> Settings applyValues(
+            Settings settings, Map<String, V> valuesByName, BiFunction<Participant, V, Participant> setter) {
+        Settings result = settings;
+        for (var entry : valuesByName.entrySet()) {
+            Participant participant = settings.participants().get(entry.getKey());
+            if (participant == null) {
+                throw new MalformedDataException(
+                        "participant=%s has a setting but does not exist".formatted(entry.getKey()));
+            }
+            result = result.withParticipant(setter.apply(participant, entry.getValue()));
+        }
+        return result;
+    }
+}
