@@ -1,6 +1,7 @@
 package io.sagaledger.server.health;
 
 import io.sagaledger.replica.machine.ShardCapacity;
+import io.sagaledger.storage.file.OwnerOnly;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,7 +9,6 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
 
 /** How much more history fits on the data directory's volume. A poll refreshes it, so that the workers make no system call. */
@@ -44,7 +44,7 @@ public final class DiskSpace {
         try (FileChannel file = FileChannel.open(
                 directory.toPath().resolve("disk-probe"),
                 Set.of(StandardOpenOption.CREATE, StandardOpenOption.WRITE),
-                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
+                OwnerOnly.FILE)) {
             file.write(ByteBuffer.allocate(1));
             file.force(false);
         } catch (IOException exception) {

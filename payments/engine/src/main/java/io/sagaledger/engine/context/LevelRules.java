@@ -99,8 +99,6 @@ public enum LevelRules {
         return isAtLeast(LEVEL_3);
     }
 
-    // Refunds
-
     // History
 
     /** Returns whether transfers and entries are stored as rows. Otherwise they are records of bytes. */

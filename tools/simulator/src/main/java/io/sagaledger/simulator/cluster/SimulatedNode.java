@@ -41,7 +41,7 @@ public final class SimulatedNode {
     private final SimulatedDisk disk;
     private final NodeClock clock;
     private SimulatedWitness witness = new SimulatedWitness();
-    private SimulatedWitness diskWitness = new SimulatedWitness();
+    private final SimulatedWitness diskWitness = new SimulatedWitness();
     private @Nullable TaskGroup tasks;
     private FeatureLevelConfig featureLevels = FeatureLevelConfig.DEFAULT;
     private long freeHistoryBytes = ShardCapacity.UNLIMITED_BYTES;
@@ -178,17 +178,6 @@ public final class SimulatedNode {
     public void restoreDisk(SimulatedDisk.Image image) {
         beginDataReplacement();
         disk.restoreImage(image);
-    }
-
-    /** Copies the disk with its witness, and returns the action that reboots the host from that copy. */
-    public Runnable copyMachine() {
-        SimulatedDisk.Image image = disk.takeImage();
-        SimulatedWitness witnessCopy = diskWitness.copy();
-        return () -> {
-            losePower();
-            restoreDisk(image);
-            diskWitness = witnessCopy.copy();
-        };
     }
 
     private void beginDataReplacement() {

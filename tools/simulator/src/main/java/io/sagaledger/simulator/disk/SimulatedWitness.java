@@ -16,10 +16,4 @@ public final class SimulatedWitness implements Witness {
     public void writeMark(Mark newMark) {
         mark = newMark;
     }
-
-    public SimulatedWitness copy() {
-        var copy = new SimulatedWitness();
-        copy.mark = mark;
-        return copy;
-    }
 }
