@@ -5,6 +5,7 @@ import io.sagaledger.client.SagaledgerClient;
 import io.sagaledger.client.SagaledgerException;
 import java.io.IOException;
 import java.net.URI;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -19,6 +20,9 @@ import java.util.function.Function;
  * answer first. Each client prefers another node, and fails over to all others. Thread-safe.
  */
 final class NodePool implements AutoCloseable {
+    /** A client does not back off after its last attempt, which is its only one under a short retry timeout. */
+    private static final Duration OVERLOAD_DELAY = Duration.ofMillis(250);
+
     private static final class Member {
         final SagaledgerClient client;
         int outstandingCount;
@@ -56,6 +60,7 @@ final class NodePool implements AutoCloseable {
             } finally {
                 releaseMember(member, System.nanoTime() - startNanos);
             }
+            Thread.sleep(OVERLOAD_DELAY);
         }
     }
 
