@@ -20,6 +20,7 @@ import io.sagaledger.model.operation.history.ExportHistory;
 import io.sagaledger.model.operation.history.GetTransferTerms;
 import io.sagaledger.replica.routing.Reply;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -84,6 +85,52 @@ class HistoryRoutesTest extends GatewayTestBase {
                 .as("the key is hidden from the payee")
                 .isTrue();
         assertThat(ExportCursor.parse(reply.getText("next_cursor"))).isEqualTo(page.nextCursor());
+    }
+
+    @Test
+    void shortensOnlyPagesWhoseReferencesExceedTheReservedMemory() throws Exception {
+        for (String target : List.of("accounts/2/entries?limit=", "export/entries?shard=0&details=true&limit=")) {
+            serveEntries("r".repeat(255));
+            assertThat(sendAsOperator("GET /v1/" + target + 1_000, "")
+                            .body()
+                            .get("entries")
+                            .size())
+                    .isEqualTo(1_000);
+
+            serveEntries(Character.toString(0x1F600).repeat(255));
+            assertThat(sendAsOperator("GET /v1/" + target + 200, "")
+                            .body()
+                            .get("entries")
+                            .size())
+                    .isEqualTo(200);
+            Reply reply = sendAsOperator("GET /v1/" + target + 1_000, "");
+            int entryCount = reply.body().get("entries").size();
+            assertThat(entryCount)
+                    .as("entries of 1 KiB of heap and 3 KiB of JSON")
+                    .isBetween(200, 250);
+            assertThat(reply.getText("next_cursor"))
+                    .isIn(Integer.toString(entryCount), new ExportCursor(entryCount, 5_000, -1).toApiString());
+        }
+    }
+
+    /** Serves full pages, whose cursors are their entry counts. */
+    private void serveEntries(String reference) {
+        backend.override = request -> switch (request) {
+            case ListEntries read ->
+                new Response.EntryPage(Collections.nCopies(read.limit(), CREDIT), read.limit(), false);
+            case ExportHistory read ->
+                new Response.ExportPage(
+                        List.of(),
+                        Collections.nCopies(read.limit(), new ExportedEntry(2, "bank", "EUR", CREDIT)),
+                        List.of(),
+                        0,
+                        1,
+                        new ExportCursor(read.limit(), 5_000, -1),
+                        false);
+            case GetTransferTerms _ ->
+                new Response.FoundTerms(List.of(new TransferTerms(TRANSFER_ID, 1, 2, 5, 5, true, reference)));
+            default -> null;
+        };
     }
 
     @Test

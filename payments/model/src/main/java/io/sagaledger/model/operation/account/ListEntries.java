@@ -59,7 +59,9 @@ public record ListEntries(long account, int limit, long cursor, boolean confirme
                         page.entries(),
                         _ -> account,
                         confirmed,
-                        entries -> new Response.EntryPage(entries, page.nextCursor(), page.truncated()));
+                        entries -> new Response.EntryPage(entries, page.nextCursor(), page.truncated()),
+                        shorterLimit ->
+                                new ListEntries(account, shorterLimit, cursor, confirmed, range).readPage(call));
             } else {
                 call.sendView(response);
             }

@@ -6,6 +6,7 @@ import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferTerms;
 import io.sagaledger.model.View;
 import io.sagaledger.model.api.RouteCall;
+import io.sagaledger.model.operation.transfer.CreateTransfer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,19 @@ import org.jspecify.annotations.Nullable;
  * change, so a local read suffices unless its replica is behind the entry.
  */
 public final class EntryDetailsCall {
+    /** Bounds the memory of a page, as objects and as JSON. */
+    public static final int MAX_PAGE_BYTES = 1_024_000;
+
+    /** An entry without its reference. */
+    private static final int MIN_ENTRY_BYTES = 512;
+
+    /** A UTF-16 code unit in a string, and its escape in JSON. */
+    private static final int MAX_CHAR_BYTES = 2 + 6;
+
+    /** An entry whose reference consists of surrogate pairs. */
+    public static final int MAX_ENTRY_BYTES =
+            MIN_ENTRY_BYTES + CreateTransfer.MAX_REFERENCE_LENGTH * 2 * MAX_CHAR_BYTES;
+
     /** Bounds the time for which one request occupies a read thread, also if each transfer is in the archive. */
     private static final int MAX_IDS_PER_REQUEST = 16;
 
@@ -30,6 +45,7 @@ public final class EntryDetailsCall {
     private final List<AccountEntry> entries;
     private final IntToLongFunction accountByIndex;
     private final Function<List<AccountEntry>, View> viewFactory;
+    private final IntConsumer readShorterPage;
     private final Map<TransferId, TransferTerms> termsById = new HashMap<>();
     private int pendingReplyCount;
     private @Nullable Response problem;
@@ -38,21 +54,28 @@ public final class EntryDetailsCall {
             RouteCall call,
             List<AccountEntry> entries,
             IntToLongFunction accountByIndex,
-            Function<List<AccountEntry>, View> viewFactory) {
+            Function<List<AccountEntry>, View> viewFactory,
+            IntConsumer readShorterPage) {
         this.call = call;
         this.entries = new ArrayList<>(entries);
         this.accountByIndex = accountByIndex;
         this.viewFactory = viewFactory;
+        this.readShorterPage = readShorterPage;
     }
 
-    /** Ends {@code call} with the view of the completed entries. Unless {@code confirmed}, an entry stays without details if the local read fails. */
+    /**
+     * Ends {@code call} with the view of the completed entries. Unless {@code confirmed}, an entry stays without details if the local read fails.
+     *
+     * @param readShorterPage called instead if the entries exceed {@link #MAX_PAGE_BYTES}, with the number of entries that fit
+     */
     public static void addDetails(
             RouteCall call,
             List<AccountEntry> entries,
             IntToLongFunction accountByIndex,
             boolean confirmed,
-            Function<List<AccountEntry>, View> viewFactory) {
-        var details = new EntryDetailsCall(call, entries, accountByIndex, viewFactory);
+            Function<List<AccountEntry>, View> viewFactory,
+            IntConsumer readShorterPage) {
+        var details = new EntryDetailsCall(call, entries, accountByIndex, viewFactory, readShorterPage);
         details.readMissingTerms(
                 false, confirmed ? () -> details.readMissingTerms(true, details::endCall) : details::endCall);
     }
@@ -105,6 +128,28 @@ public final class EntryDetailsCall {
     }
 
     private void endCall() {
-        call.sendView(problem != null ? problem : viewFactory.apply(entries));
+        if (problem != null) {
+            call.sendView(problem);
+            return;
+        }
+        int pageBytes = 0;
+        for (int index = 0; index < entries.size(); index++) {
+            pageBytes += estimateBytes(entries.get(index).details());
+            if (pageBytes > MAX_PAGE_BYTES) {
+                readShorterPage.accept(index);
+                return;
+            }
+        }
+        call.sendView(viewFactory.apply(entries));
+    }
+
+    private static int estimateBytes(AccountEntry.@Nullable Details details) {
+        String reference = details == null ? null : details.reference();
+        if (reference == null) {
+            return MIN_ENTRY_BYTES;
+        }
+        boolean plainAscii =
+                reference.chars().allMatch(unit -> unit >= ' ' && unit <= '~' && unit != '"' && unit != '\\');
+        return MIN_ENTRY_BYTES + reference.length() * (plainAscii ? 2 : MAX_CHAR_BYTES);
     }
 }

@@ -131,7 +131,7 @@ public record ExportHistory(
         });
     }
 
-    private static void addDetails(RouteCall call, Response.ExportPage page) {
+    private void addDetails(RouteCall call, Response.ExportPage page) {
         List<ExportedEntry> rows = page.entries();
         EntryDetailsCall.addDetails(
                 call,
@@ -140,7 +140,10 @@ public record ExportHistory(
                 true,
                 entries -> page.withEntries(IntStream.range(0, rows.size())
                         .mapToObj(index -> rows.get(index).withEntry(entries.get(index)))
-                        .toList()));
+                        .toList()),
+                shorterLimit -> new ExportHistory(
+                                shard, content, range, participant, account, shorterLimit, cursor, confirmed)
+                        .readPage(call, true));
     }
 
     @Override

@@ -99,7 +99,7 @@ public record CreateTransfer(
 
     private static final long MAX_TIMEOUT_MILLIS = 25_000;
     private static final long MAX_HOLD_TIMEOUT_MILLIS = TimeUnit.DAYS.toMillis(90);
-    private static final int MAX_REFERENCE_LENGTH = 255;
+    public static final int MAX_REFERENCE_LENGTH = 255;
 
     public CreateTransfer(
             long account,
