@@ -63,6 +63,12 @@ public enum Field {
     private static final Map<String, Field> BY_NAME =
             Arrays.stream(values()).collect(Collectors.toMap(Field::getName, field -> field));
 
+    static {
+        if (values().length > Long.SIZE) {
+            throw new IllegalStateException("fieldCount=%d exceeds the 64 bits of a mask".formatted(values().length));
+        }
+    }
+
     private final String externalName;
     private final @Nullable Field parent;
 
