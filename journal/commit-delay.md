@@ -75,8 +75,9 @@ before the first refusal and 490,000/s with few refusals. The first 429 came 1 t
   759 ms in that second, at most 390 ms afterwards, and 596 ms over 15 s. The delay is known only one commit later, so avoiding it needs a limit on
   how fast a participant's rate may rise. That was not built, because it would delay every large batch.
 - Beside a flood, the controller's model serves about 74% of its capacity, because its delay reaches the dominance limit's 20 ms there. At 40 ms it serves over 90%.
-  That was not adopted: the table above suggests that each millisecond costs the others about 8, which would exceed their 550 ms. A comparison of both
-  values on a host that builds saturated showed only noise.
+  That was not adopted, because the others pay for it. One run on 5 x 1 nodes, on a host shared with builds, alternated the two values every 10 s under a flood of 400,000/s.
+  The others' median second had a p99 of 592, 598 and 584 ms at 20 ms, and 627, 1,021 and 932 ms at 40 ms. The flood's share was 293,000, 234,000 and 167,000/s, against
+  364,000, 291,000 and 265,000/s.
 - In an overload the rate oscillates by about 25%, with a period of 5 s.
 
 ## Count
