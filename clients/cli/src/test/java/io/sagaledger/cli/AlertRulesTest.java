@@ -40,6 +40,15 @@ class AlertRulesTest {
     }
 
     @Test
+    void everyRuleHasARunbookEntry() throws IOException {
+        List<String> alerts = new YAMLMapper().readTree(RULES_FILE.toFile()).findValuesAsText("alert");
+        String runbook = Files.readString(Path.of("../../docs/runbook.md"));
+        String entries = runbook.substring(runbook.indexOf("\n## Alerts\n"));
+
+        assertThat(alerts).isNotEmpty().allMatch(alert -> entries.contains("`" + alert + "`"));
+    }
+
+    @Test
     void dashboardQueriesAreValid(@TempDir Path directory) throws Exception {
         YAMLMapper yaml = new YAMLMapper();
         List<String> queries = yaml.readTree(

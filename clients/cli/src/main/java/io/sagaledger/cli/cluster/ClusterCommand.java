@@ -313,7 +313,7 @@ public final class ClusterCommand {
                 && node.peerPort() == address.peerPort();
     }
 
-    private static void printNextSteps(ClusterDirectory directory, NodeAddress address) {
+    private static void printNextSteps(ClusterDirectory directory, NodeAddress address) throws IOException {
         System.out.printf(
                 "%s has api_port=%d and peer_port=%d. Move %s to %s and start the node there.%n",
                 NodeIds.format(address.node()),
@@ -324,6 +324,10 @@ public final class ClusterCommand {
         if (directory.needsSuppliedCertificate()) {
             System.out.println("The cluster directory has no ca.key: supply the node's TLS files before starting it.");
         }
+        directory
+                .findMissingArchiveKeyFile(address.node())
+                .ifPresent(file ->
+                        System.out.printf("Copy archive_key_file=%s from a running node before starting it.%n", file));
     }
 
     private static Optional<ClusterApi.Node> findNode(ClusterApi client, String nodeId)

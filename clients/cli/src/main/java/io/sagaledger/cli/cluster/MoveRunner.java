@@ -2,8 +2,10 @@ package io.sagaledger.cli.cluster;
 
 import io.sagaledger.consensus.NodeIds;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Starts moves, a limited number at a time, and waits for them. A started move finishes even if this process ends. */
@@ -11,6 +13,7 @@ final class MoveRunner {
     private final ClusterApi client;
     private final int maxConcurrentMoves;
     private final Map<Integer, String> destinationsByShard = new TreeMap<>();
+    private final Set<String> probedDestinations = new HashSet<>();
     private long version;
 
     MoveRunner(ClusterApi client, int maxConcurrentMoves) {
@@ -39,9 +42,18 @@ final class MoveRunner {
     }
 
     private void startMove(int shard, String destination) throws IOException, InterruptedException {
-        version = client.startMove(shard, destination).version();
+        ClusterApi.Placement placement = client.startMove(shard, destination);
+        version = placement.version();
         destinationsByShard.put(shard, destination);
         System.out.printf("Moving shard %d to %s%n", shard, destination);
+        if (probedDestinations.add(destination)
+                && placement.nodes().stream()
+                        .anyMatch(node -> node.id().equals(destination)
+                                && client.findLocalState(node).isEmpty())) {
+            System.err.printf(
+                    "warning: node=%s does not answer; moves to it wait until it runs, or until move-shard cancels them%n",
+                    destination);
+        }
     }
 
     private void awaitMoves(int maxRemainingCount) throws IOException, InterruptedException {

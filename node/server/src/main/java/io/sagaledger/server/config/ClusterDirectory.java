@@ -78,6 +78,12 @@ public final class ClusterDirectory {
         return usesTls() && !getAuthorityFiles().hasKey();
     }
 
+    /** Returns the archive's key file if {@code node} needs one to start and lacks it. */
+    public Optional<Path> findMissingArchiveKeyFile(int node) throws IOException {
+        return ConfigLoader.loadArchiveKeyFile(configFile)
+                .filter(file -> !Files.exists(getNodeDirectory(node).resolve(file)));
+    }
+
     /** The change writes the directory of a new or replaced node, and lists the node. Its data directory is empty, so it recovers. */
     public Change prepareNode(NodeAddress requested) throws IOException, GeneralSecurityException {
         int node = requested.node();
@@ -148,9 +154,28 @@ public final class ClusterDirectory {
             getAuthorityFiles()
                     .writeNodeFiles(authority, address.node(), address.host(), CertificateAuthority.DEFAULT_VALIDITY);
         }
-        if (!address.isLoopback()) {
+        if (address.isLoopback()) {
+            copyArchiveKeyFile(address.node());
+        } else {
             ClusterInitializer.writePrivateFile(
                     nodeDirectory.resolve(ClusterInitializer.CONFIG_FILE), formatConfig(lines) + "node_directory: .\n");
+        }
+    }
+
+    /** Copies only from a node that runs on this host, because any other copy can predate a rotation of the keys. */
+    private void copyArchiveKeyFile(int node) throws IOException {
+        Path keyFile = findMissingArchiveKeyFile(node).orElse(null);
+        if (keyFile == null) {
+            return;
+        }
+        for (NodeAddress member : listMembers()) {
+            Path source = getNodeDirectory(member.node()).resolve(keyFile);
+            if (member.isLoopback() && Files.exists(source)) {
+                Path destination = getNodeDirectory(node).resolve(keyFile);
+                Files.createDirectories(destination.resolveSibling(""), OwnerOnly.DIRECTORY);
+                ClusterInitializer.writePrivateFile(destination, Files.readString(source));
+                return;
+            }
         }
     }
 

@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -76,6 +77,12 @@ public final class ConfigLoader {
 
     static int loadInitialNodesPerSite(Path file) throws IOException {
         return readYaml(file).path("initial_nodes_per_site").asInt();
+    }
+
+    /** Returns the configured path, which is relative to each node's directory unless it is absolute. */
+    static Optional<Path> loadArchiveKeyFile(Path file) throws IOException {
+        return Optional.ofNullable(readYaml(file).path(ArchiveConfig.KEY_FILE).textValue())
+                .map(Path::of);
     }
 
     private static JsonNode readYaml(Path file) throws IOException {
