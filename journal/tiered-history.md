@@ -45,3 +45,6 @@ not degraded now count, and it resigned after 2.3 s.
 
 **The scrub** shares the rate of the local one but not its code, which reads files on a queue that must not block. Its position is not replicated, because
 that would make idle shards log entries. A pass starts at a random segment instead, so frequent changes of owner still cover all of them.
+
+**A running source deleted the history of a restored cluster.** Copying the objects would make a restore take as long as years of history, so `restore` pins them.
+The source also records in `<id>/expired/<shard>/` how far it has deleted. That replaced a guess from missing objects, which took a lost object for an expired one.

@@ -208,9 +208,11 @@ class ContinuousBackupTest {
     }
 
     @Test
-    void rehearsalLeavesTheArchiveUnchanged() throws Exception {
+    void rehearsalAddsOnlyExpiringPinsToTheArchive() throws Exception {
         client.getAudit(true).get();
         assertThat(FileTrees.listTree(archive.getObjectDirectory()))
+                .anyMatch(path -> path.toString().contains("-until-"))
+                .filteredOn(path -> !path.toString().matches(".*/pins(/[0-9]+(/[0-9]+-until-[0-9]+)?)?"))
                 .containsExactlyInAnyOrderElementsOf(objectsOfSource);
         ApiCaller operator = createOperator(restored);
         assertThat(readMetric(List.of(operator), "backup_age_seconds")).containsExactly(0.0);

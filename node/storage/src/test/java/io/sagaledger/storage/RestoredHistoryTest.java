@@ -13,7 +13,9 @@ import io.sagaledger.storage.history.ArchiveCatalog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,6 +29,7 @@ class RestoredHistoryTest {
     @TempDir
     private Path directory;
 
+    private final List<String> warnings = new ArrayList<>();
     private ArchivingShard source;
     private long exportMillis;
     private int exportedEntryCount;
@@ -64,7 +67,7 @@ class RestoredHistoryTest {
 
     @Test
     void readsEveryRecordAndIndexesEveryKey() throws IOException {
-        TestReplica restored = restoreReplica(computeCatalog(NO_CUTOFF, NO_CUTOFF));
+        TestReplica restored = restoreReplica(computeCatalog(NO_CUTOFF));
 
         assertThat(restored.offsets).hasSize(exportedEntryCount);
         restored.verifyHistory();
@@ -72,7 +75,7 @@ class RestoredHistoryTest {
 
     @Test
     void indexesOnlyUnexpiredKeys() throws IOException {
-        TestReplica restored = restoreReplica(computeCatalog(exportMillis - 5_000, NO_CUTOFF));
+        TestReplica restored = restoreReplica(computeCatalog(exportMillis - 5_000));
 
         assertThat(restored.isHistoryReadable(14 * ENTRIES_PER_SECOND)).isTrue();
         assertThat(restored.node.storage.getMetrics().retainedKeyCount()).isLessThan(exportedEntryCount / 2);
@@ -85,31 +88,91 @@ class RestoredHistoryTest {
         byte[] content = source.store.readObject(key);
         content[content.length / 2]++;
         source.store.putObject(key, content);
-        assertThatThrownBy(() -> computeCatalog(NO_CUTOFF, NO_CUTOFF)).hasMessageContaining(key + " is damaged");
+        assertThatThrownBy(() -> computeCatalog(NO_CUTOFF)).hasMessageContaining(key + " is damaged");
 
         source.store.deleteObject(key);
-        assertThatThrownBy(() -> computeCatalog(NO_CUTOFF, exportMillis)).hasMessageContaining(key + " is missing");
+        assertThatThrownBy(() -> computeCatalog(NO_CUTOFF)).hasMessageContaining(key + " is missing");
     }
 
     @Test
     void omitsOnlyTheHistoryThatTheSourceDeletedAfterTheBackup() throws IOException {
-        assertThat(computeCatalog(NO_CUTOFF, exportMillis).bounds().firstPage()).isZero();
-        source.keySeconds = 12;
-        source.historySeconds = 12;
-        source.runSeconds(4, ENTRIES_PER_SECOND);
-        assertThatThrownBy(() -> computeCatalog(NO_CUTOFF, NO_CUTOFF)).hasMessageContaining("is missing");
+        assertThat(computeCatalog(NO_CUTOFF).bounds().firstPage()).isZero();
+        expireSourceHistory(12, 4);
 
-        ArchiveCatalog catalog = computeCatalog(NO_CUTOFF, exportMillis + 3_600_000);
+        ArchiveCatalog catalog = computeCatalog(NO_CUTOFF);
 
         assertThat(catalog.bounds().firstPage()).isPositive();
         assertThat(restoreReplica(catalog).isHistoryReadable(13 * ENTRIES_PER_SECOND))
                 .isTrue();
     }
 
-    private ArchiveCatalog computeCatalog(long keyCutoffMillis, long historyCutoffMillis) throws IOException {
+    @Test
+    void namesOldestSegmentThatIsLostRatherThanExpired() throws IOException {
+        String key = source.listKeys(".pages").getFirst();
+        source.store.deleteObject(key);
+
+        assertThatThrownBy(() -> computeCatalog(NO_CUTOFF)).hasMessageContaining(key + " is missing");
+    }
+
+    @Test
+    void keepsItsHistoryWhileTheSourceDeletesLaterHistory() throws IOException {
+        TestReplica restored =
+                restoreReplica(createRestoredCatalog().pinObjects(computeCatalog(NO_CUTOFF), Long.MAX_VALUE));
+        source.runSeconds(4, ENTRIES_PER_SECOND);
+        String laterKey = source.listKeys(".pages").getLast();
+
+        expireSourceHistory(6, 20);
+
+        restored.verifyHistory();
+        assertThat(source.listKeys(".pages")).doesNotContain(laterKey);
+        assertThat(source.countRecords(1)).isEqualTo(0);
+        assertThat(warnings).isEmpty();
+    }
+
+    @Test
+    void letsTheSourceDeleteAfterThePinExpires() throws IOException {
+        createRestoredCatalog().pinObjects(computeCatalog(NO_CUTOFF), exportMillis + 10_000);
+        String key = source.listKeys(".pages").getFirst();
+
+        expireSourceHistory(6, 8);
+        assertThat(source.listKeys(".pages")).contains(key);
+        expireSourceHistory(6, 4);
+        assertThat(source.listKeys(".pages")).doesNotContain(key);
+    }
+
+    @Test
+    void omitsHistoryThatTheSourceDeletesBetweenVerificationAndPin() throws IOException {
+        ArchiveCatalog verified = computeCatalog(NO_CUTOFF);
+        expireSourceHistory(12, 4);
+
+        TestReplica restored = restoreReplica(createRestoredCatalog().pinObjects(verified, Long.MAX_VALUE));
+
+        assertThat(restored.isHistoryReadable(13 * ENTRIES_PER_SECOND)).isTrue();
+    }
+
+    @Test
+    void warnsIfItCannotWriteThePin() throws IOException {
+        ArchiveCatalog verified = computeCatalog(NO_CUTOFF);
+        source.store.setOutage(() -> true);
+
+        assertThat(createRestoredCatalog().pinObjects(verified, Long.MAX_VALUE)).isEqualTo(verified);
+        assertThat(warnings).isNotEmpty().allMatch(warning -> warning.contains("is not pinned"));
+    }
+
+    private void expireSourceHistory(int historySeconds, int secondCount) {
+        source.keySeconds = historySeconds;
+        source.historySeconds = historySeconds;
+        source.runSeconds(secondCount, ENTRIES_PER_SECOND);
+    }
+
+    private RestoredCatalog createRestoredCatalog() {
+        return new RestoredCatalog(
+                source::getStore, ArchivingShard.URL, TestCluster.CLUSTER_ID, TestNode.SHARD, warnings::add);
+    }
+
+    private ArchiveCatalog computeCatalog(long keyCutoffMillis) throws IOException {
         try (ShardArchive files = ShardArchive.open(directory, TestCluster.CLUSTER_ID, TestNode.SHARD)) {
-            return new RestoredCatalog(source::getStore, ArchivingShard.URL, TestNode.SHARD)
-                    .computeCatalog(files.getHistory().catalog(), keyCutoffMillis, historyCutoffMillis);
+            return createRestoredCatalog().computeCatalog(files.getHistory().catalog(), keyCutoffMillis);
         }
     }
 

@@ -33,7 +33,7 @@ public final class RestoreCommand implements Callable<Integer> {
     @Option(
             names = "--rehearsal",
             description =
-                    "The new cluster calls only approval endpoints on loopback hosts, and does not write to the old archive.")
+                    "The new cluster calls only approval endpoints on loopback hosts, and its nodes do not write to the old archive.")
     private boolean rehearsal;
 
     @Option(names = "--trust-clock", description = "Accept a backup whose time is ahead of this host's clock.")
@@ -81,6 +81,7 @@ public final class RestoreCommand implements Callable<Integer> {
         System.out.printf(
                 "Verified the backup of cluster %s from %s. Epochs continue above %d.%n",
                 manifest.clusterId(), manifest.startedAt(), restorer.getEpoch());
+        restorer.getWarnings().forEach(warning -> System.err.println("warning: " + warning));
         Retention retention = restorer.getRetention();
         System.out.printf(
                 "Keys are kept for %d hours, and history is kept for %s.%n",

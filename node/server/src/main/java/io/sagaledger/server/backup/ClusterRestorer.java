@@ -30,11 +30,17 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.IntStream;
 
 /** Creates a cluster with a new identity whose replicas all start from a backup. */
 public final class ClusterRestorer implements ClusterInitializer.InitialData {
     private static final Duration MAX_CLOCK_ERROR = Duration.ofMinutes(1);
+
+    /** Nobody removes the pins of a rehearsal, and they delay the deletions of the live cluster. */
+    private static final Duration REHEARSAL_PIN_DURATION = Duration.ofDays(7);
+
     private static final String KEY_FILE_NAME = "archive.key";
     private static final int MAX_THREAD_COUNT = 8;
 
@@ -49,9 +55,10 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
     private final long settingsVersion;
     private final Retention retention;
     private final List<ArchiveCatalog> catalogs;
+    private final Set<String> warnings = new ConcurrentSkipListSet<>();
     private final List<Long> historyEndOffsets = new ArrayList<>();
 
-    /** Verifies the whole backup, and that {@code now} is not before it. */
+    /** Verifies the whole backup, and that {@code now} is not before it. Then it pins the archived history. */
     public ClusterRestorer(Path backupDirectory, Instant now) throws IOException {
         this(backupDirectory, now, RestoreOptions.DEFAULT);
     }
@@ -105,20 +112,29 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
     }
 
     private List<ArchiveCatalog> computeCatalogs(long restoreMillis) throws IOException {
-        long historyCutoffMillis = retention.historyHours() == Retention.FOREVER
-                ? Long.MIN_VALUE
-                : restoreMillis - TimeUnit.HOURS.toMillis(retention.historyHours());
+        int groupCount = sharding.getGroupCount();
+        long pinExpiryMillis = options.rehearsal() ? restoreMillis + REHEARSAL_PIN_DURATION.toMillis() : Long.MAX_VALUE;
         try (ObjectStoreCache stores = new ObjectStoreCache(options.keyFile())) {
-            return BlockingTasks.runInParallel(sharding.getGroupCount(), MAX_THREAD_COUNT, shard -> {
+            List<RestoredCatalog> shards = IntStream.range(0, groupCount)
+                    .mapToObj(shard -> new RestoredCatalog(
+                            stores::getStore, retention.archiveUrl(), manifest.clusterId(), shard, warnings::add))
+                    .toList();
+            List<ArchiveCatalog> verified = BlockingTasks.runInParallel(groupCount, MAX_THREAD_COUNT, shard -> {
                 try (ShardArchive archive = openArchive(shard)) {
-                    return new RestoredCatalog(stores::getStore, retention.archiveUrl(), shard)
+                    return shards.get(shard)
                             .computeCatalog(
-                                    archive.getHistory().catalog(),
-                                    retention.getKeyCutoffMillis(restoreMillis),
-                                    historyCutoffMillis);
+                                    archive.getHistory().catalog(), retention.getKeyCutoffMillis(restoreMillis));
                 }
             });
+            return BlockingTasks.runInParallel(
+                    groupCount,
+                    MAX_THREAD_COUNT,
+                    shard -> shards.get(shard).pinObjects(verified.get(shard), pinExpiryMillis));
         }
+    }
+
+    public List<String> getWarnings() {
+        return List.copyOf(warnings);
     }
 
     public BackupManifest getManifest() {
