@@ -14,6 +14,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -40,7 +43,8 @@ class TieredHistoryClusterTest {
         try (LocalCluster source = LocalCluster.create(directory.resolve("source"), OPTIONS)) {
             archive = new TestArchive(directory, source);
             source.setLocalHistorySeconds(1);
-            startCluster(source);
+            source.startNodes();
+            connectOperator(source);
             archive.enableArchiving(operator);
             createHistory();
             await().atMost(Duration.ofMinutes(2))
@@ -57,19 +61,25 @@ class TieredHistoryClusterTest {
             archive.waitForCut();
         }
 
-        try (LocalCluster restored = LocalCluster.createFromBackup(
-                directory.resolve("from-archive"), OPTIONS, archive.getRestoreOptions())) {
-            startCluster(restored);
+        try (LocalCluster fromArchive = LocalCluster.createFromBackup(
+                        directory.resolve("from-archive"), OPTIONS, archive.getRestoreOptions());
+                LocalCluster restored = LocalCluster.createFromBackup(
+                        directory.resolve("restored"),
+                        OPTIONS,
+                        List.of(
+                                "--backup=" + backupDirectory,
+                                archive.getRestoreOptions().getLast()));
+                ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            Future<?> start = executor.submit(() -> {
+                restored.startNodes();
+                return null;
+            });
+            fromArchive.startNodes();
+            connectOperator(fromArchive);
             checkHistory();
-        }
 
-        try (LocalCluster restored = LocalCluster.createFromBackup(
-                directory.resolve("restored"),
-                OPTIONS,
-                List.of(
-                        "--backup=" + backupDirectory,
-                        archive.getRestoreOptions().getLast()))) {
-            startCluster(restored);
+            start.get();
+            connectOperator(restored);
             checkHistory();
             assertThat(operator.getResult("POST " + originalPath + "/refunds", "refund", "{'amount':60}")
                             .get("state")
@@ -88,8 +98,7 @@ class TieredHistoryClusterTest {
         }
     }
 
-    private void startCluster(LocalCluster cluster) throws Exception {
-        cluster.startNodes();
+    private void connectOperator(LocalCluster cluster) throws Exception {
         operator = new ApiCaller(
                 List.of(cluster.getNodes().getLast().url()),
                 cluster.readClusterFile().getOperatorToken());
