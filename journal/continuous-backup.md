@@ -48,6 +48,18 @@ The ciphers are the JDK's, in the STREAM construction. Each 16 KiB block repeats
 generates was rejected: it would be lost with the cluster, and the backup with it. Removing the signing secrets from an unencrypted backup was rejected, because
 every approval would fail after a restore.
 
+## Cost
+
+Six alternating runs of `peak` at 60,000/s for 22 s, with five nodes, 1 M accounts and a directory as the archive, are inconclusive. Other work kept the load average of
+the 32 cores between 35 and 73, and the spread exceeds the 5% in question.
+
+| Archive | Nodes' CPU per transfer, µs | p99, ms |
+|---|---|---|
+| None | 103, 68, 79 | 463, 788, 484 |
+| History and backup | 99, 78, 75 | 633, 586, overloaded with 392,914 misses |
+
+The upload threads alone took 1.9% of the nodes' CPU over 30 s, with S3 and encryption.
+
 ## Not solved
 
 Only the owner uploads. One site without access to the archive therefore stops the recovery point of the whole cluster, until the operator answers the alert.
