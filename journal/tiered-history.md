@@ -48,3 +48,9 @@ that would make idle shards log entries. A pass starts at a random segment inste
 
 **A running source deleted the history of a restored cluster.** Copying the objects would make a restore take as long as years of history, so `restore` pins them.
 The source also records in `<id>/expired/<shard>/` how far it has deleted. That replaced a guess from missing objects, which took a lost object for an expired one.
+
+**Reads were limited per replica.** With 20 shards and a store 40 ms away, one participant's flood raised another's median read from 58 to 117 ms. With a limit per
+node it went from 57 to 61 ms, and the flood got a third as many answers on a 512 MiB heap. Each is one run.
+
+**One upload thread bounds the segments per second.** With 20 shards, that store and a segment per second (`local_history_s: 4`), the lag passed 30 s. The shortest
+`local_history_hours` seals every 15 minutes, so this was left.
