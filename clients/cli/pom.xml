@@ -11,7 +11,7 @@
   <description>Commands</description>
   <properties>
     <!-- Each test JVM starts five or more node processes, which lose their leases if they are starved of CPU. -->
-    <forkCount>0.125C</forkCount>
+    <forkCount>0.2C</forkCount>
   </properties>
   <dependencies>
     <dependency>
