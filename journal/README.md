@@ -88,6 +88,8 @@ Each file records one design decision: the problem, the options, their numbers a
 | [Operators' roles, the audit log and secret rotation](operator-access.md) |
 | [Tiered history](tiered-history.md) |
 | [Pacing background writes](write-pacing.md) |
+| [Reloading and renewing certificates](certificates.md) |
+| [Rehearsing the runbook under load](runbook-rehearsal.md) |
 | [Compiler options, collectors and thread counts](compiler-options.md) |
 | [Runs of the rebuilt data path](data-path-results.md) |
 | [Results of 0.1.0 and 0.2.0 on one host](earlier-results.md) |

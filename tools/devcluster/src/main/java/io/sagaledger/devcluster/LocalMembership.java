@@ -33,7 +33,7 @@ public record LocalMembership(LocalCluster cluster) {
 
     private int findFreeApiPort() throws IOException {
         int apiPort = PORTS_PER_NODE
-                + cluster.getNodes().stream()
+                + cluster.readClusterFile().getAllNodes().stream()
                         .mapToInt(node -> node.url().getPort())
                         .max()
                         .orElseThrow();
