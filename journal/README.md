@@ -1,6 +1,7 @@
 # Journal
 
-Each file records one design decision: the problem, the options, their numbers and what failed.
+Each file records one design decision or series of runs: the problem, the options, their numbers and what failed. An entry describes the code of its
+time, and a later one may replace its design. The [manual](../README.md#documentation) describes the present.
 
 | Entry |
 |---|
@@ -93,3 +94,122 @@ Each file records one design decision: the problem, the options, their numbers a
 | [Compiler options, collectors and thread counts](compiler-options.md) |
 | [Runs of the rebuilt data path](data-path-results.md) |
 | [Results of 0.1.0 and 0.2.0 on one host](earlier-results.md) |
+## Payments
+
+- [The saga engine](saga-engine.md)
+- [State machine: tables, snapshots and apply cost](state-machine.md)
+- [The receiving bank's decision](payee-approval.md)
+- [Transfer groups](transfer-groups.md)
+- [Transfer fields, refunded amounts and hold notices](transfer-fields.md)
+- [The operator's and the participant's controls](account-controls.md)
+- [Positions, account lists, versions and usage](accounts-and-positions.md)
+- [What still grew with participants and holds](participants-and-hold-lists.md)
+- [Delayed updates](delayed-updates.md)
+
+## API and clients
+
+- [HTTP gateway](gateway.md)
+- [Event cursors that never skip](event-cursors.md)
+- [Statements by time, and exports](statements-and-exports.md)
+- [Batches behind reverse proxies](reverse-proxies.md)
+- [Failover of clients, proxies and approval posts](outgoing-connections.md)
+- [Cancellation in the Java client](client-cancellation.md)
+- [Console, launcher and Java client](console-and-tools.md)
+
+## Replication and takeover
+
+- [Consensus core](consensus.md)
+- [A replica runtime that knows no money](replica-runtime.md)
+- [Channels, idempotency and routing in a replica](shard.md)
+- [Ownership: lease and epoch](ownership.md)
+- [The takeover storm and the return of a site](takeover.md)
+- [Log time with wrong clocks](log-time.md)
+- [Placement](placement.md)
+- [Re-replication](rereplication.md)
+
+## Recovery
+
+- [Recovery of a replica with a lost or old disk](recovery.md)
+- [Generations: recovering without every site](generations.md)
+- [Reconciling channels after a shard loses entries](channel-reconciliation.md)
+- [Repairing what a forced recovery lost](loss-repair.md)
+- [Identifiers after a loss](lost-identifiers.md)
+
+## Network and health
+
+- [The peer transport on lossy and full links](peer-transport.md)
+- [When TCP or UDP fails silently](carrier-failures.md)
+- [A busy host looked like a lossy link](carrier-skew.md)
+- [A site whose links alone are full](slow-sites.md)
+- [One site's faults on separate machines](site-faults.md)
+- [One health state per replica](health.md)
+- [A node that lacks CPU time](starved-node.md)
+- [Readiness](readiness.md)
+
+## Admission and capacity
+
+- [Overload](overload.md)
+- [Fair admission](fair-admission.md)
+- [One queue per participant](participant-queues.md)
+- [Admission by commit delay](commit-delay.md)
+- [Capacity and quotas](capacity.md)
+- [Denying a quota only when it is used up](quota-denials.md)
+- [Bounded work and disk use per request](bounded-requests.md)
+- [Floods and full volumes on a running cluster](resource-exhaustion.md)
+- [One memory budget for the gateway](memory-budget.md)
+- [One memory plan](memory-plan.md)
+- [The memory of waiting snapshots](snapshot-memory.md)
+
+## Storage, archive and backup
+
+- [Storage](storage.md)
+- [Key index](key-index.md)
+- [Columnar entries and one row layout](columnar-entries.md)
+- [Columnar history, a packed index and rarer checkpoints](columnar-history.md)
+- [Pacing background writes](write-pacing.md)
+- [Retention across upgrades and restores](retention.md)
+- [Tiered history](tiered-history.md)
+- [Backup and restore](backup.md)
+- [Continuous backup](continuous-backup.md)
+
+## Operations and upgrades
+
+- [Operators' roles, the audit log and secret rotation](operator-access.md)
+- [Alerts, JSON logs and the benchmark's verdict](monitoring.md)
+- [One metrics library](metrics.md)
+- [Feature levels and upgrades](feature-levels.md)
+- [Compatibility fixtures](compatibility-fixtures.md)
+- [A node's class path and version](node-class-path.md)
+
+## Speed
+
+- [Threads and peer connections](threads.md)
+- [Ordered cycles when cores are scarce](shared-cycle.md)
+- [The cost of the API threads](api-threads.md)
+- [Cache misses and memory fences on the workers](apply-misses.md)
+- [What the saga engine costs](engine-cost.md)
+- [Ahead-of-time cache](aot-cache.md)
+- [Compiler options, collectors and thread counts](compiler-options.md)
+- [Measured trade-offs](trade-offs.md)
+
+## Benchmark runs
+
+- [Baseline](baseline.md)
+- [From 20,000 transfers/s towards 300,000 on one host](throughput.md)
+- [300,000 transfers/s with 40 M accounts](full-size-throughput.md)
+- [Results of 0.1.0 and 0.2.0 on one host](earlier-results.md)
+- [Runs of the rebuilt data path](data-path-results.md)
+- [Separate machines](separate-machines.md)
+- [Scale-out of the rebuilt data path](scale-out.md)
+
+## Tests and reviews
+
+- [The whole-cluster simulator](simulator.md)
+- [The black-box checker](checker.md)
+- [Checking the corrected payment rules](payment-rule-checks.md)
+- [Independent promise check](promise-check.md)
+- [Load generator](load-generator.md)
+- [The 30 s limit in `bench`](bench-deadlines.md)
+- [Tests that failed only on a slow host](test-suite.md)
+- [Assumptions about the platform](assumptions.md)
+- [Design review](design-review.md)
