@@ -6,17 +6,23 @@ import static io.sagaledger.engine.TestCluster.assertProblem;
 import static io.sagaledger.engine.TestCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.engine.table.ApprovalTask;
+import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.GroupLeg;
 import io.sagaledger.model.IdRange;
 import io.sagaledger.model.IsoCurrencies;
 import io.sagaledger.model.Limits;
+import io.sagaledger.model.Metadata;
 import io.sagaledger.model.ParticipantControls;
 import io.sagaledger.model.ParticipantStatus;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.CreateAccount;
+import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.settings.RegisterCurrency;
 import io.sagaledger.model.operation.transfer.AcceptHold;
@@ -90,6 +96,32 @@ class ParticipantControlTest {
     }
 
     @Test
+    void completesTheOperatorsRefundFromASuspendedBankAfterAVerdict() {
+        Response.Transfer payment = cluster.runSaga(createRequest("payment", PAYEE, 10, false));
+        setCreditApprovalUrl("north");
+        setStatus("south", ParticipantStatus.SUSPENDED);
+        Response.Transfer refund = cluster.runSaga(cluster.createRefund("operator", payment, 10));
+
+        assertThat(approveCredit(refund.id()).reason()).isNull();
+        cluster.assertBalances(PAYER, 1_000, 0);
+    }
+
+    @Test
+    void failsAGroupWhoseCreditASuspendedBankApproves() {
+        setCreditApprovalUrl("south");
+        List<GroupLeg> legs = List.of(
+                new GroupLeg(0, PAYER, PAYEE, 10, "EUR", north.participantId()),
+                new GroupLeg(1, PAYER, PAYEE, 20, "EUR", north.participantId()));
+        cluster.runSaga(new CreateTransferGroup("group", legs, TestCluster.TIMEOUT_MILLIS, null, Metadata.EMPTY));
+        List<ApprovalTask> requests = List.copyOf(cluster.getOwner(0).tasks);
+        approveCredit(requests.getFirst().id());
+        setStatus("south", ParticipantStatus.SUSPENDED);
+
+        assertThat(approveCredit(requests.getLast().id()).reason()).isEqualTo(Reason.PAYEE_SUSPENDED);
+        cluster.assertBalances(PAYER, 1_000, 0);
+    }
+
+    @Test
     void reservesBothEndsOfARangeAndKeepsExistingAccounts() {
         Response existing = createAccount(south, 150, "EUR");
         cluster.changeSettings(createRangeChange("north", new IdRange(100, 199), new IdRange(300, 300)));
@@ -140,6 +172,15 @@ class ParticipantControlTest {
 
     private Response createAccount(Principal principal, long id, String currency) {
         return cluster.submitRequest(principal, new CreateAccount(id, currency, null, 0, Limits.NONE));
+    }
+
+    private void setCreditApprovalUrl(String name) {
+        cluster.changeSettings(new PutParticipant(
+                name, Patch.ofAbsent(), Patch.ofAbsent(), "secret", Patch.of("http://localhost/credit")));
+    }
+
+    private Response.Transfer approveCredit(TransferId id) {
+        return cluster.runSaga(new SubmitVerdict(id, ApprovalRole.PAYEE, true, cluster.getEpoch(), null));
     }
 
     private void setStatus(String name, ParticipantStatus status) {

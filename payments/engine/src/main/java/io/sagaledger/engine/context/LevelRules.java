@@ -94,8 +94,8 @@ public enum LevelRules {
         return isAtLeast(LEVEL_3);
     }
 
-    /** Returns whether a refund records that the operator started it from an account that the operator had frozen. */
-    public boolean recordsFreezeExemption() {
+    /** Returns whether a refund records that the operator started it, and whether the operator had frozen its payer. */
+    public boolean recordsRefundExemptions() {
         return isAtLeast(LEVEL_3);
     }
 

@@ -133,11 +133,12 @@ final class SagaDecisions {
         return TransferResults.awaitState(caller, saga, TransferState::isTerminal);
     }
 
-    /** Returns why an approved saga may not continue, or null. Its payer's participant can have been suspended while it waited. */
+    /** Returns why an approved saga may not continue, or null. Either participant can have been suspended while it waited. */
     private @Nullable Reason checkSuspension(Saga saga) {
-        return state.settings.isSuspended(saga.getPayerParticipantId()) && !saga.isExemptFromFreeze()
-                ? Reason.PAYER_SUSPENDED
-                : null;
+        if (state.settings.isSuspended(saga.getPayerParticipantId()) && !saga.isExemptFromSuspension()) {
+            return Reason.PAYER_SUSPENDED;
+        }
+        return state.settings.isSuspended(saga.getPayeeParticipantId()) ? Reason.PAYEE_SUSPENDED : null;
     }
 
     ApplyResult applyVerdict(Caller caller, SubmitVerdict request) {

@@ -29,7 +29,9 @@ public final class TransferRow {
     public static final RowField STATE = LAYOUT.addWorkingField(3);
 
     /** The code plus 1, or 0. */
-    public static final RowField REASON = LAYOUT.addField(8);
+    public static final RowField REASON = LAYOUT.addField(7);
+
+    public static final RowField EXEMPT_FROM_SUSPENSION = LAYOUT.addWorkingField(1);
 
     public static final RowField STAMP_COUNT = LAYOUT.addWorkingField(4);
     public static final RowField APPROVAL_REQUESTED = LAYOUT.addWorkingField(1);

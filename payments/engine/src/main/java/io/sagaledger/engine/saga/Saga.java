@@ -118,6 +118,15 @@ public final class Saga extends TransferRecord {
         TransferRow.EXEMPT_FROM_FREEZE.set(values, 1);
     }
 
+    /** Returns whether this is the operator's refund, which a suspension of the payer's participant does not stop. */
+    public boolean isExemptFromSuspension() {
+        return TransferRow.EXEMPT_FROM_SUSPENSION.get(values) != 0;
+    }
+
+    public void markExemptFromSuspension() {
+        TransferRow.EXEMPT_FROM_SUSPENSION.set(values, 1);
+    }
+
     public StepDefinition getCurrentStep() {
         return getDefinition().getStep(getStepIndex());
     }

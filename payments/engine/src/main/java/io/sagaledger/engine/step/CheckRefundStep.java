@@ -28,10 +28,11 @@ public record CheckRefundStep(boolean operatorIgnoresFreeze) implements StepActi
         Reason refusal = refunds.exceedsCapturedAmount(request)
                 ? Reason.REFUND_EXCEEDS_CAPTURED
                 : CheckPayerStep.findRefusal(saga, context, operatorIgnoresFreeze && saga.startedByOperator);
-        if (saga.startedByOperator
-                && context.machine().getRules().recordsFreezeExemption()
-                && context.getAccount(saga.getPayer()).isLockedByOperator()) {
-            saga.markExemptFromFreeze();
+        if (saga.startedByOperator && context.machine().getRules().recordsRefundExemptions()) {
+            saga.markExemptFromSuspension();
+            if (context.getAccount(saga.getPayer()).isLockedByOperator()) {
+                saga.markExemptFromFreeze();
+            }
         }
         refunds.recordRefund(request, refusal == null ? request.amount() : 0);
         return StepResult.ofCheck(refusal);
