@@ -22,8 +22,9 @@ A total has 124 bits. 60,000 payments of 100.00 per second pass 2^53 in 174 days
 The first idea was a row index as the cursor. That skips accounts: snapshots of levels 1 and 2 have their rows in an order that differs
 between replicas, and consecutive pages may come from different replicas. A tree by participant and id would need at least 8 B per account.
 
-The activation of level 3 therefore sorts the rows once, and later rows are appended in log order. That takes 0.3 to 0.7 s for a shard of
-667,000 accounts, on its worker.
+The activation of level 3 therefore sorts the rows once, and later rows are appended in log order. Sorting ten shards of 667,000 accounts, which is one worker's part of 40 M,
+took 3.9 to 4.5 s with a new index and 2.8 to 3.2 s with the index's slots replaced in place (three alternating runs). The slowest shard took 0.63 s.
+Each shard's sort is a task of its own, after which the worker ends its cycle, so the watchdog's 2 s apply to one shard.
 
 A bank with few accounts must not scan 40 M rows. One bit per participant and block of 1,024 rows tells which blocks to scan, and one read scans
 at most 32 blocks, in about 0.2 ms. The bits take about 140 B per participant and shard of 667,000 accounts: 2 B per account with 10,000

@@ -35,7 +35,7 @@ public final class Ledger {
     private final ParticipantBlocks blocks = new ParticipantBlocks();
 
     /** After {@link #sortAccounts} a row has the same index on every replica, because rows are only appended. */
-    private RowMap accounts = new RowMap(Account.COLUMN_COUNT);
+    private final RowMap accounts = new RowMap(Account.COLUMN_COUNT);
 
     /** What a snapshot stores of the controls in an account profile. */
     public enum ProfileFormat {
@@ -146,7 +146,7 @@ public final class Ledger {
 
     /** Orders the rows by account id. A snapshot of level 1 or 2 has them in an order that differs between replicas. */
     public void sortAccounts() {
-        accounts = accounts.copyInKeyOrder();
+        accounts.sortRows();
         indexBlocks();
     }
 

@@ -40,6 +40,8 @@ class AccountTableTest {
         assertThat(ledger.scanAccounts(2, 0, 10, account -> ids.add(account.getId())))
                 .isEqualTo(-1);
         assertThat(ids).containsExactly(60_001L);
+        assertThat(LongStream.rangeClosed(1, 100_000))
+                .allMatch(id -> ledger.getAccount(id).getId() == id);
     }
 
     @Test

@@ -24,7 +24,7 @@ public final class RowMap {
     private static final long HASH_SEED = ThreadLocalRandom.current().nextLong();
 
     private final int columnCount;
-    private final RowList rows;
+    private RowList rows;
     /** A slot is the index of its row plus 1. */
     private final SlotIndex index = new SlotIndex(INDEX_SEGMENT_COUNT, MAX_INDEX_LOAD_PERCENT);
 
@@ -117,17 +117,24 @@ public final class RowMap {
         return rows.peekRow(rowIndex);
     }
 
-    public RowMap copyInKeyOrder() {
+    /** Orders the rows by key. The index keeps its buckets, because rebuilding it takes longer than the sort. */
+    public void sortRows() {
         long[] keys = new long[size()];
         Arrays.setAll(keys, rowIndex -> peekRow(rowIndex).get(KEY_COLUMN));
         Arrays.sort(keys);
-        RowMap copy = new RowMap(columnCount);
+        int[] oldSlots = new int[keys.length];
+        Arrays.setAll(oldSlots, position -> probeIndex(keys[position]));
+        RowList sorted = new RowList(columnCount);
+        int[] newSlots = new int[keys.length + 1];
         long[] values = new long[columnCount];
-        for (long key : keys) {
-            peekRow(findSlot(key) - 1).copyTo(values, columnCount);
-            copy.findOrInsert(key).copyFrom(values);
+        for (int oldSlot : oldSlots) {
+            peekRow(oldSlot - 1).copyTo(values, columnCount);
+            sorted.get(sorted.appendRow()).copyFrom(values);
+            newSlots[oldSlot] = sorted.size();
         }
-        return copy;
+        rows = sorted;
+        index.replaceSlots(newSlots);
+        lastSlot = newSlots[lastSlot];
     }
 
     /** Captures the rows for a traversal. */

@@ -80,6 +80,13 @@ public final class SlotIndex {
         }
     }
 
+    /** Replaces each slot with its element of {@code newSlots}, whose element 0 is 0. */
+    void replaceSlots(int[] newSlots) {
+        for (long[] buckets : segments) {
+            Arrays.setAll(buckets, position -> toBucket(getTag(buckets[position]), newSlots[(int) buckets[position]]));
+        }
+    }
+
     int getCapacity() {
         return Arrays.stream(capacities).sum();
     }
