@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A participant sees a transfer, by id, in events and in the list of holds, exactly if it is the payer's or the transfer has reached it. */
@@ -25,9 +26,11 @@ final class VisibilityCheck implements Check {
 
     @Override
     public void checkHistory(History history, Violations violations) {
+        Set<String> postedIds =
+                history.approvalCalls.stream().map(ApprovalCall::transferId).collect(Collectors.toSet());
         history.forEachObservation((call, transfer) -> violations.requireThat(
                 transfer.isVisibleTo(call.request().caller())
-                        || transfer.mayHaveAsked(call.request().caller()),
+                        || (transfer.mayHaveAsked(call.request().caller()) && postedIds.contains(transfer.id())),
                 "a response reveals a transfer that has not reached the caller",
                 call,
                 transfer));

@@ -27,6 +27,10 @@ final class ApprovalChecker {
 
     void checkApprovals() {
         for (Response.Transfer transfer : ledger.getTransfers()) {
+            // AccessChecker lets the payee's participant see such a transfer.
+            if (transfer.creditApprovalRequested()) {
+                checkNotice(transfer, ApprovalRole.PAYEE);
+            }
             for (ApprovalRole role : ApprovalRole.values()) {
                 transfer.steps().stream()
                         .filter(step -> step.name() == role.getStep())
@@ -60,12 +64,15 @@ final class ApprovalChecker {
                 transfer,
                 task);
         if (!completed || task.role() == ApprovalRole.PAYEE) {
-            boolean notified = cluster.getScheduler()
-                    .runUntil(
-                            () -> endpoint.hasReceivedNotice(transfer.id(), task.role()),
-                            SimulatedCluster.LIVENESS_TIMEOUT_NANOS);
-            Invariant.OUTCOME_NOTICE.checkCondition(
-                    notified, "the endpoint for role=%s got no notice for %s", task.role(), transfer);
+            checkNotice(transfer, task.role());
         }
+    }
+
+    private void checkNotice(Response.Transfer transfer, ApprovalRole role) {
+        boolean notified = cluster.getScheduler()
+                .runUntil(
+                        () -> endpoint.hasReceivedNotice(transfer.id(), role), SimulatedCluster.LIVENESS_TIMEOUT_NANOS);
+        Invariant.OUTCOME_NOTICE.checkCondition(
+                notified, "the endpoint for role=%s got no notice for %s", role, transfer);
     }
 }
