@@ -25,7 +25,7 @@ Only the chosen design was built. The alternatives were rejected by reasoning.
 | An unverified token on HTTP/2 | Its first 64 KiB are queued as anonymous memory, at most 512 KiB per connection | HTTP/2 cannot withhold the first window. Not reading the socket would let one bad token stall a proxy's shared connection |
 | A refusal that cannot be buffered | On HTTP/2, a 429 without a body | A body waits for the client's window. `REFUSED_STREAM` counts towards Netty's limit on resets, which closes the connection |
 
-The estimates in `ResultSize` are not strict maxima: a reference made of escaped characters exceeds them. A written result counts
+The estimates in `ResultSize` are not strict maxima: references made of escaped characters exceed those of a page. A written result counts
 with its real size, so the next lines then wait longer.
 
 ## Measurements

@@ -25,18 +25,24 @@ A refund credits the original's payer, so it passes the original's shard. `Refun
 buckets by account (16 KiB per replica). A newer transfer has no refund. The filter is not replicated, so after a restart every older transfer takes the
 second read. Refunds in flight are subtracted from the counter. Retries and events show 0, because a retry must return the original result.
 
+A failed second read first failed the whole request, so one shard's outage hid outcomes on all others. It now gives null. The filter also missed refunds
+replayed from a log of level 2, whose credit messages name no definition, so activating a level marks all earlier transfers as unknown.
+
 ## Hold notices
 
-A notice is the hold's row under another row type, so the existing cursor, one history offset per shard, orders it with the outcomes and stays valid. A record
-with only the id would be smaller, but each line of a replay would then need a lookup among the open sagas or in the key index.
+A notice is a history record, so the existing cursor, one history offset per shard, orders it with the outcomes and stays valid. The first version copied
+the hold's row and details into an indexed record. The present one has no index entry, and only the id, the two participants and the fee. A reader takes the
+rest from the open saga, or from the terminal record by the key index. The participants spare it the lookups for other banks' holds. The price is that a
+replay from the archive needs one archive lookup per hold. Dropping the key instead would have needed no lookup, but the payer's bank would have lost a field.
 
-One pair of `peak` runs (30,000/s for 15 s, 500,000 accounts, five nodes, 10% holds) retained 78 B per transfer and replica before and 82 B after.
+With the first version, one pair of `peak` runs (30,000/s for 15 s, 500,000 accounts, five nodes, 10% holds) retained 78 B per transfer and replica before and 82 B after.
 Their CPU times, 205 and 129 µs per transfer, say nothing about the change, because the host's other load differed. In `GatewayBenchmark` on the same
 loaded host, a warm batch line took 1.39 to 1.64 µs before (five runs) and 1.45 to 1.77 µs with the four new output fields (four runs).
 
 ## Memory
 
-2 KiB of control characters are 12 KiB of JSON. An event page therefore ends at 128 KiB of metadata, and a hold with such metadata counts several times
+2 KiB of control characters are 12 KiB of JSON, twice the reservation of a result. Metadata is therefore limited to 6,400 B of JSON, which admits 2 KiB of
+any printable text. Raising the largest estimate by even a tenth kept the batch of `MemoryLimitTest` from starting. An event page ends at 128 KiB of metadata, and a hold with such metadata counts several times
 towards a page's limit.
 
 The first attempt reserved the largest metadata for each hold of a page. A batch starts only if two of the largest results fit, so under the small budgets of

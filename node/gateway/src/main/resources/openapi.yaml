@@ -1465,7 +1465,7 @@ components:
         amount: {$ref: '#/components/schemas/Amount'}
     Metadata:
       type: object
-      description: Shown to both participants. The keys are not empty, and keys and values have at most 2,048 bytes of UTF-8 together.
+      description: Shown to both participants. The keys are not empty, and keys and values have at most 2,048 bytes of UTF-8 together, and 6,400 as JSON.
       additionalProperties: {type: string}
     ReasonCode: {type: string, pattern: '^[A-Za-z0-9._-]{1,35}$', description: Such as AC04 of ISO 20022.}
     Rejection:
@@ -1564,8 +1564,8 @@ components:
           format: int64
           nullable: true
           description: >-
-            In a read by id or key, the total of the completed refunds, or null if retention has deleted it. Events and the
-            results of writes, retries included, show the transfer as it ended, and so have 0.
+            In a read by id or key, the total of the completed refunds, or null if the payee's shard did not answer or retention
+            has deleted it. Null in an export. Events and the results of writes, retries included, describe the transfer at its end, and so have 0.
         amount: {$ref: '#/components/schemas/Balance'}
         fee: {$ref: '#/components/schemas/Balance'}
         currency: {$ref: '#/components/schemas/Currency'}

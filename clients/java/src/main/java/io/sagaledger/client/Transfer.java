@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param payer 0 for a deposit or a fee sweep
  * @param payee 0 for a withdrawal
  * @param state null only if a newer node reports a state that this client does not know
- * @param refundedAmount the total of the completed refunds in a read, or null if retention has deleted it; 0 in events and the results of writes
+ * @param refundedAmount the total of the completed refunds in a read, or null if it is unknown, as in an export; 0 in events and the results of writes
  * @param reasonCode that of the verdict or reject that ended the transfer, or else that of a refund
  * @param refundOf the id of the transfer that a refund returns
  * @param groupId the group in which this transfer has the index {@code leg}; shown like {@code key}

@@ -9,6 +9,7 @@ import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.GetTransfer;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +30,14 @@ class TransferFieldsTest extends GatewayTestBase {
     }
 
     @Test
+    void refusesOnlyMetadataWhoseJsonExceedsTheReservationOfAResult() throws Exception {
+        for (String value : List.of("\n".repeat(2_047), "\"".repeat(2_047), "\uD83D\uDE00".repeat(511))) {
+            assertThat(sendMetadata(Map.of("a", value)).status()).isEqualTo(200);
+        }
+        assertThat(sendMetadata(Map.of("a", "\1".repeat(2_047))).status()).isEqualTo(400);
+    }
+
+    @Test
     void namesAParticipantThatThisNodeHasNotApplied() throws Exception {
         Response.Transfer transfer = FakeBackend.createTransfer("key", TransferState.COMPLETED, 7, null);
         backend.override = request -> request instanceof CreateTransfer ? transfer : null;
@@ -44,14 +53,12 @@ class TransferFieldsTest extends GatewayTestBase {
     void showsTheRefundedAmountOnlyIfThePayeesShardKnowsIt() throws Exception {
         assertThat(readTransfer(new Response.RefundTotal(2, 30, 1)).getText("refunded_amount"))
                 .isEqualTo("30");
-        assertThat(readTransfer(Problems.TRANSFER_NOT_FOUND)
-                        .body()
-                        .get("refunded_amount")
-                        .isNull())
-                .isTrue();
-        assertThat(readTransfer(new Response.Problem(ErrorCode.NO_QUORUM, "detail"))
-                        .status())
-                .isEqualTo(503);
+        for (Response problem :
+                List.of(Problems.TRANSFER_NOT_FOUND, new Response.Problem(ErrorCode.NO_QUORUM, "detail"))) {
+            Reply reply = readTransfer(problem);
+            assertThat(reply.status()).isEqualTo(200);
+            assertThat(reply.body().get("refunded_amount").isNull()).isTrue();
+        }
     }
 
     private Reply readTransfer(Response total) throws Exception {

@@ -136,7 +136,7 @@ final class ViewReader implements HistoryReader {
     }
 
     @Override
-    public @Nullable Scan scanIndexed(long offset, int limit) {
+    public @Nullable Scan scanRecords(long offset, int limit, int extraRowType) {
         if (offset >= history.endOffset()) {
             return new Scan(List.of(), offset);
         }
@@ -148,7 +148,7 @@ final class ViewReader implements HistoryReader {
         lowestScannedOffset = Math.min(lowestScannedOffset, cursor.getNextFrameOffset());
         List<HistoryRecord> records = new ArrayList<>();
         while (records.size() < limit && cursor.moveToNext()) {
-            if (cursor.isIndexed()) {
+            if (cursor.isIndexed() || (extraRowType != HistoryRecord.NO_ROW && cursor.getRowType() == extraRowType)) {
                 records.add(cursor.readRecord());
             }
         }

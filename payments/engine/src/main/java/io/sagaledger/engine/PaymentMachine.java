@@ -130,6 +130,8 @@ public final class PaymentMachine implements ReplicatedStateMachine {
                 && Generations.startsGeneration(0, context.getStamp().epoch());
         context.setFeatureLevel(level);
         state.restartStateHash(history.getNextOffset());
+        // A credit message of level 1 or 2 does not tell whether it is a refund's.
+        state.sagas.getRefundFilter().markUnknownThrough(state.sagas.getLastSequence());
         if (leavesLevel1) {
             Level1Migration.migrateState(state, engine);
         }

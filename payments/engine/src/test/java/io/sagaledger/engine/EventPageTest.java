@@ -8,12 +8,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.model.Metadata;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.Settings;
 import io.sagaledger.model.TransferAttributes;
+import io.sagaledger.model.operation.settings.PutFee;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.ListEvents;
+import io.sagaledger.model.operation.transfer.RejectHold;
+import io.sagaledger.replica.machine.Principal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +44,33 @@ class EventPageTest {
             assertThat(readAllEvents(limit, true)).containsExactly(first, declined, second, accepted);
             assertThat(readAllEvents(limit, false)).containsExactly(declined, accepted);
         }
+    }
+
+    @Test
+    void rebuildsTheHeldStateOfEndedHoldsFromNoticesWithoutDetailsOrIndexEntries() {
+        cluster.changeSettings(new PutFee("EUR", new Settings.FeeSchedule(1, 1_000)));
+        var attributes = TransferAttributes.of(Metadata.of(Map.of("a", "b")), true);
+        List<Response.Transfer> holds = Stream.of("captured", "rejected", "crediting")
+                .map(key -> cluster.runSaga(createRequest(key, PAYEE, 100, true).withOptions(null, attributes)))
+                .toList();
+        assertThat(cluster.getOwner(0).history.scanIndexed(0, 100).records()).isEmpty();
+
+        cluster.runSaga(new AcceptHold(holds.get(0).id(), 30));
+        cluster.runSaga(new RejectHold(holds.get(1).id(), "AC04"));
+        cluster.submitRequest(new AcceptHold(holds.get(2).id(), 50));
+
+        assertThat(readAllEvents(256, true)).hasSize(5).startsWith(holds.toArray(Response.Transfer[]::new));
+    }
+
+    @Test
+    void looksUpNoHoldOfOtherParticipants() {
+        Principal other = cluster.createParticipant("other", null);
+        cluster.runSaga(createRequest("hold", PAYEE, 100, true));
+
+        var page = (Response.EventPage) cluster.submitRequest(other, new ListEvents(0, 0, 256, true, true));
+
+        assertThat(page.transfers()).isEmpty();
+        assertThat(page.nextOffset()).isEqualTo(cluster.getOwner(0).history.getNextOffset());
     }
 
     @Test

@@ -94,7 +94,7 @@ final class MemoryHistory implements HistoryWriter, HistoryReader {
     }
 
     @Override
-    public Scan scanIndexed(long offset, int limit) {
+    public Scan scanRecords(long offset, int limit, int extraRowType) {
         if (offset != 0 && offset < nextOffset && readRecord(offset) == null) {
             return null;
         }
@@ -102,7 +102,8 @@ final class MemoryHistory implements HistoryWriter, HistoryReader {
         long position = Math.max(offset, firstOffset);
         while (position < nextOffset && found.size() < limit) {
             Stored stored = records.get(position);
-            if (stored.keyHash() != null) {
+            if (stored.keyHash() != null
+                    || (extraRowType != HistoryRecord.NO_ROW && stored.rowType() == extraRowType)) {
                 found.add(stored.toRecord());
             }
             position += stored.getLength();

@@ -6,9 +6,14 @@ import static io.sagaledger.engine.TestCluster.SAME_SHARD_PAYEE;
 import static io.sagaledger.engine.TestCluster.createRequest;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.engine.message.MessageCodec;
+import io.sagaledger.engine.message.StepRequest;
+import io.sagaledger.engine.step.SagaDefinitions;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.Step;
 import io.sagaledger.model.View;
 import io.sagaledger.model.api.RouteCall;
 import io.sagaledger.model.operation.account.UpdateAccount;
@@ -73,6 +78,23 @@ class RefundedAmountTest {
 
         assertThat(readRefundedAmount(payment)).isEqualTo(30);
         assertThat(readRefundedAmount(unrefunded)).isZero();
+    }
+
+    @Test
+    void findsARefundWhoseCreditMessageOfLevel2NamesNoDefinition() {
+        Response.Transfer payment = createPayment(PAYEE);
+        cluster.submitRequest(cluster.createRefund("refund", payment, 30));
+        var outbox = cluster.getOwner(1).outbox;
+        var credit = (StepRequest)
+                MessageCodec.readMessage(new ByteReader(outbox.remove().bytes()));
+        // Level2StepMessages gives every credit the definition of a hold.
+        StepRequest decoded = StepRequest.create(SagaDefinitions.HOLD.getCode(), Step.Name.CREDIT, 1, credit.getId(1))
+                .setTerms(PAYEE, PAYER, credit.getCurrencyNumber(), 30);
+        cluster.applyEntry(0, replica -> replica.machine.applyMessage(1, decoded));
+        cluster.deliverAllMessages();
+        cluster.activateLevel(FeatureLevel.LATEST);
+
+        assertThat(readRefundedAmount(payment)).isEqualTo(30);
     }
 
     @Test

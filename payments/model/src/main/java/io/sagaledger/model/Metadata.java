@@ -11,6 +11,9 @@ public final class Metadata {
     /** Limits the UTF-8 bytes of all keys and values together. */
     public static final int MAX_BYTES = 2_048;
 
+    /** Limits {@link #estimateJsonBytes}. Only about 900 control characters or 700 pairs exceed it within {@link #MAX_BYTES}. */
+    public static final int MAX_JSON_BYTES = 6_400;
+
     public static final Metadata EMPTY = of(Map.of());
 
     /** Two quotes, and a colon or a comma. */
@@ -60,10 +63,10 @@ public final class Metadata {
             // Starts a character that is written as two escapes, and has three more bytes.
             return 2 * JSON_ESCAPE_BYTES - 3;
         }
-        if (utf8Byte < ' ') {
-            return JSON_ESCAPE_BYTES;
-        }
-        return utf8Byte == '"' || utf8Byte == '\\' ? 2 : 1;
+        return switch (utf8Byte) {
+            case '"', '\\', '\b', '\f', '\n', '\r', '\t' -> 2;
+            default -> utf8Byte < ' ' ? JSON_ESCAPE_BYTES : 1;
+        };
     }
 
     public void writeTo(ByteWriter writer) {

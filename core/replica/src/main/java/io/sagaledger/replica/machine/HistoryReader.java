@@ -54,8 +54,13 @@ public interface HistoryReader {
      *
      * @throws io.sagaledger.codec.MalformedDataException if no record starts there
      */
+    default @Nullable Scan scanIndexed(long offset, int limit) {
+        return scanRecords(offset, limit, HistoryRecord.NO_ROW);
+    }
+
+    /** Like {@link #scanIndexed}, and also returns the rows of {@code extraRowType} unless that is {@link HistoryRecord#NO_ROW}. */
     @Nullable
-    Scan scanIndexed(long offset, int limit);
+    Scan scanRecords(long offset, int limit, int extraRowType);
 
     /**
      * Returns a checksum of the last records before the record boundary {@code offset}, or {@link #UNKNOWN_CHECKSUM} if they are

@@ -16,18 +16,18 @@ final class ResultSize {
     static final long MIN_BYTES = 640;
 
     private static final long STEPS_BYTES = 640;
-    /** The largest metadata as an object. Its JSON can be larger if it is mostly escapes or tiny pairs, which counts once it is written. */
-    private static final long METADATA_BYTES = 2L * Metadata.MAX_BYTES;
+    /** The longest key and reference, if every character is escaped. */
+    private static final long TEXT_BYTES = 255 * (2 + 12);
 
     /** A transfer whose key, reference and metadata are not known from the request. */
-    private static final long STORED_TRANSFER_BYTES = (8 << 10) + METADATA_BYTES;
+    private static final long STORED_TRANSFER_BYTES = STEPS_BYTES + TEXT_BYTES + Metadata.MAX_JSON_BYTES;
     /** An account in a list, as an object and as JSON. */
     private static final long ELEMENT_BYTES = 512;
 
     /** A hold of {@link ListHolds#getWeight} 1. A page is selected from up to two pages and one hold per shard. */
     private static final long HOLD_BYTES = 2_560;
 
-    /** Each leg repeats the key, the reference and the metadata of its group. */
+    /** Each leg repeats the key, the reference and the metadata of its group. If all three are the longest escapes, it takes a tenth more. */
     private static final long LEG_BYTES = 10 << 10;
 
     /** An entry with its reference, or an exported transfer with its share of the texts of a page. */

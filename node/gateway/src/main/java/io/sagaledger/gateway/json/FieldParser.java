@@ -175,7 +175,13 @@ public final class FieldParser {
             }
             cachedKeyBytes += key.length() + BYTES_PER_CACHED_KEY;
         }
-        return Metadata.of(pairs);
+        Metadata metadata = Metadata.of(pairs);
+        if (metadata.estimateJsonBytes() > Metadata.MAX_JSON_BYTES) {
+            throw Fields.createViolation(
+                    Field.METADATA,
+                    "must have at most " + Metadata.MAX_JSON_BYTES + " bytes as JSON, with its quotes and escapes");
+        }
+        return metadata;
     }
 
     private static int countMetadataBytes(String text) {

@@ -8,5 +8,7 @@ public interface BlockRecords {
 
     boolean isIndexed(int index);
 
+    int getRowType(int index);
+
     HistoryRecord readRecord(int index);
 }

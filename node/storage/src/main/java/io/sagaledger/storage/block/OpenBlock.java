@@ -29,6 +29,11 @@ public final class OpenBlock {
     /** The first {@code size} records of a block. Any thread may read them until the block is cleared. */
     public record Prefix(long[] values, long[] starts, byte[] contents, int size) implements BlockRecords {
         @Override
+        public int getRowType(int index) {
+            return Shapes.getRowType(getShape(index));
+        }
+
+        @Override
         public boolean isIndexed(int index) {
             return Shapes.isIndexed(getShape(index));
         }

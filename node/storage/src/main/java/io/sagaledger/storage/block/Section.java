@@ -48,6 +48,10 @@ final class Section {
         return start + length;
     }
 
+    int getRowType() {
+        return Shapes.getRowType(shape);
+    }
+
     boolean isIndexed() {
         return Shapes.isIndexed(shape);
     }

@@ -32,6 +32,10 @@ final class Shapes {
         return (shape & 1) != 0;
     }
 
+    static int getRowType(long shape) {
+        return (int) (shape >>> TYPE_SHIFT);
+    }
+
     static int getColumnCount(long shape) {
         return FIRST_ROW_COLUMN + ((int) (shape >>> WIDTH_SHIFT) & WIDTH_MASK);
     }
@@ -46,7 +50,7 @@ final class Shapes {
         return new HistoryRecord(
                 isIndexed(shape),
                 values[start + KEY_HASH_COLUMN],
-                (int) (shape >>> TYPE_SHIFT),
+                getRowType(shape),
                 Arrays.copyOfRange(values, start + FIRST_ROW_COLUMN, start + getColumnCount(shape)),
                 new ByteReader(contents, contentStart, (int) values[start + CONTENT_LENGTH_COLUMN]));
     }

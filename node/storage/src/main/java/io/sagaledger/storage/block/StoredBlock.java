@@ -49,6 +49,11 @@ public final class StoredBlock implements BlockRecords {
     }
 
     @Override
+    public int getRowType(int index) {
+        return sections[getShapeIndex(index)].getRowType();
+    }
+
+    @Override
     public boolean isIndexed(int index) {
         return sections[getShapeIndex(index)].isIndexed();
     }

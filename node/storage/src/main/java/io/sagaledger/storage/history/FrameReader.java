@@ -112,6 +112,11 @@ final class FrameReader {
         }
 
         @Override
+        public int getRowType(int index) {
+            return HistoryRecord.NO_ROW;
+        }
+
+        @Override
         public boolean isIndexed(int index) {
             return indexed;
         }

@@ -115,6 +115,10 @@ public final class RecordCursor {
         return frame.records().isIndexed(recordIndex);
     }
 
+    public int getRowType() {
+        return frame.records().getRowType(recordIndex);
+    }
+
     public HistoryRecord readRecord() {
         HistoryRecord stored = frame.records().readRecord(recordIndex);
         if (!stored.indexed() || !stored.hasRow()) {

@@ -26,7 +26,6 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferAttributes;
 import io.sagaledger.model.TransferId;
-import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.model.operation.fee.SweepFees;
 import io.sagaledger.model.operation.transfer.CreateRefund;
@@ -229,9 +228,7 @@ final class SagaStarter {
 
     private void setPaymentTerms(Saga saga, String currency, long payee, long deadlineMillis) {
         saga.setPayee(payee);
-        boolean hasNotice =
-                saga.getKind() == TransferKind.HOLD && state.context.getRules().recordsHoldNotices();
-        state.capacity.recordTransfer(saga.getPayerParticipantId(), (hasNotice ? 2 : 1) * saga.getDetailBytes());
+        state.capacity.recordTransfer(saga.getPayerParticipantId(), saga.getDetailBytes());
         saga.setDeadlineMillis(deadlineMillis);
         if (saga.getDefinition().isMetered()) {
             saga.setFeeSchedule(state.settings.getFeeSchedule(currency));

@@ -1,5 +1,6 @@
 package io.sagaledger.engine.handler;
 
+import io.sagaledger.engine.history.EventQuery;
 import io.sagaledger.engine.history.HistoryAppender;
 import io.sagaledger.engine.history.TransferRecord;
 import io.sagaledger.engine.history.TransferRecords;
@@ -128,7 +129,7 @@ final class TransferQueries {
         if (request.offset() < 0) {
             return new ApplyResult.Ready(Problems.createInvalidCursor(request.offset()));
         }
-        return caller.readInBulk(reader -> TransferRecords.listEvents(reader, request));
+        return new EventQuery(request, caller.principal(), state.sagas::findById).readPage();
     }
 
     ApplyResult listHolds(Caller caller, ListHolds request) {

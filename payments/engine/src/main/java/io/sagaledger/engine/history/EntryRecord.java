@@ -33,7 +33,7 @@ public record EntryRecord(long account, long previousOffset, AccountEntry entry)
     /** Returns the entry at {@code offset}, or null if retention dropped it. */
     public static @Nullable EntryRecord readFrom(HistoryReader history, int shard, long offset) {
         HistoryRecord record = history.readRecord(offset);
-        if (record != null && record.indexed()) {
+        if (record != null && !isEntry(record)) {
             throw new MalformedDataException("the record at offset=%d is no entry".formatted(offset));
         }
         return record == null ? null : decodeEntry(record, shard, offset, history::readRecord);
@@ -41,7 +41,9 @@ public record EntryRecord(long account, long previousOffset, AccountEntry entry)
 
     /** Does not advance the content of {@code record}. */
     static boolean isEntry(HistoryRecord record) {
-        return !record.indexed() && !OperatorWriteRecord.isOperatorWrite(record);
+        return !record.indexed()
+                && record.rowType() != HoldNotice.ROW_TYPE
+                && !OperatorWriteRecord.isOperatorWrite(record);
     }
 
     /** Decodes the entry {@code record}, or returns null if it is a settle entry whose transfer is not in {@code recordsByOffset}. */

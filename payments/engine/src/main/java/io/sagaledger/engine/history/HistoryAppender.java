@@ -49,18 +49,7 @@ public final class HistoryAppender {
             Level2HistoryFormat.writeTransfer(transfer, record);
             return appendIndexedRecord(transfer.getKeyHash());
         }
-        return appendTransferRow(transfer, StoredTransferRow.fillRow(transfer.values, transferRow));
-    }
-
-    /** Records for the event stream that {@code hold} has become held. */
-    public void appendHoldNotice(TransferRecord hold) {
-        if (context.getRules().recordsHoldNotices()) {
-            appendTransferRow(
-                    hold, StoredTransferRow.toHoldNoticeType(StoredTransferRow.fillRow(hold.values, transferRow)));
-        }
-    }
-
-    private long appendTransferRow(TransferRecord transfer, int rowType) {
+        int rowType = StoredTransferRow.fillRow(transfer.values, transferRow);
         int width = StoredTransferRow.getWidth(transferRow);
         byte[] details = Objects.requireNonNullElse(transfer.details, NO_DETAILS);
         long offset = history.appendIndexedRow(transfer.getKeyHash(), rowType, transferRow, width, details);
@@ -69,6 +58,15 @@ public final class HistoryAppender {
             context.getStateHash().add(offset, details, details.length);
         }
         return offset;
+    }
+
+    /** Records for the event stream that {@code hold} has become held. */
+    public void appendHoldNotice(TransferRecord hold) {
+        if (context.getRules().recordsHoldNotices()) {
+            HoldNotice.fillRow(hold, transferRow);
+            long offset = history.appendRow(HoldNotice.ROW_TYPE, transferRow, HoldNotice.WIDTH);
+            context.getStateHash().add(offset, transferRow, HoldNotice.WIDTH);
+        }
     }
 
     public void appendRefundTotal(RefundTotalRecord total) {

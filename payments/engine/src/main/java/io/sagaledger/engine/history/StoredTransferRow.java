@@ -23,9 +23,6 @@ public final class StoredTransferRow {
     /** Set in the row type of a transfer. The lower bits are a mask of its steps, so that similar transfers are compressed together. */
     private static final int TRANSFER_FLAG = 1 << 16;
 
-    /** Replaces {@link #TRANSFER_FLAG} in the row type of a hold that has become held, so that no lookup takes it for an outcome. */
-    private static final int HOLD_NOTICE_FLAG = 1 << 20;
-
     private StoredTransferRow() {}
 
     /** Returns the predictor that is right for every key that is a UUID in the row. */
@@ -37,14 +34,6 @@ public final class StoredTransferRow {
             long account = row[start + PAYER_INDEX] == 0 ? row[start + PAYEE_INDEX] : row[start + PAYER_INDEX];
             return (highBits | lowBits) == 0 ? 0 : hasher.hashKey(account, new PackedKey(highBits, lowBits, null));
         };
-    }
-
-    static int toHoldNoticeType(int transferRowType) {
-        return (transferRowType & ~TRANSFER_FLAG) | HOLD_NOTICE_FLAG;
-    }
-
-    static boolean isHoldNotice(int rowType) {
-        return (rowType & HOLD_NOTICE_FLAG) != 0;
     }
 
     static boolean isTransfer(int rowType) {

@@ -34,8 +34,12 @@ final class RefundedAmountCheck implements Check {
                     minAmount += acknowledged && !call.request().allowsStaleResult() ? refund.amount() : 0;
                     maxAmount += refund.amount();
                 }
+                // The amount is null if the payee's shard did not answer, which no fault explains in a final read.
+                Long amount = transfer.refundedAmount();
                 violations.requireThat(
-                        transfer.refundedAmount() >= minAmount && transfer.refundedAmount() <= maxAmount,
+                        amount == null
+                                ? !call.finalRead() && transfer.hasCompleted()
+                                : amount >= minAmount && amount <= maxAmount,
                         "refunded_amount differs from the completed refunds",
                         call,
                         transfer,

@@ -27,7 +27,7 @@ public record Transfer(
         @Nullable Map<String, String> metadata,
         boolean voidable,
         @Nullable String reasonCode,
-        long refundedAmount) {
+        @Nullable Long refundedAmount) {
     /** Creates a transfer that is no leg of a group, and has no optional field. */
     public Transfer(
             String id,
@@ -62,7 +62,7 @@ public record Transfer(
                 null,
                 false,
                 null,
-                0);
+                0L);
     }
 
     /** A committed step, with the site and epoch of the owner that executed it. */
@@ -140,7 +140,7 @@ public record Transfer(
     }
 
     private Transfer copyWith(
-            @Nullable String newKey, @Nullable String newGroupId, int newLeg, long newRefundedAmount) {
+            @Nullable String newKey, @Nullable String newGroupId, int newLeg, @Nullable Long newRefundedAmount) {
         return new Transfer(
                 id,
                 kind,

@@ -1,6 +1,5 @@
 package io.sagaledger.model.operation.transfer;
 
-import io.sagaledger.model.Problems;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
@@ -31,12 +30,10 @@ public final class TransferReadCall {
         });
     }
 
+    /** A failure of the payee's shard must not hide the transfer's outcome. */
     private static View createView(Response.Transfer transfer, Response response) {
-        if (response instanceof Response.RefundTotal total) {
-            return new View.RefundedTransfer(transfer, total.amount());
-        }
-        return Problems.isTransferNotFound(response)
-                ? new View.RefundedTransfer(transfer, View.RefundedTransfer.UNKNOWN_AMOUNT)
-                : response;
+        return new View.RefundedTransfer(
+                transfer,
+                response instanceof Response.RefundTotal total ? total.amount() : View.RefundedTransfer.UNKNOWN_AMOUNT);
     }
 }
