@@ -61,3 +61,14 @@ the payee's participant was unknown, and a leg knows it earlier.
 Presuming an abort for an unknown group is wrong if the coordinator has already ended it, and starting a lost group again would pay its surviving legs twice without any listed loss.
 So the two shards first exchange the commits in their histories. A surviving leg of a lost group is remembered under its key hash, which a retry derives again.
 A leg's timer still fires before the reconciliation, as a transfer's does, so a group can end with differing legs. It then says `lost_in_recovery`.
+
+## Latency
+
+A split takes five commits, and a group with payers on several shards takes nine, where a transfer takes three. These are single 10 s runs of 10,000 legs/s from one Java client,
+between 20,000 accounts without approval endpoints. The cluster was `dev up --nodes-per-site 1 --shards 20`, on a 32-core host with a load average of 43 from other work.
+
+| Request | p50, ms | p99, ms |
+|---|---|---|
+| Transfer | 269 | 397 |
+| Split of 2 legs; of 100 | 468; 476 | 634; 617 |
+| 2 legs with different payers; 100 | 770; 974 | 1,036; 1,247 |
