@@ -3,97 +3,6 @@
 Each file records one design decision or series of runs: the problem, the options, their numbers and what failed. An entry describes the code of its
 time, and a later one may replace its design. The [manual](../README.md#documentation) describes the present.
 
-| Entry |
-|---|
-| [The operator's and the participant's controls](account-controls.md) |
-| [Positions, account lists, versions and usage](accounts-and-positions.md) |
-| [Ahead-of-time cache](aot-cache.md) |
-| [Cache misses and memory fences on the workers](apply-misses.md) |
-| [Assumptions about the platform](assumptions.md) |
-| [Backup and restore](backup.md) |
-| [Continuous backup](continuous-backup.md) |
-| [Baseline](baseline.md) |
-| [The 30 s limit in `bench`](bench-deadlines.md) |
-| [Bounded work and disk use per request](bounded-requests.md) |
-| [Capacity and quotas](capacity.md) |
-| [When TCP or UDP fails silently](carrier-failures.md) |
-| [A busy host looked like a lossy link](carrier-skew.md) |
-| [Reconciling channels after a shard loses entries](channel-reconciliation.md) |
-| [The black-box checker](checker.md) |
-| [Cancellation in the Java client](client-cancellation.md) |
-| [Columnar entries and one row layout](columnar-entries.md) |
-| [Columnar history, a packed index and rarer checkpoints](columnar-history.md) |
-| [Compatibility fixtures](compatibility-fixtures.md) |
-| [Consensus core](consensus.md) |
-| [Console, launcher and Java client](console-and-tools.md) |
-| [Delayed updates](delayed-updates.md) |
-| [Design review](design-review.md) |
-| [What the saga engine costs](engine-cost.md) |
-| [Event cursors that never skip](event-cursors.md) |
-| [Fair admission](fair-admission.md) |
-| [Feature levels and upgrades](feature-levels.md) |
-| [300,000 transfers/s with 40 M accounts](full-size-throughput.md) |
-| [HTTP gateway](gateway.md) |
-| [The cost of the API threads](api-threads.md) |
-| [Generations: recovering without every site](generations.md) |
-| [One health state per replica](health.md) |
-| [One site's faults on separate machines](site-faults.md) |
-| [A node that lacks CPU time](starved-node.md) |
-| [Key index](key-index.md) |
-| [Load generator](load-generator.md) |
-| [Log time with wrong clocks](log-time.md) |
-| [Repairing what a forced recovery lost](loss-repair.md) |
-| [Identifiers after a loss](lost-identifiers.md) |
-| [One memory budget for the gateway](memory-budget.md) |
-| [One memory plan](memory-plan.md) |
-| [One metrics library](metrics.md) |
-| [Alerts, JSON logs and the benchmark's verdict](monitoring.md) |
-| [A node's class path and version](node-class-path.md) |
-| [Failover of clients, proxies and approval posts](outgoing-connections.md) |
-| [Overload](overload.md) |
-| [Ownership: lease and epoch](ownership.md) |
-| [One queue per participant](participant-queues.md) |
-| [Admission by commit delay](commit-delay.md) |
-| [What still grew with participants and holds](participants-and-hold-lists.md) |
-| [The receiving bank's decision](payee-approval.md) |
-| [Checking the corrected payment rules](payment-rule-checks.md) |
-| [The peer transport on lossy and full links](peer-transport.md) |
-| [Placement](placement.md) |
-| [Independent promise check](promise-check.md) |
-| [Denying a quota only when it is used up](quota-denials.md) |
-| [Readiness](readiness.md) |
-| [Recovery of a replica with a lost or old disk](recovery.md) |
-| [A replica runtime that knows no money](replica-runtime.md) |
-| [Re-replication](rereplication.md) |
-| [Floods and full volumes on a running cluster](resource-exhaustion.md) |
-| [Retention across upgrades and restores](retention.md) |
-| [Batches behind reverse proxies](reverse-proxies.md) |
-| [The saga engine](saga-engine.md) |
-| [Scale-out of the rebuilt data path](scale-out.md) |
-| [Separate machines](separate-machines.md) |
-| [Channels, idempotency and routing in a replica](shard.md) |
-| [The whole-cluster simulator](simulator.md) |
-| [A site whose links alone are full](slow-sites.md) |
-| [The memory of waiting snapshots](snapshot-memory.md) |
-| [Ordered cycles when cores are scarce](shared-cycle.md) |
-| [State machine: tables, snapshots and apply cost](state-machine.md) |
-| [Statements by time, and exports](statements-and-exports.md) |
-| [Storage](storage.md) |
-| [The takeover storm and the return of a site](takeover.md) |
-| [Tests that failed only on a slow host](test-suite.md) |
-| [Threads and peer connections](threads.md) |
-| [From 20,000 transfers/s towards 300,000 on one host](throughput.md) |
-| [Measured trade-offs](trade-offs.md) |
-| [Transfer groups](transfer-groups.md) |
-| [Transfer fields, refunded amounts and hold notices](transfer-fields.md) |
-| [Operators' roles, the audit log and secret rotation](operator-access.md) |
-| [Tiered history](tiered-history.md) |
-| [Pacing background writes](write-pacing.md) |
-| [Reloading and renewing certificates](certificates.md) |
-| [Rehearsing the runbook under load](runbook-rehearsal.md) |
-| [Compiler options, collectors and thread counts](compiler-options.md) |
-| [Runs of the rebuilt data path](data-path-results.md) |
-| [Results of 0.1.0 and 0.2.0 on one host](earlier-results.md) |
 ## Payments
 
 - [The saga engine](saga-engine.md)
@@ -175,6 +84,8 @@ time, and a later one may replace its design. The [manual](../README.md#document
 ## Operations and upgrades
 
 - [Operators' roles, the audit log and secret rotation](operator-access.md)
+- [Reloading and renewing certificates](certificates.md)
+- [Rehearsing the runbook under load](runbook-rehearsal.md)
 - [Alerts, JSON logs and the benchmark's verdict](monitoring.md)
 - [One metrics library](metrics.md)
 - [Feature levels and upgrades](feature-levels.md)
