@@ -159,7 +159,7 @@ final class CycleScheduler<C> {
             Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), error);
         }
         // A commit passes through consensus three times and through workers twice, so consensus waits less.
-        ActorThread.parkUntil(peerCycleNanos + policy.getIntervalNanos() / 2);
+        ParkingThread.parkUntil(peerCycleNanos + policy.getIntervalNanos() / 2);
     }
 
     private void runPeerCycle() {

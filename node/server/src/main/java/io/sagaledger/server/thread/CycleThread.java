@@ -5,37 +5,20 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
 /** Runs the sockets, consensus and some workers once per interval, while the {@link CyclePolicy} asks for that. Input never wakes it. */
-final class CycleThread {
+final class CycleThread extends ParkingThread {
     /** Half of the interval between two heartbeats. */
     private static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
     private final CyclePolicy policy;
     private final int index;
     private final Runnable cycle;
-    private final ThreadUsage usage = new ThreadUsage();
-    private final Thread thread;
     private volatile long overdueNanos = System.nanoTime();
-    private volatile boolean stopped;
 
     CycleThread(CyclePolicy policy, int index, ThreadFactory factory, Runnable cycle) {
+        super(factory);
         this.policy = policy;
         this.index = index;
         this.cycle = cycle;
-        thread = factory.newThread(this::runCycles);
-    }
-
-    void startThread() {
-        thread.start();
-    }
-
-    void wakeThread() {
-        LockSupport.unpark(thread);
-    }
-
-    void stopThread() throws InterruptedException {
-        stopped = true;
-        wakeThread();
-        thread.join();
     }
 
     /** Returns the time until the cycle is overdue, or {@link Long#MAX_VALUE} while this thread is unused. */
@@ -47,21 +30,15 @@ final class CycleThread {
         return index < policy.getCycleCount();
     }
 
-    ThreadUsage getUsage() {
-        return usage;
-    }
-
-    private void runCycles() {
-        usage.attachCurrentThread();
-        while (!stopped) {
-            if (isUsed()) {
-                long nextStartNanos = System.nanoTime() + policy.getIntervalNanos();
-                overdueNanos = nextStartNanos + OVERDUE_NANOS;
-                cycle.run();
-                ActorThread.parkUntil(nextStartNanos);
-            } else {
-                LockSupport.park();
-            }
+    @Override
+    void runIteration() {
+        if (isUsed()) {
+            long nextStartNanos = System.nanoTime() + policy.getIntervalNanos();
+            overdueNanos = nextStartNanos + OVERDUE_NANOS;
+            cycle.run();
+            parkUntil(nextStartNanos);
+        } else {
+            LockSupport.park();
         }
     }
 }
