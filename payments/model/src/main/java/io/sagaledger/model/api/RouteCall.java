@@ -5,6 +5,7 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.View;
 import io.sagaledger.replica.machine.Principal;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -19,6 +20,24 @@ public interface RouteCall {
 
     /** Ends the call. */
     void sendView(View view);
+
+    /** Submits {@code requests} together as the caller. {@code callback} gets their responses in that order, at once if there are none. */
+    default void submitRequests(List<? extends Request> requests, Consumer<List<Response>> callback) {
+        if (requests.isEmpty()) {
+            callback.accept(List.of());
+        }
+        Response[] responses = new Response[requests.size()];
+        int[] pendingCount = {responses.length};
+        for (int index = 0; index < responses.length; index++) {
+            int requestIndex = index;
+            submitRequest(getPrincipal(), requests.get(index), response -> {
+                responses[requestIndex] = response;
+                if (--pendingCount[0] == 0) {
+                    callback.accept(List.of(responses));
+                }
+            });
+        }
+    }
 
     /** Submits a read or write of the settings, and ends the call with its refusal or with the view of its excerpt. */
     default void submitSettingsRequest(Request request, Function<Settings, View> viewFactory) {

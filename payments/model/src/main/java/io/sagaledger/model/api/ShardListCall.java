@@ -9,7 +9,6 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Builds one page of a list whose elements can be on any shard. An element keeps its slot in its shard, so a sequence of pages lists it
@@ -76,9 +75,6 @@ public final class ShardListCall<P extends Response, T> {
     /** The start of the first shard after {@code parts}, or 0. */
     private long followingCursor;
 
-    private int pendingReplyCount;
-    private @Nullable Response problem;
-
     public ShardListCall(
             RequestFields fields, RouteCall call, int maxPageSize, PageType<P, T> pageType, RequestFactory requests) {
         this.call = call;
@@ -105,35 +101,35 @@ public final class ShardListCall<P extends Response, T> {
     }
 
     private void startRound(List<Part> unfinishedParts) {
-        pendingReplyCount = unfinishedParts.size();
         int maxLimit = Math.ceilDiv(pageSize, unfinishedParts.size());
+        List<Request> reads = new ArrayList<>();
         for (Part part : unfinishedParts) {
             // Even a full page must learn whether another element follows it.
             int limit = Math.clamp(part.maxAddedCount, 1, maxLimit);
-            Request request = requests.createRequest(getShard(part.nextCursor), getSlot(part.nextCursor), limit);
-            call.submitRequest(call.getPrincipal(), request, response -> onResponse(part, response));
+            reads.add(requests.createRequest(getShard(part.nextCursor), getSlot(part.nextCursor), limit));
         }
+        call.submitRequests(reads, responses -> onResponses(unfinishedParts, responses));
     }
 
-    private void onResponse(Part part, Response response) {
-        if (pageType.type().isInstance(response)) {
+    private void onResponses(List<Part> queriedParts, List<Response> responses) {
+        for (int index = 0; index < responses.size(); index++) {
+            Response response = responses.get(index);
+            if (!pageType.type().isInstance(response)) {
+                call.sendView(response);
+                return;
+            }
             P page = pageType.type().cast(response);
+            Part part = queriedParts.get(index);
             part.queried = true;
             part.elements.addAll(pageType.elements().apply(page));
             part.nextCursor = pageType.nextCursor().applyAsLong(page);
-        } else {
-            problem = response;
         }
-        if (--pendingReplyCount == 0) {
-            finishRound();
-        }
+        finishRound();
     }
 
     private void finishRound() {
         List<Part> unfinishedParts = trimParts();
-        if (problem != null) {
-            call.sendView(problem);
-        } else if (unfinishedParts.isEmpty()) {
+        if (unfinishedParts.isEmpty()) {
             long nextCursor = parts.getLast().nextCursor;
             call.sendView(pageType.factory()
                     .apply(

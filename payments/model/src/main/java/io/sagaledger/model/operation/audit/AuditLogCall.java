@@ -18,8 +18,8 @@ import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 
 /** Merges the shards' audit records into one page, newest first. The cursor has each shard's next offset, or 0 after its oldest record. */
 final class AuditLogCall {
@@ -34,8 +34,6 @@ final class AuditLogCall {
     private final PriorityQueue<Part> parts = new PriorityQueue<>(
             Comparator.<Part>comparingLong(part -> -part.records.getFirst().timeMillis())
                     .thenComparingInt(Part::shard));
-    private int pendingReplyCount;
-    private @Nullable Response problem;
 
     AuditLogCall(RequestFields fields, RouteCall call) {
         this.call = call;
@@ -46,8 +44,7 @@ final class AuditLogCall {
                 : LongStream.generate(() -> ListAuditLog.NEWEST)
                         .limit(groupCount)
                         .toArray();
-        pendingReplyCount = countUnfinishedShards();
-        if (offsets.length != groupCount || pendingReplyCount == 0) {
+        if (offsets.length != groupCount || countUnfinishedShards() == 0) {
             throw fields.createInvalidField(Field.CURSOR, "must be the next_cursor of a previous page");
         }
     }
@@ -55,24 +52,23 @@ final class AuditLogCall {
     void buildPage() {
         int limit = Math.min(
                 pageSize,
-                Math.max(ListAuditLog.MIN_READ_COUNT_PER_SHARD, ListAuditLog.MAX_READ_COUNT / pendingReplyCount));
-        for (int shard = 0; shard < offsets.length; shard++) {
-            if (offsets[shard] != 0) {
-                var request = new ListAuditLog(shard, offsets[shard], limit);
-                call.submitRequest(call.getPrincipal(), request, response -> onResponse(request.shard(), response));
-            }
-        }
+                Math.max(ListAuditLog.MIN_READ_COUNT_PER_SHARD, ListAuditLog.MAX_READ_COUNT / countUnfinishedShards()));
+        List<ListAuditLog> requests = IntStream.range(0, offsets.length)
+                .filter(shard -> offsets[shard] != 0)
+                .mapToObj(shard -> new ListAuditLog(shard, offsets[shard], limit))
+                .toList();
+        call.submitRequests(requests, responses -> call.sendView(createView(requests, responses)));
     }
 
-    private void onResponse(int shard, Response response) {
-        if (response instanceof Response.AuditRecords(List<AuditLogRecord> records, long nextOffset)) {
-            addPart(new Part(shard, new ArrayDeque<>(records), nextOffset));
-        } else {
-            problem = response;
+    private View createView(List<ListAuditLog> requests, List<Response> responses) {
+        for (int index = 0; index < responses.size(); index++) {
+            if (!(responses.get(index)
+                    instanceof Response.AuditRecords(List<AuditLogRecord> records, long nextOffset))) {
+                return responses.get(index);
+            }
+            addPart(new Part(requests.get(index).shard(), new ArrayDeque<>(records), nextOffset));
         }
-        if (--pendingReplyCount == 0) {
-            call.sendView(problem == null ? mergeParts() : problem);
-        }
+        return mergeParts();
     }
 
     private void addPart(Part part) {

@@ -47,7 +47,6 @@ public final class EntryDetailsCall {
     private final Function<List<AccountEntry>, View> viewFactory;
     private final IntConsumer readShorterPage;
     private final Map<TransferId, TransferTerms> termsById = new HashMap<>();
-    private int pendingReplyCount;
     private @Nullable Response problem;
 
     private EntryDetailsCall(
@@ -81,24 +80,17 @@ public final class EntryDetailsCall {
     }
 
     private void readMissingTerms(boolean confirmed, Runnable onFinished) {
-        List<GetTransferTerms> requests = createRequests(confirmed);
-        pendingReplyCount = requests.size();
-        if (requests.isEmpty()) {
-            onFinished.run();
-        }
-        for (GetTransferTerms request : requests) {
-            call.submitRequest(call.getPrincipal(), request, response -> {
+        call.submitRequests(createRequests(confirmed), responses -> {
+            for (Response response : responses) {
                 if (response instanceof Response.FoundTerms found) {
                     found.terms().forEach(terms -> termsById.put(terms.id(), terms));
                 } else if (confirmed) {
                     problem = response;
                 }
-                if (--pendingReplyCount == 0) {
-                    applyTerms();
-                    onFinished.run();
-                }
-            });
-        }
+            }
+            applyTerms();
+            onFinished.run();
+        });
     }
 
     private List<GetTransferTerms> createRequests(boolean confirmed) {
