@@ -1,5 +1,6 @@
 package io.sagaledger.cli.export;
 
+import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -15,5 +16,14 @@ record Column<R>(String name, ValueType type, Function<R, @Nullable Object> gett
         JSON,
         /** Text that a user chose. */
         USER_TEXT
+    }
+
+    @Nullable
+    Object[] getValues(List<R> rows) {
+        @Nullable Object[] values = new Object[rows.size()];
+        for (int index = 0; index < values.length; index++) {
+            values[index] = getter.apply(rows.get(index));
+        }
+        return values;
     }
 }

@@ -3,6 +3,7 @@ package io.sagaledger.cli.export;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.apache.parquet.column.ColumnWriteStore;
@@ -52,9 +53,13 @@ final class ParquetTableWriter<R> implements TableWriter<R> {
                 .withPageSize(PAGE_BYTES)
                 .withDictionaryPageSize(DICTIONARY_BYTES)
                 .withSizeStatisticsEnabled(false);
-        // Numbers seldom repeat, so a dictionary would only cost a hash lookup per value.
-        columns.forEach(column -> builder.withDictionaryEncoding(
-                column.name(), column.type() != Column.ValueType.INTEGER && column.type() != Column.ValueType.TIME));
+        for (Column<R> column : columns) {
+            boolean numeric = column.type() == Column.ValueType.INTEGER || column.type() == Column.ValueType.TIME;
+            // Numbers seldom repeat, so a dictionary would only cost a hash lookup per value.
+            builder.withDictionaryEncoding(column.name(), !numeric);
+            // Text is unordered, so its minimum and maximum would exclude no page from a query.
+            builder.withStatisticsEnabled(column.name(), numeric);
+        }
         return builder.build();
     }
 
@@ -77,13 +82,14 @@ final class ParquetTableWriter<R> implements TableWriter<R> {
 
             @Override
             public void writeRows(List<R> rows) throws IOException {
-                for (R row : rows) {
-                    if (group == null) {
-                        group = new RowGroup();
-                    }
-                    group.addRow(row);
+                if (rows.isEmpty()) {
+                    return;
                 }
-                if (group != null && group.values.getBufferedSize() >= ROW_GROUP_BYTES) {
+                if (group == null) {
+                    group = new RowGroup();
+                }
+                group.addRows(rows);
+                if (group.values.getBufferedSize() >= ROW_GROUP_BYTES) {
                     flushRows();
                 }
             }
@@ -123,10 +129,19 @@ final class ParquetTableWriter<R> implements TableWriter<R> {
             writers = schema.getColumns().stream().map(values::getColumnWriter).toList();
         }
 
-        void addRow(R row) {
+        void addRows(List<R> rows) {
+            // Reading one column at a time makes the calls of its getter predictable, and overlaps the rows' cache
+            // misses.
+            @Nullable Object[][] valuesByColumn = new Object[columns.size()][];
+            Arrays.setAll(valuesByColumn, index -> columns.get(index).getValues(rows));
+            for (int rowIndex = 0; rowIndex < rows.size(); rowIndex++) {
+                addRow(valuesByColumn, rowIndex);
+            }
+        }
+
+        private void addRow(@Nullable Object[][] valuesByColumn, int rowIndex) {
             for (int index = 0; index < columns.size(); index++) {
-                Column<R> column = columns.get(index);
-                writeValue(writers.get(index), column.type(), column.getter().apply(row));
+                writeValue(writers.get(index), columns.get(index).type(), valuesByColumn[index][rowIndex]);
             }
             values.endRecord();
             rowCount++;
