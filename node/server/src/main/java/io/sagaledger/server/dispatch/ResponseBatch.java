@@ -17,7 +17,7 @@ final class ResponseBatch {
 
     /** Keeps the compiler from removing the loads of {@link #prefetchObjects}. */
     @SuppressWarnings("UnusedVariable")
-    private long prefetchSum;
+    private long prefetchSink;
 
     void addResponse(Consumer<Response> callback, Response response) {
         callbacks.add(callback);
@@ -55,6 +55,6 @@ final class ResponseBatch {
                 sum += transfer.id().sequence() + transfer.packedKey().lowBits();
             }
         }
-        prefetchSum = sum;
+        prefetchSink = sum;
     }
 }

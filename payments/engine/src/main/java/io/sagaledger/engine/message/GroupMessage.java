@@ -118,10 +118,6 @@ public sealed interface GroupMessage extends Message.ForGroup {
         groupId().writeTo(writer);
     }
 
-    static GroupMessage readFrom(ByteReader reader) {
-        return readBody(reader.readByte(), reader);
-    }
-
     static GroupMessage readBody(int typeCode, ByteReader reader) {
         return switch (typeCode) {
             case OPEN_BRANCH ->

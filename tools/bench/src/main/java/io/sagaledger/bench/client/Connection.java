@@ -37,7 +37,7 @@ abstract class Connection {
     private @Nullable Channel channel;
     /** Keeps the compiler from removing the loads of {@link #prefetchOperations}. */
     @SuppressWarnings("unused")
-    private long prefetchChecksum;
+    private long prefetchSink;
 
     private boolean connected;
     private boolean closed;
@@ -123,7 +123,7 @@ abstract class Connection {
             Operation operation = outstanding.findOperation(results.get(index).batchIndex);
             checksum += operation == null ? 0 : operation.prefetchState();
         }
-        prefetchChecksum = checksum;
+        prefetchSink = checksum;
     }
 
     final void deliverResult(long index, Result result, long nowNanos) {
