@@ -2,7 +2,7 @@
 
 ## Method
 
-There were three reviews. The first read the manual for caveats and defaults, followed one transfer through the gateway, `shard` and `saga`, and read the
+There were three reviews, and a [fourth of release 0.3.0](#review-of-030). The first read the manual for caveats and defaults, followed one transfer through the gateway, `shard` and `saga`, and read the
 configuration, restore, approval and transport code. It also searched for repeated code, unreferenced members, and names in the manual
 that the code lacks. It did not reread the consensus algorithm, the WAL or the key index, and it measured no speed.
 The second read all of `consensus`, `storage`, `shard`, `saga`, `ledger`, `placement`, `server` and `gateway`, most of `transport`, and the
@@ -171,3 +171,43 @@ answer that the API permits. The original failure has no record of a pause. The 
 
 `DistributionIT.runsTheDemo` once failed at idle priority and a load average of 65. Its cause is not established. It passed in every later run
 of the suite, one of them on two cores.
+
+## Review of 0.3.0
+
+A model that had not written the code reviewed the 69,000 lines added since e83cf72. Searches covered all of them: a duplicate detector, unreferenced methods and
+fields in the bytecode, method names, diary comments, references to the development environment, and names in the manual that the code lacks. It read about
+60 files: export, the calls that span shards, the gateway's executor, the settings, the handlers, `Node` and `ShardReplica`. It did not read consensus, transport,
+admission, storage, the archive, backup or the coordinator of groups.
+
+| Finding | Change |
+|---|---|
+| `Settings` held its values and their format, and listed eleven components in nine copy methods | `SettingsCodec`, and one `copyWith` |
+| Three calls each counted the pending replies of parallel reads | `RouteCall.submitRequests` |
+| `ActorThread` and `CycleThread` had the same life cycle | `ParkingThread` |
+| Three unused methods, a repeated file mode, and three names for the field that keeps a prefetch alive | Removed, shared and renamed |
+| A 65th `Field` would silently share the bit of the first, and there are 52 | The class refuses to load |
+| The example definition in `CONTRIBUTING.md` skipped the receiving bank's approval, and its step missed the legs of groups | Corrected |
+
+The detector reported 568 pairs. Most of the first 170 are operation specs, picocli options and lists of fields. These findings remain:
+
+- `PaymentMachine` tests three times whether a write is a `FencedWrite`, because updates and transfers have separate key lookups. One interface for both would be better.
+- `OperationExecutor` knows about `CreateTransfer` twice, and `BackendClient` about `ExportHistory`. Their specs should declare that.
+- `GroupCall` still collects parallel responses itself, twice.
+- `Node` and `ShardReplica` have over 500 lines of wiring. `SagaTable` also writes its snapshots, and `NodeMetrics` also builds Prometheus samples.
+- These repetitions are intended: the decoders of released levels must not follow the current ones, and the example endpoint has its own time parser so that it can be copied.
+
+### A new stored field
+
+A trial number on transfers and holds took four files: `Field`, `TransferAttributes`, `CreateTransfer` and `LedgerJson`. On five nodes it was returned, compared in a
+retry, and read again from a completed transfer and an open hold after a restart. The recipes for a step and an operation worked on the same cluster.
+Of the recipe for a feature level, only the definition was compiled, before its correction.
+
+### Upgrades
+
+`bin/test-upgrade` passed on 7e5f8653, with 4.7 to 6.9 s without a completed transfer. In addition, a cluster of each release was upgraded by the runbook while that
+release's `bench` sent 1,000 sagas/s, which found no violation. Its tutorial, commands, Java client and TypeScript example then worked. So did groups, the receiving bank's
+decision, statements, and the capture and refund of transfers from before the upgrade. The exported transfers and entries each summed to all 20,000 balances.
+The exports were the same after the history had moved to an archive, and that of transfers also after a restore from it.
+
+The upgrade steps lacked short pages of entries, the approval metrics' new label, the stricter exit code of `cluster status`, two constructors of the Java client, and
+that users of 0.1.0 also need the steps of 0.2.0.

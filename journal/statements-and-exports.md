@@ -43,6 +43,33 @@ half of the rest and JSON a third. One `ParquetWriter` would therefore be too sl
 writers. With a compressor of our own, they need no Hadoop at run time. A larger buffer in the HTTP client saved about a sixth of the CPU time, in one run
 against one with a profiler. A binary page format would remove most of the JSON's share, and was not built.
 
+### CPU time of the command
+
+With 5.4 M rows, async-profiler showed that five nodes need less than 3 µs per row together, their idle work included. The command needed 10 µs in its first export,
+and 4.9 µs from the third in the same JVM. So warming up is the largest cost. Over ten exports, Parquet took 42% and JSON 28%.
+
+| Option | CPU seconds | Runs |
+|---|---|---|
+| Before | 48 to 56 | 8 |
+| C1 only | 64 | 1 |
+| C2 only | 61 | 1 |
+| Blocking compilation | 54, in twice the wall time | 1 |
+| Lower inlining limits | 47 and 52 | 2 |
+| Those, getters called by column, and no statistics for text (not measured apart) | 44 and 45 | 2 |
+| Those, no loop unrolling, and four collector threads (chosen) | 43 to 49 | 7 |
+| 30 reading threads instead of 16 | 48 and 50 | 2 |
+
+The gain is about 11%. The host's other load decided the rate: 229,000 rows/s on 1.9 cores, and 806,000 on 6.6. An ahead-of-time cache for the command and a
+binary page format are the remaining options, and were not built.
+
+A test with a mock node found that an overloaded page was repeated without a delay if the retry timeout was very short. The command now waits 250 ms.
+
+### Long references
+
+A reference of 255 emoji takes 1 KiB as a string and 3 KiB as JSON. Reserving that for 1,000 entries would more than double the room that every batch needs to start.
+A page is instead limited to 1 MB, and is read again with a lower limit if its references exceed that, because only the shard knows the cursor of an entry.
+The references of the first read, up to 1 MB, are in memory before that is known.
+
 ## Opening balances
 
 An opening balance is no transfer, so an export of transfers gets a row for it. For a range that starts later, the balances at a time are an export of their own. An
