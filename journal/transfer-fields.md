@@ -39,6 +39,8 @@ With the first version, one pair of `peak` runs (30,000/s for 15 s, 500,000 acco
 Their CPU times, 205 and 129 µs per transfer, say nothing about the change, because the host's other load differed. In `GatewayBenchmark` on the same
 loaded host, a warm batch line took 1.39 to 1.64 µs before (five runs) and 1.45 to 1.77 µs with the four new output fields (four runs).
 
+One later run at that rate and size, with 10 shards, retained 79 B with the present version.
+
 ## Memory
 
 2 KiB of control characters are 12 KiB of JSON, twice the reservation of a result. Metadata is therefore limited to 6,400 B of JSON, which admits 2 KiB of

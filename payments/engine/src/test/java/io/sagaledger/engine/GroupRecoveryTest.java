@@ -109,6 +109,10 @@ class GroupRecoveryTest {
         assertThat(fixture.listLegs(group))
                 .extracting(Response.Transfer::state)
                 .containsExactly(TransferState.COMPENSATED, TransferState.COMPLETED);
+
+        Response.Transfer paidLeg = fixture.listLegs(group).getLast();
+        cluster.runSaga(cluster.createRefund("refund", paidLeg, 4));
+        assertThat(readGroup(id).refundedAmounts()).containsEntry(paidLeg.id(), 4L);
     }
 
     @Test

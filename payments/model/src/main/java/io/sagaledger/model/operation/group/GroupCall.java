@@ -124,7 +124,9 @@ public final class GroupCall {
             }
             Consumer<Map<TransferId, Long>> sender = refundedAmounts -> call.sendView(new View.TransferGroup(
                     reportDifferingLegs(status, legs), legs, missingLegIndexes, refundedAmounts));
-            if (!started && status.state() == TransferState.COMPLETED && !legs.isEmpty()) {
+            if (!started
+                    && status.state().isTerminal()
+                    && legs.stream().anyMatch(leg -> leg.state() == TransferState.COMPLETED)) {
                 readRefundedAmounts(legs, confirmed, sender);
             } else if (status.state().isTerminal() || legs.stream().allMatch(GroupCall::isUndecided)) {
                 sender.accept(Map.of());
