@@ -140,6 +140,11 @@ public final class HistoryChecker {
         var accountRules = new AccountRuleChecker(changes, observations, writes);
         operations.forEach(accountRules::checkOperation);
         ledger.getTransfers().forEach(accountRules::checkTransfer);
+        var participants = new ParticipantChecker(changes, observations, writes);
+        ledger.getTransfers().forEach(participants::checkSuspension);
+        operations.forEach(participants::checkIdRanges);
+        participants.checkAccountLists(
+                operations, ledger.getAccounts(), cluster.getTopology().sharding());
         new FeeChecker(ledger, observations, writes).checkFees(operations);
         var positions = new PositionChecker(ledger, observations, writes);
         operations.forEach(positions::checkPositions);

@@ -7,6 +7,7 @@ import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferId;
 import io.sagaledger.model.TransferKind;
 import io.sagaledger.model.TransferState;
+import io.sagaledger.model.operation.account.CreateAccount;
 import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.transfer.AcceptHold;
@@ -81,7 +82,9 @@ final class ResponseChecker {
             case ARCHIVE_UNAVAILABLE -> !problem.detail().matches(".* is (missing|damaged)|.* has expired .*");
             case CAPACITY_EXCEEDED, QUOTA_EXCEEDED -> request.getWorkClass() == WorkClass.NEW_WRITE;
             case OUTCOME_UNKNOWN -> operation.isWrite();
-            case UNAUTHORIZED, FORBIDDEN -> !operation.getPrincipal().isOperator();
+            case UNAUTHORIZED -> !operation.getPrincipal().isOperator();
+            // ParticipantChecker decides whether the id ranges forbid a creation.
+            case FORBIDDEN -> !operation.getPrincipal().isOperator() || request instanceof CreateAccount;
             case STALE_EPOCH -> request instanceof SubmitVerdict;
             case INVALID_STATE ->
                 request instanceof AcceptHold || request instanceof RejectHold || request instanceof VoidHold;

@@ -8,6 +8,7 @@ import io.sagaledger.engine.runtime.ApprovalBatch;
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.GroupMembership;
+import io.sagaledger.model.ParticipantStatus;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
@@ -17,6 +18,7 @@ import io.sagaledger.model.TransferState;
 import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.model.operation.account.GetPositions;
+import io.sagaledger.model.operation.account.ListAccounts;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.account.Withdraw;
 import io.sagaledger.model.operation.cluster.GetAudit;
@@ -25,6 +27,7 @@ import io.sagaledger.model.operation.fee.SweepFees;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.group.GetTransferGroup;
 import io.sagaledger.model.operation.settings.CreateToken;
+import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.model.operation.transfer.AcceptHold;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.GetTransfer;
@@ -149,7 +152,7 @@ public final class RandomWorkload {
         return switch (request) {
             case Deposit _, Withdraw _, SweepFees _ -> Principal.OPERATOR;
             case Request.ForAccount forAccount -> fixture.choosePrincipal(forAccount.account());
-            case GetTransfer _, GetTransferGroup _, GetPositions _, ListHolds _ ->
+            case GetTransfer _, GetTransferGroup _, GetPositions _, ListHolds _, ListAccounts _ ->
                 random.nextInt(3) == 0 ? Principal.OPERATOR : fixture.chooseAnyToken();
             default -> Principal.OPERATOR;
         };
@@ -164,6 +167,12 @@ public final class RandomWorkload {
                     || !(operation.getResponse() instanceof Response.Account account
                             && account.status() == AccountStatus.OPEN)) {
                 scheduleRequest(random.nextLong(SECOND), new UpdateAccount(update.account(), AccountStatus.OPEN, null));
+            }
+        } else if (request instanceof PutParticipant change) {
+            if (change.controls().status() != ParticipantStatus.ACTIVE || !operation.hasResult()) {
+                scheduleRequest(
+                        random.nextLong(SECOND),
+                        WorkloadFixture.createStatusChange(change.name(), ParticipantStatus.ACTIVE));
             }
         } else if (!operation.hasResult()) {
             if (operation.isWrite() && !(request instanceof Request.SettingsWrite) && random.nextBoolean()) {

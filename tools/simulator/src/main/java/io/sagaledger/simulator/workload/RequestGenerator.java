@@ -14,6 +14,7 @@ import io.sagaledger.model.operation.account.Deposit;
 import io.sagaledger.model.operation.account.GetAccount;
 import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.model.operation.account.GetPositions;
+import io.sagaledger.model.operation.account.ListAccounts;
 import io.sagaledger.model.operation.account.ListEntries;
 import io.sagaledger.model.operation.account.UpdateAccount;
 import io.sagaledger.model.operation.account.Withdraw;
@@ -90,6 +91,8 @@ final class RequestGenerator {
                 1,
                 () -> new PutFee(
                         WorkloadFixture.CURRENCY, new Settings.FeeSchedule(random.nextInt(3), random.nextInt(1000))));
+        addOptionalFactory(1, fixture::createRandomStatusChange);
+        addOptionalFactory(1, fixture::createRangeViolation);
         addOptionalFactory(1, () -> new CreateToken(WorkloadFixture.PLAIN_PARTICIPANT, createKey()));
         addOptionalFactory(
                 1,
@@ -118,6 +121,8 @@ final class RequestGenerator {
         addOptionalFactory(2, () -> createHoldQuery(random.nextInt(shardCount), fixture.chooseAccount()));
         addOptionalFactory(3, () -> new GetAccounts(fixture.chooseAccounts()));
         addOptionalFactory(1, () -> new GetPositions(null));
+        addOptionalFactory(
+                1, () -> new ListAccounts(random.nextInt(shardCount), 1, ListAccounts.MAX_PAGE_SIZE, null, true));
         addOptionalFactory(2, () -> new GetAudit(random.nextBoolean()));
         addOptionalFactory(1, () -> random.nextBoolean() ? new GetSettings(true) : new GetStatus());
     }

@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.sagaledger.model.AccountStatus;
 import io.sagaledger.model.CurrencyCodes;
+import io.sagaledger.model.IdRange;
 import io.sagaledger.model.Limits;
+import io.sagaledger.model.ParticipantControls;
+import io.sagaledger.model.ParticipantStatus;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.Quotas;
 import io.sagaledger.model.Response;
@@ -41,6 +44,7 @@ final class WorkloadFixture {
     private static final long FOREIGN_CURRENCY_ACCOUNT = 1000;
     private static final long UNKNOWN_ACCOUNT = 1001;
     private static final long CLOSED_ACCOUNT = 1002;
+    private static final IdRange RESERVED_IDS = new IdRange(2000, 2999);
     private static final Settings.FeeSchedule INITIAL_FEES = new Settings.FeeSchedule(1, 250);
     private static final Limits LIMITS = new Limits(50, 400);
 
@@ -91,7 +95,36 @@ final class WorkloadFixture {
         }
         client.executeAll(node, creations, Response.Account.class);
         client.executeRequest(
+                node,
+                createControlChange(THIRD_PARTICIPANT, new ParticipantControls.Change(null, List.of(RESERVED_IDS))),
+                Response.SettingsExcerpt.class);
+        client.executeRequest(
                 node, new UpdateAccount(CLOSED_ACCOUNT, AccountStatus.CLOSED, null), Response.Account.class);
+    }
+
+    private static PutParticipant createControlChange(String participant, ParticipantControls.Change change) {
+        return new PutParticipant(participant, Patch.ofAbsent(), Patch.ofAbsent(), "secret", Patch.ofAbsent(), change);
+    }
+
+    static PutParticipant createStatusChange(String participant, ParticipantStatus status) {
+        return createControlChange(participant, new ParticipantControls.Change(status, null));
+    }
+
+    PutParticipant createRandomStatusChange() {
+        return createStatusChange(
+                Randoms.chooseElement(random, PARTICIPANTS),
+                random.nextBoolean() ? ParticipantStatus.SUSPENDED : ParticipantStatus.ACTIVE);
+    }
+
+    /** Returns the creation of an account in another participant's range, or outside its own. */
+    CreateAccount createRangeViolation() {
+        boolean inRange = random.nextBoolean();
+        return new CreateAccount(
+                inRange ? RESERVED_IDS.to() : RESERVED_IDS.to() + 1,
+                CURRENCY,
+                inRange ? PLAIN_PARTICIPANT : THIRD_PARTICIPANT,
+                0,
+                Limits.NONE);
     }
 
     void addToken(CreateToken request, Settings settings) {
