@@ -185,7 +185,7 @@ admission, storage, the archive, backup or the coordinator of groups.
 | Three calls each counted the pending replies of parallel reads | `RouteCall.submitRequests` |
 | `ActorThread` and `CycleThread` had the same life cycle | `ParkingThread` |
 | Three unused methods, a repeated file mode, and three names for the field that keeps a prefetch alive | Removed, shared and renamed |
-| A 65th `Field` would silently share the bit of the first, and there are 52 | The class refuses to load |
+| A 65th `Field` would silently share the bit of the first, and there are 51 | The class refuses to load |
 | The example definition in `CONTRIBUTING.md` skipped the receiving bank's approval, and its step missed the legs of groups | Corrected |
 
 The detector reported 568 pairs. Most of the first 170 are operation specs, picocli options and lists of fields. These findings remain:

@@ -7,6 +7,7 @@ import io.sagaledger.model.api.Field;
 import io.sagaledger.model.api.FieldParsers;
 import io.sagaledger.model.operation.audit.ListAuditLog;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
+import io.sagaledger.model.operation.history.EntryDetailsCall;
 import io.sagaledger.model.operation.history.ExportHistory;
 import io.sagaledger.model.operation.transfer.ListHolds;
 
@@ -30,9 +31,6 @@ final class ResultSize {
     /** Each leg repeats the key, the reference and the metadata of its group. If all three are the longest escapes, it takes a tenth more. */
     private static final long LEG_BYTES = 10 << 10;
 
-    /** An entry with its reference, or an exported transfer with its share of the texts of a page. */
-    private static final long ROW_BYTES = 1_024;
-
     private static final int MAX_ELEMENT_COUNT = 1_000;
     private static final int REPORT_ELEMENT_COUNT = 100;
     /** A character of 4 bytes in the input is written as two escapes of 6. */
@@ -52,8 +50,12 @@ final class ResultSize {
                         ? fields.getElementCount(Field.LEGS)
                                 * Math.min(LEG_BYTES, MIN_BYTES + STEPS_BYTES + (long) ESCAPE_FACTOR * inputBytes)
                         : CreateTransferGroup.MAX_LEG_COUNT * LEG_BYTES;
-            case EXPORT_PAGE -> ROW_BYTES * ExportHistory.parseLimit(fields);
-            case ENTRY_PAGE -> ROW_BYTES * FieldParsers.parsePageSize(fields, MAX_ELEMENT_COUNT);
+            case EXPORT_PAGE ->
+                Math.min(EntryDetailsCall.MAX_PAGE_BYTES, STORED_TRANSFER_BYTES * ExportHistory.parseLimit(fields));
+            case ENTRY_PAGE ->
+                Math.min(
+                        EntryDetailsCall.MAX_PAGE_BYTES,
+                        EntryDetailsCall.MAX_ENTRY_BYTES * FieldParsers.parsePageSize(fields, MAX_ELEMENT_COUNT));
             case HOLD_PAGE ->
                 HOLD_BYTES
                         * (2L * FieldParsers.parsePageSize(fields, ListHolds.MAX_PAGE_SIZE) + fields.getShardCount());
