@@ -45,3 +45,12 @@ with the first; the tree keeps the newest, and e83cf72 has those of level 1.
 TLS files, which would put private keys and an expiry date into the repository; several nodes per site and a shard move in progress; and a
 cluster that was itself restored. Crediting sagas come from timing under WAN delays, so the tests assert that a request and a reply were
 in the channels, and the generator asserts an uncommitted tail.
+
+## Upgrades from the released binaries
+
+| From | Longest time without a completed transfer | With one site away |
+|---|---|---|
+| 0.1.0 | 5.7 s | 4.7 s |
+| 0.2.0 | 6.9 s | 4.7 s |
+
+These are single runs with 10 shards, 102 accounts and the `wan` profile on a shared 32-core machine. Larger checkpoints take longer to load.

@@ -63,3 +63,19 @@ The upload threads alone took 1.9% of the nodes' CPU over 30 s, with S3 and encr
 ## Not solved
 
 Only the owner uploads. One site without access to the archive therefore stops the recovery point of the whole cluster, until the operator answers the alert.
+
+## Measurements
+
+One run of `bench --workload peak --accounts 1000000 --rate 60000 --warmup-s 15 --duration-s 105 --archive-url URL`, with five nodes, 60 shards and an encrypted
+SeaweedFS bucket, on a 32-core host that other work overloaded:
+
+| Measure | Result |
+|---|---|
+| Highest `backup_age_seconds`, sampled each second, including the loss of a site | 16 s |
+| The same, while the store was paused for 25 s | 37 s; current again 7 s after the pause |
+| Uploaded logs and bases | 537 MB, about 85 B per saga |
+| CPU of the upload threads | 1.9% of the nodes' CPU |
+| `restore --archive` with a replay of about 6.5 M sagas; `dev restore` until the cluster serves | 25 s; 42 s |
+
+That run refused 4% of its requests for overload, so it says nothing about latency. At 12,000/s on two shards, a pause of the store that was long enough to need new
+bases caused no miss, and no second with a p99 above 400 ms. The effect on the highest rate is not measured.

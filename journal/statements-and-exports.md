@@ -74,3 +74,22 @@ The references of the first read, up to 1 MB, are in memory before that is known
 
 An opening balance is no transfer, so an export of transfers gets a row for it. For a range that starts later, the balances at a time are an export of their own. An
 account without a later entry needs no read. For the others, the first later entry is reverted, because the entry before it can be years older and deleted.
+
+## Export rates
+
+These figures are from `dev up --nodes-per-site 1` with 4.3 to 5.3 M transfers of `bench --workload peak` on local disks. The 32-core EPYC virtual machine also ran other work,
+at a load average of 30 to 75. The command is limited by its CPU time, 8 to 9 µs per transfer including compilation, so 500,000 rows/s need about 4.5 free cores. Its heap is 1 GiB for any range.
+
+| Export | Rows/s | Runs |
+|---|---|---|
+| Transfers to Parquet, 39 B per row, on 6.6 cores | 806,000 | 1 |
+| The same on 4.6 cores | 613,000 | 1 |
+| The same on 1.9 to 3.3 cores | 229,000 to 419,000 | 5 |
+| Transfers to CSV, 183 B per row, on 2.3 to 3.1 cores | 317,000 to 437,000 | 3 |
+| Entries to Parquet, 19 B per row, on 3.5 cores | 873,000 | 1 |
+| Entries with `--details` | 240,000 | 1 |
+| Entries of one `--account` | 29,000 | 1 |
+| Balances at a time after which most accounts have about 25 entries | 12,000 | 1 |
+
+One node delivers at most about 320,000 transfers/s, so give the command several. During one export, the p99 of `peak` at 30,000/s rose from 387 ms to about
+400 ms, and to 465 ms in the worst second. A local read of 100 entries from the middle of an account with 295,000 takes 6 ms, like its newest page.

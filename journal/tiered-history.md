@@ -54,3 +54,14 @@ node it went from 57 to 61 ms, and the flood got a third as many answers on a 51
 
 **One upload thread bounds the segments per second.** With 20 shards, that store and a segment per second (`local_history_s: 4`), the lag passed 30 s. The shortest
 `local_history_hours` seals every 15 minutes, so this was left.
+
+## Measurements
+
+These are from a shared, busy 32-core machine with five nodes, five shards and SeaweedFS on the loopback address.
+
+| Measure | Result |
+|---|---|
+| `peak` at 15,000/s for 100 s, with 5 s of local history and the S3 server paused for 30 s | No miss, p99 371 ms. One node had 11 to 24 MB of history, and 55 MB after the outage, while 142 MB were archived. |
+| Local read of an archived transfer by id | p50 7 ms, p99 16 ms |
+| Event stream from the start of the archive | 104,000 events/s |
+| Requests per lookup with 4,000, 30,000 and 131,000 small segments in a simulated store | At most 23, 20 and 15 |
