@@ -22,6 +22,8 @@ Each row is one run of 14 or 15 s at 400,000/s with 40 M accounts. The second gr
 | The same with wider type profiles and no ahead-of-time cache | 57.9 | 647 |
 
 On 12 cores, one run without loop optimizations and with four collector threads had a p99 of 451 ms, against 709 ms and three owner changes before.
+That was chance. Three runs of 67f5dda6, which has no loop optimizations, gave 699, 1,440 and 474 ms, with 7, 13 and 0 owner changes. The two slow runs
+retained 134 and 154 B per transfer instead of 90, which suggests that replicas were still catching up after the creation of the accounts. That is not confirmed.
 
 ## Options side by side
 
@@ -40,7 +42,7 @@ So that guess was wrong. More inlining saves 4 to 7%, for up to twice the compil
 
 ## Decision
 
-Nodes run without loop unrolling, vectorization and strip mining. The inlining limits stay low, because compile time is what small machines and
+All options stay as they were. Loop optimizations were off from 12fcc929 until those three runs. The inlining limits stay low, because compile time is what small machines and
 takeovers lack. The collector, the worker count and the cycle policy are unchanged.
 
 ## Key checks in batches

@@ -19,7 +19,7 @@ At 330,000/s the new build wrote 178 to 181 B and retained 92 B per transfer and
 | Workload | Result |
 |---|---|
 | `peak`, 60,000/s, 40 M accounts, s2 killed after 30 s | No miss. Before the fault, each second had a p50 of 280 to 293 and a p99 of 391 to 405. Owned after 833 ms, 301,565 sagas finished after 1,071 ms, slowest transfer 1,392 ms. 7.49 GiB per site. |
-| The same on 12 cores, without a fault | 400 / 652, slowest 3,472, with 32 owner changes. [Compile time](compiler-options.md) was a cause. |
+| The same on 12 cores, without a fault | 400 / 652, slowest 3,472, with 32 owner changes. |
 | `hot-payer`, 8 M accounts | p99 432 at 150,000/s; 196,000/s finished of 300,000/s |
 | `hot-payee`, 8 M accounts | p99 373 at 150,000/s, 427 at 300,000/s |
 | `storm`, 8 M accounts | 309,614 sagas: owned after 992 ms, finished after 2,604 ms, slowest transfer 1,909 ms |
