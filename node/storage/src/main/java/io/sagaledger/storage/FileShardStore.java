@@ -85,7 +85,7 @@ final class FileShardStore implements ShardStore, Closeable {
         repair = new HistoryRepair(context, history, peers, counters.repairedRangeCount(), this::resumeIndexing);
         expiry = new HistoryExpiry(history, this::resumeIndexing);
         archiveReads = new ArchiveReads(context, archive);
-        archiver = new Archiver(context, archive, archiveReads, history, expiry, members, repair::reportDamage);
+        archiver = new Archiver(context, archive, archiveReads, history, this::releaseArchivedPages, members, repair::reportDamage);
         index = new KeyIndex(context, runFiles, history, this::createIndexedView, summaryBudget, repair::reportDamage);
         installer = new SnapshotInstaller(context, peers, checkpoints, runFiles, archiver);
         exporter = new ShardExporter(getSource());
@@ -106,6 +106,13 @@ final class FileShardStore implements ShardStore, Closeable {
 
     private void resumeIndexing() {
         index.startMaintenance();
+    }
+
+    /** A restart reads the history of the keys that were in memory, so that history stays until a run has them. */
+    private void releaseArchivedPages(long endPage) {
+        if (index.tryPersistKeysBefore(Pages.getStartOffset(endPage))) {
+            expiry.setArchivedPage(endPage);
+        }
     }
 
     /** Uses the durable catalog, so that a restart finds every run that its checkpoint needs. */

@@ -92,6 +92,24 @@ class TieredHistoryTest {
     }
 
     @Test
+    void checksKeysAfterARebootDuringAnOutageAlthoughNoKeyTableWasFull() throws IOException {
+        TestNode node = shard.cluster.nodes.getFirst();
+        node.sizes = StorageSizes.DEFAULT;
+        node.restartProcess();
+        shard.setUrl(ArchivingShard.URL);
+        shard.keySeconds = 1_000;
+        archiveEntries();
+
+        shard.store.setOutage(() -> true);
+        node.rebootHost();
+
+        assertThat(shard.readOrGetReason(reader -> reader.findByKeyHash(-5, 0).size()))
+                .isEqualTo(0);
+        shard.store.setOutage(() -> false);
+        shard.replicas.getFirst().verifyRecords();
+    }
+
+    @Test
     void needsNoArchiveToMissARecentRecord() throws IOException {
         archiveEntries();
         shard.store.setOutage(() -> true);

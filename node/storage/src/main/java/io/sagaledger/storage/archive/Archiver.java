@@ -7,7 +7,6 @@ import io.sagaledger.storage.history.ArchiveCatalog;
 import io.sagaledger.storage.history.ArchiveLocation;
 import io.sagaledger.storage.history.ArchivedRange;
 import io.sagaledger.storage.history.DamagedPageException;
-import io.sagaledger.storage.history.HistoryExpiry;
 import io.sagaledger.storage.history.HistoryLog;
 import io.sagaledger.storage.history.HistoryState;
 import io.sagaledger.storage.history.Pages;
@@ -32,7 +31,7 @@ public final class Archiver {
     private final ShardContext context;
     private final NodeArchive archive;
     private final HistoryLog history;
-    private final HistoryExpiry expiry;
+    private final LongConsumer onArchivedPage;
     private final Supplier<int[]> members;
     private final LongConsumer onDamagedPage;
     private final ArchiveScrubber scrubber;
@@ -62,13 +61,13 @@ public final class Archiver {
             NodeArchive archive,
             ArchiveReads reads,
             HistoryLog history,
-            HistoryExpiry expiry,
+            LongConsumer onArchivedPage,
             Supplier<int[]> members,
             LongConsumer onDamagedPage) {
         this.context = context;
         this.archive = archive;
         this.history = history;
-        this.expiry = expiry;
+        this.onArchivedPage = onArchivedPage;
         this.members = members;
         this.onDamagedPage = onDamagedPage;
         scrubber = new ArchiveScrubber(context, archive, reads);
@@ -186,7 +185,7 @@ public final class Archiver {
                     update == null ? catalog : update.computeCatalog(url, epoch, rangesWithLoss, this::runStep);
             context.postToWorker(() -> {
                 taskRunning = false;
-                expiry.setArchivedPage(checkedPage);
+                onArchivedPage.accept(checkedPage);
                 // An update without a change advances the log time of an idle shard, which seals its segment.
                 if (log != null && (!updated.equals(catalog) || history.isSealDue(nowMillis))) {
                     proposeCatalog(updated.incrementVersion(), epoch, log);

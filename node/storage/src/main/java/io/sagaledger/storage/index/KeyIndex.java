@@ -185,15 +185,29 @@ public final class KeyIndex {
 
     /** Adds the runs of an installed snapshot, which has extended the history from {@code previousEndOffset}. */
     public void adoptRuns(long previousEndOffset, List<Run> installedRuns) {
-        if (previousEndOffset > activeTable.getStartOffset()) {
+        writeAllTables(previousEndOffset);
+        replaceRuns(List.of(), installedRuns);
+        startMaintenance();
+    }
+
+    /** Returns whether no table has keys before {@code offset}. Otherwise it starts to write the tables as a run. */
+    public boolean tryPersistKeysBefore(long offset) {
+        RecentKeys oldestWaitingTable = fullTables.isEmpty() ? activeTable : fullTables.getFirst();
+        if (oldestWaitingTable.getStartOffset() < offset) {
+            writeAllTables(history.getNextOffset());
+            publishView();
+        }
+        return tables.getFirst().getStartOffset() >= offset;
+    }
+
+    private void writeAllTables(long endOffset) {
+        if (endOffset > activeTable.getStartOffset()) {
             fullTables.add(activeTable);
         } else {
             tables.remove(activeTable);
         }
-        writeFullTables(previousEndOffset);
+        writeFullTables(endOffset);
         startTable();
-        replaceRuns(List.of(), installedRuns);
-        startMaintenance();
     }
 
     private void writeFullTables(long endOffset) {
