@@ -85,7 +85,8 @@ final class FileShardStore implements ShardStore, Closeable {
         repair = new HistoryRepair(context, history, peers, counters.repairedRangeCount(), this::resumeIndexing);
         expiry = new HistoryExpiry(history, this::resumeIndexing);
         archiveReads = new ArchiveReads(context, archive);
-        archiver = new Archiver(context, archive, archiveReads, history, this::releaseArchivedPages, members, repair::reportDamage);
+        archiver = new Archiver(
+                context, archive, archiveReads, history, this::releaseArchivedPages, members, repair::reportDamage);
         index = new KeyIndex(context, runFiles, history, this::createIndexedView, summaryBudget, repair::reportDamage);
         installer = new SnapshotInstaller(context, peers, checkpoints, runFiles, archiver);
         exporter = new ShardExporter(getSource());

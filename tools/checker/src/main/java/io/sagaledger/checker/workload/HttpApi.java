@@ -64,8 +64,12 @@ public final class HttpApi implements AutoCloseable {
     /** Returns the whole response; {@code timeout} covers its body too. */
     public HttpResponse<String> sendRequest(HttpRequest.Builder request, Duration timeout)
             throws IOException, InterruptedException {
-        CompletableFuture<HttpResponse<String>> response =
-                http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+        return sendRequest(request, timeout, HttpResponse.BodyHandlers.ofString());
+    }
+
+    <T> HttpResponse<T> sendRequest(HttpRequest.Builder request, Duration timeout, HttpResponse.BodyHandler<T> handler)
+            throws IOException, InterruptedException {
+        CompletableFuture<HttpResponse<T>> response = http.sendAsync(request.build(), handler);
         try {
             return response.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
         } catch (ExecutionException exception) {

@@ -8,12 +8,14 @@ import io.sagaledger.checker.history.KeyForm;
 import io.sagaledger.checker.history.Operation;
 import io.sagaledger.checker.history.Request;
 import io.sagaledger.devcluster.ClusterFile;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 
 /** Sends one attempt of a request in its key form, and returns the answer without recording it. */
@@ -30,8 +32,31 @@ final class RequestSender {
         if (request.keyForm() == KeyForm.BATCH_LINE) {
             return sendBatchLine(request, node);
         }
+        if (request.operation() == Operation.LIST_EVENTS) {
+            return readEventStream(encodeRequest(request, node));
+        }
         Answer answer = sendHttpRequest(encodeRequest(request, node));
         return request.operation() == Operation.LIST_HOLDS ? appendRemainingHolds(request, node, answer) : answer;
+    }
+
+    /** Keeps the complete lines of an interrupted stream, because a backlog can take longer than the request's timeout. */
+    private Answer readEventStream(HttpRequest.Builder request) throws IOException, InterruptedException {
+        AtomicInteger status = new AtomicInteger();
+        ByteArrayOutputStream body = new ByteArrayOutputStream();
+        try {
+            api.sendRequest(request, HttpApi.REQUEST_TIMEOUT, response -> {
+                status.set(response.statusCode());
+                return HttpResponse.BodySubscribers.ofByteArrayConsumer(chunk -> chunk.ifPresent(body::writeBytes));
+            });
+            return new Answer(status.get(), body.toString(StandardCharsets.UTF_8));
+        } catch (IOException exception) {
+            if (status.get() != 200) {
+                throw exception;
+            }
+            String text = body.toString(StandardCharsets.UTF_8);
+            ObjectNode errorLine = Json.MAPPER.createObjectNode().put("error", exception.toString());
+            return new Answer(200, text.substring(0, text.lastIndexOf('\n') + 1) + errorLine);
+        }
     }
 
     /** Joins all pages into one answer, so that the checks can find a hold that the cursors skip or repeat. */
