@@ -37,6 +37,14 @@ Seed 6388 then ended with two cluster maps of version 13. The control shard had 
 with the lost settings that another shard still had, and accepted a second one. Nodes compared only versions, so they never agreed again. The
 control shard now holds writes until it has reconciled, and maps of one version are ordered by a checksum.
 
+## An owner that cannot reach the peer
+
+In seed 47 at one commit, audits failed for 30 s although three sites were healthy. An owner in a fourth site kept its quorum across a partial partition.
+Its followers relayed channel messages, but not `InspectChannel`, so a channel stayed suspended. The router's failover already tried every replica of the peer.
+Handing the shard over was rejected without a trial: an owner cannot tell this partition from an outage of the peer, during which every shard would keep
+changing owners. Any replica may answer an inspection and a repetition is harmless, so after a failed call the owner sends `RelayInspection` to its next
+follower. Each caller that cannot reach the peer costs the router's failover timeout of 4 s. `ForcedRecoveryScenarioTest` scripts the case.
+
 ## Measured
 
 Five sites of three nodes and 60 shards ran on one shared 32-core host, whose load average was 58 to 108.

@@ -8,6 +8,8 @@ import io.sagaledger.codec.Coded;
 import io.sagaledger.replica.admission.ForwardRefusal;
 import io.sagaledger.replica.admission.ForwardedWrite;
 import io.sagaledger.replica.channel.ChannelMessage;
+import io.sagaledger.replica.channel.ChannelOrigin;
+import io.sagaledger.replica.channel.ChannelPosition;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.Refusal;
 import io.sagaledger.replica.routing.Call;
@@ -66,6 +68,12 @@ class PeerFormatTest {
         assertCall(new Call.AwaitMessages(new long[] {5, 6}), "03" + "020506");
         assertCall(new Call.GetStatus(), "04");
         assertCall(new Call.AdvanceCut(5), "0b05");
+        var position = new ChannelPosition(
+                1, 2, new ChannelPosition.Mark(3, 4), new ChannelPosition.Mark(5, 6), 7, new ChannelOrigin(8, 9, 10));
+        var inspection = new Call.InspectChannel(2, position, 1);
+        String inspectionHex = "02" + "0102030405060708090a" + "0100000000000000";
+        assertCall(inspection, "0a" + inspectionHex);
+        assertCall(new Call.RelayInspection(5, inspection), "0c05" + inspectionHex);
     }
 
     @Test

@@ -26,8 +26,11 @@ import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.model.operation.transfer.FindTransfer;
 import io.sagaledger.model.operation.transfer.GetRefundOriginal;
 import io.sagaledger.model.operation.transfer.GetRefundTotal;
+import io.sagaledger.simulator.cluster.SimulatedCluster;
+import io.sagaledger.simulator.cluster.SimulatedNode;
 import io.sagaledger.simulator.history.HistoryChecker;
 import io.sagaledger.simulator.history.Operation;
+import io.sagaledger.simulator.network.Link;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -109,6 +112,27 @@ class ForcedRecoveryScenarioTest {
         TransferId groupId =
                 scenario.executeTransfer(node, request).attributes().group().groupId();
         return (Response.GroupStatus) scenario.executeRequest(node, new GetTransferGroup(groupId, true, true));
+    }
+
+    @Test
+    void reconcilesThroughAFollowerWhenTheOwnerCannotReachThePeerShard() {
+        Runnable reconnect = isolateSurvivors();
+        scenario.executeTransfer("s1n2", scenario.createTransfer(rolledBack, intact, 30));
+        forceRecovery(reconnect);
+        SimulatedCluster cluster = scenario.cluster;
+        scenario.runUntil(
+                () -> scenario.getNodes("s3n1", "s4n1", "s5n1").contains(cluster.getLastLeader(0)),
+                Scenario.TIMEOUT_NANOS);
+        SimulatedNode owner = cluster.getLastLeader(0);
+        cluster.getNetwork()
+                .cutLinks(Link.listBothWays(
+                        SimulatedCluster.getIds(List.of(owner)),
+                        SimulatedCluster.getIds(scenario.getNodes("s1n2", "s2n2", "s3n2", "s4n2", "s5n2"))));
+
+        assertThat(readLosses().missingAmounts()).isEqualTo(Map.of("EUR", -30L));
+        scenario.executeTransfer("s3n2", scenario.createTransfer(rolledBack, intact, 7));
+        assertBalanceChanges(-7, 37);
+        assertThat(cluster.getLastLeader(0)).isSameAs(owner);
     }
 
     @Test

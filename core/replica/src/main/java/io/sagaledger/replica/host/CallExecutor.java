@@ -75,6 +75,7 @@ final class CallExecutor {
             case Call.AdvanceCut(long cutNumber) -> callback.accept(cuts.advanceCut(cutNumber));
             case Call.AwaitMessages(long[] sequences) -> cuts.awaitMessages(sequences, callback);
             case Call.InspectChannel inspection -> inspector.inspectChannel(inspection, callback);
+            case Call.RelayInspection relay -> inspector.relayInspection(relay, callback);
             case Call.GetStatus _ ->
                 throw new IllegalArgumentException("call=%s needs no serving replica".formatted(call));
         }

@@ -122,7 +122,7 @@ final class ShardReplica implements ReplicaView {
                 writes,
                 reads,
                 cuts,
-                new ChannelInspector(this, this::getState, results, this::addChannelControl));
+                new ChannelInspector(this, this::getState, router, results, this::addChannelControl));
         reconciliation =
                 new ReconciliationDriver(context, this, this::getState, router, results, this::addChannelControl);
         backupSource = new BackupSource(context, this, this::getState, store, reads, cuts);

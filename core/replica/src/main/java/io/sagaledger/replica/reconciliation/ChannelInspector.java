@@ -7,15 +7,20 @@ import io.sagaledger.replica.log.ShardState;
 import io.sagaledger.replica.result.ResultResolver;
 import io.sagaledger.replica.routing.Call;
 import io.sagaledger.replica.routing.Reply;
+import io.sagaledger.replica.routing.Router;
 import io.sagaledger.replica.worker.MessageType;
 import io.sagaledger.replica.worker.PeerLink;
 import io.sagaledger.replica.worker.ReplicaView;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Answers the owner of a peer shard that reconciles its channels with this one. */
+/** Answers the owner of a peer shard that reconciles its channels with this one, and relays the inspections of this shard's owner. */
 public record ChannelInspector(
-        ReplicaView replica, Supplier<ShardState> state, ResultResolver results, Consumer<ChannelControl> localOwner) {
+        ReplicaView replica,
+        Supplier<ShardState> state,
+        Router router,
+        ResultResolver results,
+        Consumer<ChannelControl> localOwner) {
     public void inspectChannel(Call.InspectChannel call, Consumer<Reply> callback) {
         ChannelState channels = state.get().getChannels();
         ChannelPosition position = channels.getSuspensions().getPosition(call.callerShard());
@@ -34,6 +39,10 @@ public record ChannelInspector(
                 state.get().getMachine().getChannelReconciler().describeEffects(call.callerShard(), call.startMillis()),
                 description -> callback.accept(new Reply.ChannelInspected(position, cutNumber, description.get())),
                 callback);
+    }
+
+    public void relayInspection(Call.RelayInspection call, Consumer<Reply> callback) {
+        router.callShard(call.peerShard(), call.inspection(), callback);
     }
 
     private void proposeSuspension(ChannelControl.Suspend suspension) {

@@ -1,5 +1,6 @@
 package io.sagaledger.replica.reconciliation;
 
+import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.replica.channel.ChannelControl;
 import io.sagaledger.replica.channel.ChannelPosition;
 import io.sagaledger.replica.channel.ChannelSuspensions;
@@ -33,6 +34,11 @@ public final class ReconciliationDriver {
     private final Consumer<ChannelControl> localOwner;
     /** By peer; {@link Long#MAX_VALUE} while an attempt runs. */
     private final long[] nextAttemptNanos;
+    /**
+     * By peer, the site whose replica of this shard calls the peer. Each failed call advances it, because a partition can separate the owner
+     * from every replica of the peer without ending its ownership.
+     */
+    private final int[] callerSites;
 
     public ReconciliationDriver(
             HostContext context,
@@ -49,6 +55,8 @@ public final class ReconciliationDriver {
         this.localOwner = localOwner;
         nextAttemptNanos = new long[context.getTopology().sharding().getGroupCount()];
         Arrays.fill(nextAttemptNanos, Long.MIN_VALUE);
+        callerSites = new int[nextAttemptNanos.length];
+        Arrays.fill(callerSites, context.getSite());
     }
 
     public void onTick() {
@@ -85,13 +93,25 @@ public final class ReconciliationDriver {
         }
 
         void inspectPeer(long startMillis) {
-            router.callShard(peer, new Call.InspectChannel(replica.getShard(), local, startMillis), reply -> {
-                if (isCurrent() && reply instanceof Reply.ChannelInspected inspected) {
-                    onInspected(inspected, startMillis);
-                } else {
-                    endAttempt(RETRY_NANOS);
-                }
-            });
+            var inspection = new Call.InspectChannel(replica.getShard(), local, startMillis);
+            Consumer<Reply> callback = reply -> onReply(reply, startMillis);
+            if (callerSites[peer] == context.getSite()) {
+                router.callShard(peer, inspection, callback);
+            } else {
+                int follower = context.getTopology().getNode(replica.getShard(), callerSites[peer]);
+                router.callNode(follower, replica.getShard(), new Call.RelayInspection(peer, inspection), callback);
+            }
+        }
+
+        private void onReply(Reply reply, long startMillis) {
+            if (!isCurrent()) {
+                endAttempt(RETRY_NANOS);
+            } else if (reply instanceof Reply.ChannelInspected inspected) {
+                onInspected(inspected, startMillis);
+            } else {
+                callerSites[peer] = (callerSites[peer] + 1) % NodeIds.SITE_COUNT;
+                endAttempt(RETRY_NANOS);
+            }
         }
 
         private void onInspected(Reply.ChannelInspected inspected, long startMillis) {
@@ -134,6 +154,7 @@ public final class ReconciliationDriver {
 
         private void resumeChannels(Reply.ChannelInspected inspected) {
             localOwner.accept(new ChannelControl.Resume(peer, local, inspected.position(), inspected.cutNumber()));
+            callerSites[peer] = context.getSite();
             endAttempt(COMMIT_TIMEOUT_NANOS);
         }
 

@@ -27,7 +27,20 @@ public sealed interface Call {
     /** Asks where the shard suspended its channels with the caller, and for its effects from {@code startMillis}. */
     record InspectChannel(int callerShard, ChannelPosition position, long startMillis) implements Call {
         public static final long NO_DESCRIPTION = Long.MIN_VALUE;
+
+        private void writeFields(ByteWriter writer) {
+            writer.writeVarLong(callerShard);
+            position.writeTo(writer);
+            writer.writeLong(startMillis);
+        }
+
+        private static InspectChannel readFields(ByteReader reader) {
+            return new InspectChannel(reader.readVarInt(), ChannelPosition.readFrom(reader), reader.readLong());
+        }
     }
+
+    /** Asks a follower of the caller's shard to send {@code inspection} to {@code peerShard} and return the reply. */
+    record RelayInspection(int peerShard, InspectChannel inspection) implements Call {}
 
     record GetStatus() implements Call {}
 
@@ -82,11 +95,14 @@ public sealed interface Call {
                 writer.writeByte(11);
                 writer.writeVarLong(cutNumber);
             }
-            case InspectChannel(int callerShard, ChannelPosition position, long startMillis) -> {
+            case InspectChannel inspection -> {
                 writer.writeByte(10);
-                writer.writeVarLong(callerShard);
-                position.writeTo(writer);
-                writer.writeLong(startMillis);
+                inspection.writeFields(writer);
+            }
+            case RelayInspection(int peerShard, InspectChannel inspection) -> {
+                writer.writeByte(12);
+                writer.writeVarLong(peerShard);
+                inspection.writeFields(writer);
             }
         }
     }
@@ -99,8 +115,9 @@ public sealed interface Call {
             case 2 -> new CaptureCut(reader.readLong(), reader.readVarLong());
             case 3 -> new AwaitMessages(reader.readVarLongs());
             case 4 -> new GetStatus();
-            case 10 -> new InspectChannel(reader.readVarInt(), ChannelPosition.readFrom(reader), reader.readLong());
+            case 10 -> InspectChannel.readFields(reader);
             case 11 -> new AdvanceCut(reader.readVarLong());
+            case 12 -> new RelayInspection(reader.readVarInt(), InspectChannel.readFields(reader));
             default -> throw new MalformedDataException("unknown call tag=" + tag);
         };
     }
