@@ -88,11 +88,31 @@ final class AccountRuleChecker {
         long createdTime = writes.getCreationDeadline(transfer);
         for (Operation lock : listOperatorLocks(transfer.payer(), read.getStartTime())) {
             Invariant.SETTINGS_ENFORCED.checkCondition(
-                    lock.getStartTime() < createdTime || lock.getEffectDeadline() > read.getStartTime(),
+                    lock.getStartTime() < createdTime
+                            || lock.getEffectDeadline() > read.getStartTime()
+                            || isApprovingSinceReopening(transfer, lock),
                     "%s shows a saga that is still approving after %s",
                     read,
                     lock);
         }
+    }
+
+    /**
+     * A freeze does not end a crediting saga, which the reply of the payee's shard redirects to {@code payee_approve} if the payer is open
+     * again. Returns whether a response showed {@code transfer} crediting before {@code lock}, and none showed its credit approval before
+     * the operator's reopening.
+     */
+    private boolean isApprovingSinceReopening(Response.Transfer transfer, Operation lock) {
+        long creditingTime = observations.findFirstTime(transfer.id(), view -> view.state() == TransferState.CREDITING);
+        if (!transfer.creditApprovalRequested() || creditingTime > lock.getStartTime()) {
+            return false;
+        }
+        List<Operation> reopenings = changes.listChanges(
+                change -> change.getPrincipal().isOperator()
+                        && getStatus(change, transfer.payer()) == AccountStatus.OPEN
+                        && change.getEffectDeadline() > lock.getStartTime(),
+                observations.findFirstTime(transfer.id(), Response.Transfer::creditApprovalRequested));
+        return !reopenings.isEmpty();
     }
 
     private void checkPayerLimits(Response.Transfer transfer) {
