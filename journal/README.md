@@ -51,6 +51,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 - [A busy host looked like a lossy link](carrier-skew.md)
 - [A site whose links alone are full](slow-sites.md)
 - [One site's faults on separate machines](site-faults.md)
+- [A soak, a restore and faults on busy hosts](soak.md)
 - [One health state per replica](health.md)
 - [A node that lacks CPU time](starved-node.md)
 - [Readiness](readiness.md)

@@ -53,3 +53,10 @@ at most 15% at that load. A larger cluster instead contains a slower slowest mac
   and the four busiest nodes had intervals of 10 to 12 ms, against a median of 6 ms. `CyclePolicy` estimates 8 ms per transfer for each millisecond. Whether
   forbidding this raises the highest rate was not tested.
 - **Two workers leave an 8-core machine half idle.** Their threads reach 0.9 of a core while the machine uses 3.5 cores. The default does not follow the core count.
+
+## `peak` at 1,000,000/s while a site is killed
+
+The `peak` run used the first 50 machines and read back 0.2% of the keys and balances. Each of its ten generators has its own merchant, so
+one merchant gets 1/120 of the credits instead of 1/12. Site s2 got SIGKILL after 12 s and was started 20 s later. All shards had an owner after
+1.2 s, and no inherited saga was still crediting after 1.6 s. Its nodes were ready 34 to 40 s after their start, and had taken back 27 of their 40 shards
+when the load ended. The worst generator's p99 per second was about 520 ms before the failure, 1,340 ms at it, and mostly 590 to 660 ms without the site.

@@ -225,3 +225,19 @@ With the fix, `bbc04b4`, all 20 seeds pass. `simulate` passes seeds 1,000,000 to
 | Scale-out of 0.1.0 | Half of the runs, the CPU row and 5 x 10 on `28090c3`; the others on a build shortly before it |
 | Power loss of three 5 x 1 clusters | `b8df04d` |
 | The roofline on one host | `f2b5b41` |
+
+## Power loss and destroyed machines
+
+One run on 5 x 3 had `verify --cluster` recording beside `peak` at 40,000/s with 4 M accounts.
+
+| Fault | Result |
+|---|---|
+| All 15 nodes lose power, twice. Unsynced writes and the witnesses are dropped. | Transfers finish again after 8 to 9 s, without an operator. 659,124 requests of the backlog get 429. |
+| Site s2 and node s4n1 are destroyed. | No miss. All shards have an owner after 1.4 s. |
+| The four machines are replaced, with empty disks. | No miss. p99 is 0.8 to 1.6 s for 6 s while s4n1 rejoins and s2 is still absent. |
+
+`verify` passed P1 to P9. `bench` read back all 10,150,002 keys and 3,795,367 touched balances without a difference.
+A second run, with two more total power losses at 60,000/s, also passed both, with 5,295,000 keys and 215,371 refusals.
+Three clusters of 5 x 1 each lost all power twice at 100,000/s, without `verify`. Each returned all 7,850,004 keys and 3,606,731
+balances correctly, resumed after 7 to 10 s, and refused 0.9 to 2.7 M requests.
+The power loss is emulated in the virtual machine: it tears no 4 KiB block, and does not test a physical disk's cache.

@@ -67,5 +67,5 @@ These are from a shared, busy 32-core machine with five nodes, five shards and S
 | Requests per lookup with 4,000, 30,000 and 131,000 small segments in a simulated store | At most 23, 20 and 15 |
 
 **A restart needed the archive.** A shard writes its recent keys as a run only when their tables are full, and a start rebuilds those tables from history. With few
-keys per `local_history_hours`, that history had left the node. One node on separate machines took 38 s to open its shards, against 4 s without an archive, and in a test
+keys per `local_history_hours`, that history had left the node. One node on [separate machines](soak.md) took 38 s to open its shards, against 4 s without an archive, and in a test
 with an outage its key checks failed. A replica now writes its tables before it drops their history.
