@@ -56,7 +56,9 @@ export function createTransferDetails(transfer) {
     createElement("p.explanation", [REASON_DESCRIPTIONS[reason ?? ""], stateDescription].join(" ").trim()),
     createDescriptionList({
       Accounts: createElement("span", createSearchLink(transfer.payer), " → ", createSearchLink(transfer.payee)),
-      ...(participants.some((name) => name) ? { Participants: participants.map((name) => name ?? UNKNOWN_VALUE).join(" → ") } : {}),
+      ...(participants.some((name) => name)
+        ? { Participants: participants.map((name) => name ?? UNKNOWN_VALUE).join(" → ") }
+        : {}),
       Amount: formatAmount(transfer.amount, currency),
       Captured: formatAmount(transfer.captured_amount, currency),
       ...(transfer.refunded_amount ? { Refunded: formatAmount(transfer.refunded_amount, currency) } : {}),
