@@ -56,7 +56,45 @@ These alerts fired: `BackupOld`, `ArchiveFailing`, `CertificateExpiring`, `Certi
 | One `participant token create`, seconds after the first start, ended with `outcome_unknown` and `InterruptedException`. | None. The client aborted the exchange, probably because the overloaded host delayed the node. |
 | `--base-port 0` chose ports that another cluster took at the same moment. | None |
 
+## Resource faults, data loss and the released version
+
+These ran on the distribution of b60cd61, with the same load but without TLS, approvals or an archive, and with heaps of 512 MiB. Site 1 had a second node for
+re-replication and for the forced recovery and its following four rows. Volumes were tmpfs mounts, and libfaketime shifted the clocks of single node processes.
+The host's load average reached 78. No transfer missed. All 200 balances matched the client's ledger after each run, except that 90 differed after the forced
+recovery, which discarded acknowledged transfers by design. Those were not reconciled one by one.
+
+| Procedure | Transfers | Slowest, ms | Result |
+|---|---|---|---|
+| One volume fills, and its node restarts | 10,762 | 673 | `disk_full` before and after the restart |
+| A second fills, then both are enlarged | 10,538 | 43,271 | `capacity_exceeded` while reads continued; the client's retries completed |
+| A volume fills at once | 6,454 | 1,410 | The node halted, and started once it had space. |
+| One clock an hour ahead, then behind | 21,426 | 536 | `ClockWrong` fired. |
+| Three clocks an hour ahead, then corrected; two runs | 38,993 | 650 | `LogTimeAhead` fired. |
+| One site's links at 0.1 Mbit/s for 100 s | 25,257 | 2,862 | The site was isolated, and ready 5 s after the repair. |
+| Re-replication after the default delay, return and rebalance | 131,188 | 1,346 | Ten replicas moved, one every 2 s. |
+| A forced recovery that loses about 5 s on half of the shards | 11,855 | 33,027 | 297 missing debits explained the whole difference. |
+| The audit fails | 1,045 | 352 | Three sites agreed. An earlier backup passed under `dev restore`. |
+| A replica was set aside | 6,458 | 640 | `ReplicaSetAside` fired for ten replicas, until their directories were deleted. |
+| `audit resolve` | 5,062 | 395 | One loss was retried, one booked alone and 295 together. The audit passed. |
+| One node with a heap of 96, 40, then 512 MiB | 19,095 | 657 | It served with 96 MiB, and exited during startup with 40. |
+| Upgrade from 0.2.0 (e83cf72), one site late | 7,610 | 9,275 | Level 3, and the deep audit passed. |
+| Rollback by restore, with traffic stopped | 49 afterwards | 3,167 | 0.2.0 refused the new data and backup, and restored the old backup. |
+
+| Finding | Change |
+|---|---|
+| After three clocks were corrected, `log_time_lead_seconds` stayed at 3,600 for 106 s under load. The documented rate predicts a decrease of 5.3 s. | None; a product fault. `ClusterClock.observeLogTime` may keep resetting its anchor from new entries. |
+| The new `cluster status` threw a `NullPointerException` while one node ran 0.2.0, whose response lacks the unhealthy shards. | None; a product fault |
+| One clock that was ahead raised 15 `SagaStuck` alerts, because `NodeMetrics` subtracts log time from the host's clock. | A product fault; the runbook warns of it. |
+| With three wrong clocks, the two correct nodes report the error. | The runbook says to check every site. |
+| After a forced recovery, `AuditMismatch` led to a procedure that stops traffic and restores a backup, which loses more. | It first checks whether the losses explain the difference. |
+| `AuditMismatch` kept firing after the audit passed, until its node restarted. | The runbook has the restart. |
+| `audit resolve --account` on an empty account booked nothing, with `insufficient_funds`. | The runbook has the deposit. |
+| A node without heap logged `OutOfMemoryError`, not the line that the runbook named. | It names both. |
+| The 429 of a full disk matched the runbook's row for a full heap. | It has its own row. |
+| The link at 0.1 Mbit/s raised `NodeUnreachable`, not `LinkFull`. | The runbook says so. |
+| After the rollback, the old cluster directory got `unauthorized`, and no step said how to list the lost transfers. | The steps name the new directory and `export`. |
+
 ## Not rehearsed
 
-A full disk, a wrong clock, a full link, a lack of memory, a replica that was set aside, a failing audit, `audit resolve` with real losses, re-replication after ten minutes,
-the upgrade from a released version and its rollback, and the steps that need systemd or a second machine.
+A link that raises `LinkFull`, the alerts `HeapFull`, `GcPausesHigh` and `MemoryBudgetFull`, a kernel OOM kill, `audit resolve` of a missing credit, an audit that fails
+at only one site, re-replication without room, freeing a full disk through the archive, and the steps that need systemd or a second machine.
