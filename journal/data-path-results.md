@@ -25,6 +25,23 @@ At 330,000/s the new build wrote 178 to 181 B and retained 92 B per transfer and
 | `storm`, 8 M accounts | 309,614 sagas: owned after 992 ms, finished after 2,604 ms, slowest transfer 1,909 ms |
 | `noisy-neighbor --flood writes`, 8 M accounts | No miss, p99 453 |
 
+## After groups, credit approvals and the archive
+
+`peak` with 40 M accounts and an 18 s warm-up. Each pair of rows alternated.
+
+| Commit, rate, duration | Run 1 | Run 2 | Run 3 | CPU per saga, µs | Written; retained, B |
+|---|---|---|---|---|---|
+| f51e4855, 320,000/s, 20 s | 371 / 500 | 354 / 487 | 392 / 590 | 74.2, 75.7, 74.6 | 155 to 167; 84 |
+| 67f5dda6, the same | 389 / 521 | 371 / 594 | 390 / 633 | 76.0, 76.6, 74.9 | 169 to 179; 88 |
+| e83cf72, 280,000/s, 10 s | 730 / 1,119 | 742 / 1,070 | 423 / 592 | 96.2, 95.5, 96.6 | Not reported; 164 |
+| 9f4ea91f, 280,000/s, 60 s | 356 / 482 | 371 / 499 | 348 / 466 | 84.8, 82.2, 85.8 | 175 to 180; 88 |
+
+The features cost 1.3% of CPU, and p99 was higher in each pair. Hold notices were made smaller after 67f5dda6. Rates between 280,000 and 320,000/s were not tried.
+On 12fcc929, one run at 330,000/s gave 433 / 648. With an archive it gave 504 / 1,058 and 38,066 misses, at 1.4% more CPU and 205 B written instead of 176.
+
+In [Performance](../docs/performance.md), the rows for 12 cores, `instant`, `storm` and the flood of decisions are from 67f5dda6; `hot-payee`, the flood of entry pages and the
+export from 12fcc929; the archive from 9f4ea91f; and the others at 60,000/s and `hot-payer` from 8425fdbe.
+
 ## Where a node's time goes
 
 A profile of three nodes of f51e4855 under `peak` at 240,000/s, with 26,445 samples.

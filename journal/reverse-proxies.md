@@ -30,3 +30,9 @@ exceeds the buffer runs while it arrives, as before; behind nginx that needs a r
 turns it into a 413.
 
 All four cases now return every result. `X-Accel-Buffering: no` fixes the event stream.
+
+## An empty response from Caddy 2.6
+
+`ReverseProxyTest` once got status 200 and no results through Caddy, on a busy host. A mock backend reproduces that without a node: it reads the whole body, sends
+its head, and sends its content 30 ms later. With Caddy limited to one core, 354 of 12,000 responses were empty. Caddy logged "use of closed network connection"
+and "aborting with incomplete response", but ended the response normally. Sending a buffered batch's head only with its first result might make that rarer, and was not tried.
