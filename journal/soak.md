@@ -15,10 +15,10 @@ exists for comparison, so its share of each miss is unknown.
 | Commit | Faults | Record | Result |
 |---|---|---|---|
 | `fb8f269d` | A site cut off; one paused; two cut off; a total power loss with s2 down; a site and a node wiped | 82,335 requests | P1 to P9 passed. The event checks **failed** for the fault of `verify` below. The rebuild overloaded the cluster, to 10,000/s, so the generators were stopped before their own checks. |
-| The later build | A site's power loss; a site cut off; a slow, a lossy and a nearly full node; a total power loss with s2 down | Not finished | `bench` **failed P2 and P12**. |
+| The later build | A site's power loss; a site cut off; a slow, a lossy and a nearly full node; a total power loss with s2 down | 84,061 requests | **P2 failed** 14 times, and every other check passed. `bench` **failed P2 and P12**, with 28,102 violations in 8.8 M keys, whose 250 messages were all late sagas. The machines averaged 0.3 to 1.7 cores of steal. |
 
 `verify` extends P2's limit by those 35 s, and of P7 checks only the epochs. One generator of the second run was still creating its accounts and holds during the first three faults, so the load
-then was 48,000/s plus that. No node exited by itself, but no participant flooded (P10). Only the restore covers P11. Not run: loss between two sites, blocked UDP, hung threads, a smaller MTU and the clients' failover.
+then was 48,000/s plus that. No node exited by itself, but no participant flooded (P10). P11 is unchecked, because the restored cluster had not started when the test ended. Not run: loss between two sites, blocked UDP, hung threads, a smaller MTU and the clients' failover.
 
 ## Faults found
 
@@ -27,6 +27,8 @@ then was 48,000/s plus that. No node exited by itself, but no participant floode
 | A restart read recent keys from the archive | [Fixed](tiered-history.md) in `5677149b`, with a test that failed before. The restart was not timed again. |
 | `verify` discarded an event stream that outlasted its 15 s timeout, so after an outage it never caught up | Fixed in `f0730ce1`, with a test that failed before. A stream scans all participants' transfers, so a small bank's backlog is as slow as the whole cluster's. |
 | P2 fails after a total power loss with a site down | **Not fixed.** See below. |
+| While one node's disk was nearly full, 11 transfers ended as `capacity_exceeded`, which `verify` counts under P2 | **Not fixed.** Probably the fullest replica counted, as it does while another site does not serve. |
+| An overload changes owners | **Not fixed**, and not diagnosed |
 | A starved node can keep its shards | **Not fixed.** See below. |
 | A node that opens its shards for more than a few seconds warns that no UDP datagram reaches its peers | Not fixed. It does not listen yet. |
 
