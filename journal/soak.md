@@ -18,7 +18,7 @@ exists for comparison, so its share of each miss is unknown.
 | The later build | A site's power loss; a site cut off; a slow, a lossy and a nearly full node; a total power loss with s2 down | 84,061 requests | **P2 failed** 14 times, and every other check passed. `bench` **failed P2 and P12**, with 28,102 violations in 8.8 M keys, whose 250 messages were all late sagas. The machines averaged 0.3 to 1.7 cores of steal. |
 
 `verify` extends P2's limit by those 35 s, and of P7 checks only the epochs. One generator of the second run was still creating its accounts and holds during the first three faults, so the load
-then was 48,000/s plus that. No node exited by itself, but no participant flooded (P10). P11 is unchecked, because the restored cluster had not started when the test ended. Not run: loss between two sites, blocked UDP, hung threads, a smaller MTU and the clients' failover.
+then was 48,000/s plus that. No node exited by itself, but no participant flooded (P10). Only the keys that were retried after the restore cover P11. Not run: loss between two sites, blocked UDP, hung threads, a smaller MTU and the clients' failover.
 
 ## Faults found
 
