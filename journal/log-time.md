@@ -18,3 +18,8 @@ time by an hour. Log time never decreases, so after the correction it stood stil
 
 The clock is per node, not per shard. Followers then measure the age of entries on the clock that stamped them, and the shard runtime
 needed no change.
+
+## The slew stopped under load
+
+On a real cluster, a lead of one hour did not fall for 106 s. The published time runs at the full rate between its updates, so each new entry was slightly ahead of
+the slewed time and became its new anchor. The test had missed that because its cluster was idle. An anchor now lies 20 ms before its entry.

@@ -22,6 +22,9 @@ final class ClusterClock {
     /** Log time that is ahead runs 1/20 slower than real time: it loses an hour in 20 hours, and a timeout of 25 s takes 26.3 s. */
     private static final int SLEW_DIVISOR = 20;
 
+    /** The published time runs at the full rate between updates. Continuing from an entry with that lead would cancel the slew. */
+    private static final long MAX_PUBLISHED_LEAD_MILLIS = 20;
+
     private final int localSite;
     private final NodeTime time;
     private final ConsensusListener listener;
@@ -63,8 +66,8 @@ final class ClusterClock {
     }
 
     void observeLogTime(long timeMillis) {
-        if (timeMillis > getSlewedLogMillis()) {
-            anchorLogMillis = timeMillis;
+        if (timeMillis > getSlewedLogMillis() + MAX_PUBLISHED_LEAD_MILLIS) {
+            anchorLogMillis = timeMillis - MAX_PUBLISHED_LEAD_MILLIS;
             anchorNanos = time.getNanos();
         }
     }

@@ -48,6 +48,23 @@ class ClusterClockTest {
         assertThat(commitAndMeasureLead(cluster)).isBetween(-500L, 500L);
     }
 
+    @Test
+    void reducesTheLeadOfLogTimeUnderLoad() {
+        TestCluster cluster = TestCluster.startBalanced(1, 1);
+        List<TestNode> members = cluster.getMemberNodes(0);
+        members.forEach(node -> node.wallClockErrorMillis = 10_000);
+        cluster.runFor(1_000);
+        commitAndMeasureLead(cluster);
+
+        members.forEach(node -> node.wallClockErrorMillis = 0);
+        for (int count = 0; count < 2_000; count++) {
+            cluster.getNode(cluster.findOwner(0)).proposeEntry(0);
+            cluster.runFor(10);
+        }
+
+        assertThat(commitAndMeasureLead(cluster)).isCloseTo(9_000, within(500L));
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void keepsLogTimeRunningAfterAMajorityOfClocksIsCorrected(boolean restarts) {
