@@ -11,6 +11,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -37,11 +38,17 @@ final class ClusterApi implements AutoCloseable {
             String buildVersion,
             String health,
             List<String> unreachablePeers,
-            List<Integer> unhealthyShards,
+            @Nullable List<Integer> unhealthyShards,
             List<Integer> ownedShards,
             List<Integer> recoveringShards,
             List<Integer> blockedShards,
-            @Nullable TlsState tls) {}
+            @Nullable TlsState tls) {
+        /** A node that is not upgraded yet omits {@code health}, {@code unreachablePeers} and {@code unhealthyShards}. */
+        LocalState {
+            health = Objects.requireNonNullElse(health, "unknown");
+            unreachablePeers = Objects.requireNonNullElse(unreachablePeers, List.of());
+        }
+    }
 
     record TlsState(
             String certificate,
