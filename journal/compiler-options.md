@@ -48,6 +48,6 @@ takeovers lack. The collector, the worker count and the cycle policy are unchang
 ## Key checks in batches
 
 A hot payer's owner spent a quarter of its time checking keys, mostly waiting for the filters, the table of sagas and the set of reserved keys. It now
-checks up to 64 writes together, and releases their reservations per entry. Together with the options above, an overloaded `hot-payer` finished
+checks up to 64 writes together, and releases their reservations per entry. With that and no loop optimizations, an overloaded `hot-payer` finished
 195,000 and 230,000/s in two periods of one run, against 196,000/s in one run before. The batching was not measured alone.
 At 220,000/s the owner's worker was 99% busy, and its followers' 70 to 81%.
