@@ -1,0 +1,99 @@
+package io.sagaledger.server;
+
+import io.netty.handler.ssl.SslContextBuilder;
+import io.sagaledger.consensus.FrameSender;
+import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.gateway.Release;
+import io.sagaledger.replica.Topology;
+import io.sagaledger.server.adapter.LogClock;
+import io.sagaledger.server.adapter.NodeArchivePorts;
+import io.sagaledger.server.admission.AdmissionController;
+import io.sagaledger.server.approval.ApprovalPoster;
+import io.sagaledger.server.config.NodeConfig;
+import io.sagaledger.server.dispatch.RequestDispatcher;
+import io.sagaledger.server.health.DivergenceMarkers;
+import io.sagaledger.server.health.Watchdog;
+import io.sagaledger.server.metrics.NodeMetrics;
+import io.sagaledger.server.placement.Membership;
+import io.sagaledger.server.thread.NodeThreads;
+import io.sagaledger.server.tls.TlsReloader;
+import io.sagaledger.server.upgrade.ActiveFeatureLevel;
+import io.sagaledger.server.upgrade.NodeDescriptions;
+import io.sagaledger.transport.BackgroundResolver;
+import io.sagaledger.transport.Lane;
+import io.sagaledger.transport.PeerTransport;
+import io.sagaledger.transport.TransportConfig;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The components that {@link NodeReplicas}, {@link NodeMonitoring} and {@link NodeApi} share. */
+final class NodeContext {
+    final NodeConfig config;
+    final int node;
+    final Watchdog watchdog;
+    final DivergenceMarkers divergenceMarkers;
+    final ActiveFeatureLevel featureLevel;
+    final Consumer<Throwable> onFatalError;
+    final Topology topology;
+    final @Nullable TlsReloader tls;
+    final NodeResources resources;
+    final NodeArchivePorts archivePorts;
+    final NodeThreads threads;
+    final PeerTransport transport;
+    final Membership membership;
+    final NodeDescriptions descriptions;
+    final ApprovalPoster approvals;
+    final AdmissionController admission;
+    final RequestDispatcher requests;
+    final NodeMetrics metrics = new NodeMetrics();
+    final LogClock logClock = new LogClock();
+
+    NodeContext(NodeConfig config, Release release, Watchdog watchdog, Consumer<Throwable> fatalErrorHandler)
+            throws IOException {
+        this.watchdog = watchdog;
+        this.config = config;
+        node = config.self().node();
+        divergenceMarkers = new DivergenceMarkers(config.dataDirectory());
+        featureLevel = new ActiveFeatureLevel(release, config.cluster().initialFeatureLevel());
+        Consumer<Throwable> recordError = divergenceMarkers::recordError;
+        onFatalError = recordError.andThen(featureLevel::recordError).andThen(fatalErrorHandler);
+        topology = config.cluster().createInitialTopology();
+        tls = config.tls() == null ? null : new TlsReloader(config.tls(), NodeIds.format(node), InstantSource.system());
+        resources = new NodeResources(config, topology);
+        archivePorts = new NodeArchivePorts(config, resources.memory);
+        threads = new NodeThreads(topology.workerCount(), config.tuning().batchIntervalNanos(), onFatalError);
+        transport = new PeerTransport(createTransportConfig(), threads.getPeerEventLoop());
+        membership = new Membership(config, transport);
+        descriptions = new NodeDescriptions(node, featureLevel, membership, transport);
+        approvals = new ApprovalPoster(
+                SslContextBuilder.forClient()
+                        .endpointIdentificationAlgorithm("HTTPS")
+                        .build(),
+                ApprovalPoster.DEFAULT_TIMEOUT,
+                config.approvalHosts()::includesHost,
+                BackgroundResolver.INSTANCE,
+                resources.memory.getRequestBudget());
+        admission = new AdmissionController(node, topology.workerCount(), System.nanoTime());
+        requests = new RequestDispatcher(topology, threads.workers);
+    }
+
+    FrameSender createSender(Lane lane) {
+        return (destination, frame) -> transport.sendFrame(destination, lane, 0, frame);
+    }
+
+    private TransportConfig createTransportConfig() {
+        return new TransportConfig(
+                config.cluster().id(),
+                config.cluster().computeFingerprint(),
+                config.self().node(),
+                featureLevel::encodeDescription,
+                peer -> NodeIds.getSite(peer) != NodeIds.getSite(config.self().node()),
+                NodeIds::format,
+                config::findPeerProxy,
+                tls == null ? null : tls::getPeerTls,
+                TransportConfig.DEFAULT_SILENCE_TIMEOUT_MILLIS,
+                config.tuning().getShardWriteIntervalNanos(config.nodes().size()));
+    }
+}

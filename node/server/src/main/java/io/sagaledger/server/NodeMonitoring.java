@@ -1,0 +1,93 @@
+package io.sagaledger.server;
+
+import io.sagaledger.consensus.Health;
+import io.sagaledger.gateway.operation.ParticipantQueues;
+import io.sagaledger.server.adapter.FrameDispatcher;
+import io.sagaledger.server.console.IncidentTimeline;
+import io.sagaledger.server.console.LatencyCollector;
+import io.sagaledger.server.health.BackgroundAudit;
+import io.sagaledger.server.health.ChangeLogger;
+import io.sagaledger.server.health.HealthMonitor;
+import io.sagaledger.server.health.RecoveryMonitor;
+import io.sagaledger.server.metrics.NodeMetrics;
+import io.sagaledger.server.thread.NodeThreads;
+import io.sagaledger.server.tls.TlsReloader;
+import io.sagaledger.server.usage.ParticipantMetrics;
+import io.sagaledger.server.usage.RequestReporter;
+import io.sagaledger.server.usage.RequestWindow;
+import io.sagaledger.storage.NodeStorage;
+import io.sagaledger.transport.Lane;
+import java.time.Duration;
+
+/** Schedules the node's health checks, audits and usage reports, and registers its metrics. */
+final class NodeMonitoring {
+    final HealthMonitor health;
+    final LatencyCollector latencies;
+    final IncidentTimeline incidents;
+    final RequestWindow requestWindow = new RequestWindow(System.nanoTime());
+    private final NodeContext context;
+    private final NodeThreads threads;
+    private final NodeMetrics metrics;
+    private final BackgroundAudit audit;
+
+    NodeMonitoring(NodeContext context) {
+        this.context = context;
+        threads = context.threads;
+        metrics = context.metrics;
+        health = new HealthMonitor(
+                context.config,
+                threads,
+                context.descriptions,
+                context.requests,
+                context.membership,
+                context.watchdog,
+                context.tls);
+        audit = new BackgroundAudit(context.topology.sharding().getControlShard(), health, context.requests);
+        incidents = new IncidentTimeline(context.node);
+        latencies = new LatencyCollector(context.node, context.createSender(Lane.CONSOLE), health::getClusterView);
+    }
+
+    void startMonitoring(NodeStorage storage, FrameDispatcher frames) {
+        context.watchdog.addExecutor(
+                "disk",
+                Health.DISK_STALLED,
+                threads.wal,
+                () -> storage.getMetrics().walSyncCount(),
+                context.resources.diskSpace::syncProbeFile);
+        context.watchdog.addCondition("disk", Health.DISK_FULL, context.resources.diskSpace::isFull);
+        threads.scheduleTask(HealthMonitor.POLL_INTERVAL, health::pollHealth);
+        threads.scheduleTask(HealthMonitor.POLL_INTERVAL, new ChangeLogger(health)::logChanges);
+        threads.scheduleTask(
+                HealthMonitor.POLL_INTERVAL,
+                () -> incidents.recordSample(
+                        health.getClusterView(), health.getReplicaStatuses(), System.currentTimeMillis()));
+        threads.scheduleTask(Duration.ofNanos(context.config.tuning().auditIntervalNanos()), audit::startAudit);
+
+        RecoveryMonitor recovery = new RecoveryMonitor(threads.consensus, storage);
+        threads.scheduleTask(HealthMonitor.POLL_INTERVAL, recovery::pollState);
+        metrics.registerRecovery(recovery);
+        metrics.registerHealth(health);
+        metrics.registerAudit(audit);
+        metrics.registerApprovals(context.approvals);
+        metrics.registerCycleInterval(threads::getBatchIntervalNanos);
+        metrics.registerAdmission(context.admission);
+        metrics.registerCapacity(context.resources.capacity);
+        metrics.registerStorage(storage::getMetrics);
+        metrics.registerArchive(storage::getArchiveMetrics);
+        metrics.registerVolume(context.config.dataDirectory().toFile());
+        metrics.registerPeerTraffic(context.transport, frames);
+        TlsReloader tls = context.tls;
+        if (tls != null) {
+            threads.scheduleBlockingTask(TlsReloader.POLL_INTERVAL, tls::pollFiles);
+            metrics.registerTls(tls);
+        }
+    }
+
+    void startUsageReports(ParticipantQueues queues) {
+        RequestReporter reporter = new RequestReporter(context.node, queues, requestWindow, context.transport);
+        threads.scheduleTask(RequestReporter.INTERVAL, () -> reporter.reportRequests(context.membership.getMap()));
+        ParticipantMetrics participants = new ParticipantMetrics(queues, context.requests);
+        threads.scheduleTask(ParticipantMetrics.POLL_INTERVAL, () -> participants.pollCounts(audit.ownsControlShard()));
+        metrics.registerParticipants(participants);
+    }
+}
