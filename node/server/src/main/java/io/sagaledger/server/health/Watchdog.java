@@ -3,13 +3,13 @@ package io.sagaledger.server.health;
 import io.sagaledger.consensus.Health;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
@@ -47,7 +47,9 @@ public final class Watchdog {
         }
     }
 
-    private final List<Check> checks = new ArrayList<>();
+    /** A starting node adds components while the timer thread polls. */
+    private final List<Check> checks = new CopyOnWriteArrayList<>();
+
     private final Set<Check> failedChecks = new HashSet<>();
 
     public void addCondition(String component, Health fault, BooleanSupplier isFaulty) {
