@@ -44,9 +44,15 @@ once to verify it, because a cluster that cannot index its keys refuses new tran
 
 ## Encryption
 
-The ciphers are the JDK's, in the STREAM construction. Each 16 KiB block repeats the header, which costs 0.3% with the tag, and saves a second request for each ranged read. A key that `init`
-generates was rejected: it would be lost with the cluster, and the backup with it. Removing the signing secrets from an unencrypted backup was rejected, because
-every approval would fail after a restore.
+The ciphers are the JDK's, in the STREAM construction. Each 16 KiB block repeats the header, which costs 0.3% with the tag, and saves a second request for each ranged read.
+
+Encryption was first optional, because a generated key might be lost with the cluster. That left the signing secrets, approval URLs and `key_hash_seed` readable under default settings.
+
+| Option | Decision |
+|---|---|
+| Remove the secrets from the backup | They are inside log entries, channel messages and the checkpoint of every shard, and every approval would fail after a restore. |
+| Derive a key from `operator_token_hash`, which upgraded nodes have too | Replacing a leaked token would silently lose the archive. |
+| `init` generates a key, and a node without one uploads nothing (chosen) | It is lost only with the cluster directory and the disks of all five sites. `init`, `restore` and `retention put` say to keep another copy. |
 
 ## Cost
 

@@ -240,7 +240,7 @@ class ContinuousBackupTest {
         Path copy = directory.resolve("copy");
         FileTrees.copyTree(archive.getObjectDirectory(), copy);
         // Without encryption, only the objects' own checksums find the damage.
-        Path keyFile = Files.writeString(directory.resolve("keys"), "none\n" + TestArchive.KEY);
+        Path keyFile = Files.writeString(directory.resolve("keys"), "none\n" + archive.readKeys());
         assertThat(Main.executeCommand("archive", "reencrypt", "--archive=file://" + copy, "--key-file=" + keyFile))
                 .isZero();
         List<Path> objects = FileTrees.listTree(copy.resolve(kind)).stream()

@@ -15,9 +15,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** An encrypted archive in a directory, which can be made unavailable. */
+/** An archive in a directory, with the default encryption. It can be made unavailable. */
 final class TestArchive {
-    static final String KEY = "5a".repeat(32);
 
     private static final long POLL_INTERVAL_MILLIS = 100;
 
@@ -29,11 +28,8 @@ final class TestArchive {
     TestArchive(Path directory, LocalCluster cluster) throws IOException {
         objectDirectory = Files.createDirectory(directory.resolve("objects"));
         link = Files.createSymbolicLink(directory.resolve("archive"), objectDirectory);
-        keyFile = Files.writeString(directory.resolve("archive.key"), KEY + "\n");
-        Files.writeString(
-                cluster.getConfigFile(),
-                "backup_interval_s: 1\narchive_key_file: " + keyFile + "\n",
-                StandardOpenOption.APPEND);
+        keyFile = Files.copy(cluster.getDirectory().resolve("archive.key"), directory.resolve("saved.key"));
+        Files.writeString(cluster.getConfigFile(), "backup_interval_s: 1\n", StandardOpenOption.APPEND);
     }
 
     String getUrl() {
@@ -42,6 +38,10 @@ final class TestArchive {
 
     Path getObjectDirectory() {
         return objectDirectory;
+    }
+
+    String readKeys() throws IOException {
+        return Files.readString(keyFile);
     }
 
     String getKeyOption() {

@@ -6,6 +6,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -21,8 +22,10 @@ import javax.crypto.spec.SecretKeySpec;
  * applies to new objects, and all lines to reads.
  */
 public final class KeyRing {
-    private static final String NO_ENCRYPTION = "none";
+    public static final String NO_ENCRYPTION = "none";
+
     private static final int KEY_BYTES = 32;
+    private static final SecureRandom RANDOM = new SecureRandom();
     private static final Pattern KEY = Pattern.compile("\\p{XDigit}{64}");
 
     /** A key of the file. It encrypts nothing itself: each upload derives its own key. */
@@ -61,6 +64,13 @@ public final class KeyRing {
 
     private KeyRing(List<Optional<MasterKey>> lines) {
         this.lines = lines;
+    }
+
+    /** Returns a line with a new random key. */
+    public static String generateKeyLine() {
+        byte[] material = new byte[KEY_BYTES];
+        RANDOM.nextBytes(material);
+        return HexFormat.of().formatHex(material) + "\n";
     }
 
     /** Reads and validates {@code file}. No error quotes its content. */

@@ -78,11 +78,6 @@ public interface ObjectStore extends Closeable {
     /** Deletes an object if it exists. */
     void deleteObject(String key) throws IOException;
 
-    /** Returns whether the content of objects crosses a network without encryption. */
-    default boolean sendsCleartext() {
-        return false;
-    }
-
     /** Returns the URL of an object, for messages. It has no credentials. */
     String formatUrl(String key);
 }

@@ -179,12 +179,6 @@ final class S3ObjectStore implements ObjectStore {
     }
 
     @Override
-    public boolean sendsCleartext() {
-        return !"https".equals(settings.endpoint().getScheme())
-                && !String.valueOf(settings.endpoint().getHost()).matches("localhost|127(\\.[0-9]+){3}|\\[::1]");
-    }
-
-    @Override
     public String formatUrl(String key) {
         return "s3://" + settings.bucket() + "/" + settings.prefix() + key;
     }

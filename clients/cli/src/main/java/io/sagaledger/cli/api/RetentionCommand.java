@@ -64,6 +64,10 @@ public final class RetentionCommand {
     @Command(name = "put", description = "Change the given retention periods.")
     int putRetention(@Mixin ApiInvocation api, @Mixin UpdateOptions options, @Mixin KeyOption key) throws IOException {
         RetentionUpdate update = options.toUpdate();
+        if (options.archiveUrl != null) {
+            System.err.println(
+                    "note: the nodes encrypt the archive with their archive.key. Keep a copy outside the cluster; a restore needs it.");
+        }
         return api.runOperation(
                 client -> key.applyTo(client).putRetention(update), RetentionCommand::formatRetention, _ -> true);
     }

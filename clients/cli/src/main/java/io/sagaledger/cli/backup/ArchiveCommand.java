@@ -28,8 +28,7 @@ public final class ArchiveCommand {
                             paramLabel = "URL",
                             description = "The archive_url of the cluster.")
                     String url,
-            @Option(names = "--key-file", paramLabel = "FILE", description = "The keys of an encrypted archive.")
-                    @Nullable
+            @Option(names = "--key-file", paramLabel = "FILE", description = "The cluster's archive.key.") @Nullable
                     Path keyFile,
             @Mixin CutSelection selection)
             throws IOException {

@@ -31,7 +31,7 @@ public final class RestoreSource {
     @Option(
             names = "--key-file",
             paramLabel = "FILE",
-            description = "The keys of an encrypted archive. Each new node gets a copy.")
+            description = "The source cluster's archive.key. Each new node gets a copy.")
     private @Nullable Path keyFile;
 
     /** Returns null if the source is an archive. */

@@ -326,8 +326,9 @@ public final class ClusterCommand {
         }
         directory
                 .findMissingArchiveKeyFile(address.node())
-                .ifPresent(file ->
-                        System.out.printf("Copy archive_key_file=%s from a running node before starting it.%n", file));
+                .ifPresent(file -> System.out.printf(
+                        "If the cluster has an archive, copy archive_key_file=%s from a running node before starting it.%n",
+                        file));
     }
 
     private static Optional<ClusterApi.Node> findNode(ClusterApi client, String nodeId)

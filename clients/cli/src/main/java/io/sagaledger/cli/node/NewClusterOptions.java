@@ -1,6 +1,7 @@
 package io.sagaledger.cli.node;
 
 import io.sagaledger.consensus.NodeIds;
+import io.sagaledger.server.config.ArchiveConfig;
 import io.sagaledger.server.config.CarriedSettings;
 import io.sagaledger.server.config.ClusterIdentity;
 import io.sagaledger.server.config.ClusterInitializer;
@@ -88,6 +89,9 @@ public final class NewClusterOptions {
         System.out.printf(
                 "The node URLs and the only copy of the operator token are in %s.%n",
                 directory.resolve(ClusterInitializer.CLUSTER_FILE));
+        System.out.printf(
+                "Keep a copy of %s outside the cluster. An archive cannot be restored without it.%n",
+                directory.resolve(ArchiveConfig.DEFAULT_KEY_FILE_NAME));
         System.out.println(
                 options.isLocal()
                         ? "Start each node like this:"

@@ -29,7 +29,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.IntStream;
@@ -41,7 +40,6 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
     /** Nobody removes the pins of a rehearsal, and they delay the deletions of the live cluster. */
     private static final Duration REHEARSAL_PIN_DURATION = Duration.ofDays(7);
 
-    private static final String KEY_FILE_NAME = "archive.key";
     private static final int MAX_THREAD_COUNT = 8;
 
     /** Each writer decodes the tables of one shard. */
@@ -69,9 +67,6 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
         manifest = BackupManifest.readFrom(backupDirectory);
         if (options.keyFile() != null) {
             KeyRing.readFrom(options.keyFile());
-        } else if (manifest.getCarriedSettings().values().has(ArchiveConfig.KEY_FILE)) {
-            throw new IOException("the source cluster has an %s; name a copy of it with --key-file"
-                    .formatted(ArchiveConfig.KEY_FILE));
         }
         manifest.verifyFiles(backupDirectory);
         sharding = new Sharding(manifest.shardCount());
@@ -85,6 +80,7 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
         long earliestCutMillis = Long.MAX_VALUE;
         for (int shard = 0; shard < sharding.getGroupCount(); shard++) {
             try (ShardArchive archive = openArchive(shard)) {
+                checkKeyFile(archive);
                 if (!options.trustsClock()) {
                     checkClock(now, archive.getPosition());
                 }
@@ -109,6 +105,15 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
             retention = options.archiveUrl() == null ? continued : continued.withArchiveUrl(options.archiveUrl());
         }
         catalogs = computeCatalogs(restoreMillis);
+    }
+
+    private void checkKeyFile(ShardArchive archive) throws IOException {
+        if (options.keyFile() == null
+                && options.archiveUrl() == null
+                && !archive.getHistory().catalog().roots().isEmpty()) {
+            throw new IOException("the backup refers to archived history; name the source cluster's %s with --key-file"
+                    .formatted(ArchiveConfig.DEFAULT_KEY_FILE_NAME));
+        }
     }
 
     private List<ArchiveCatalog> computeCatalogs(long restoreMillis) throws IOException {
@@ -164,9 +169,7 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
     public CarriedSettings getCarriedSettings() {
         ObjectNode values = manifest.getCarriedSettings().values().deepCopy();
         values.remove(ArchiveConfig.READ_ONLY_URL);
-        if (options.keyFile() != null) {
-            values.put(ArchiveConfig.KEY_FILE, KEY_FILE_NAME);
-        }
+        values.remove(ArchiveConfig.KEY_FILE);
         if (options.rehearsal()) {
             values.put("approval_hosts", "loopback");
             if (retention.archiveUrl() != null) {
@@ -177,8 +180,12 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
     }
 
     @Override
-    public Map<String, String> readNodeFiles() throws IOException {
-        return options.keyFile() == null ? Map.of() : Map.of(KEY_FILE_NAME, Files.readString(options.keyFile()));
+    public String readArchiveKeys() throws IOException {
+        if (options.keyFile() != null) {
+            return Files.readString(options.keyFile());
+        }
+        // An archive that was read without a key is not encrypted, and the new cluster keeps reading its history.
+        return KeyRing.generateKeyLine() + (options.archiveUrl() == null ? "" : KeyRing.NO_ENCRYPTION + "\n");
     }
 
     @Override

@@ -9,14 +9,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * How a node uses the archive at the replicated {@code archive_url}.
  *
- * @param keyFile the keys that encrypt the objects, or null
+ * @param keyFile the keys that encrypt the objects. A node that an earlier release initialized lacks the file, and cannot use an archive until it exists.
  * @param readOnlyUrl an archive to which the node never writes, or null
  * @param backupInterval the time between two cuts of the continuous backup
  * @param backupRetention how long a cut stays restorable
  */
 public record ArchiveConfig(
-        @Nullable Path keyFile, @Nullable String readOnlyUrl, Duration backupInterval, Duration backupRetention) {
+        Path keyFile, @Nullable String readOnlyUrl, Duration backupInterval, Duration backupRetention) {
     public static final String KEY_FILE = "archive_key_file";
+    public static final String DEFAULT_KEY_FILE_NAME = "archive.key";
     public static final String READ_ONLY_URL = "read_only_archive_url";
 
     private static final int DEFAULT_BACKUP_INTERVAL_SECONDS = 15;
@@ -26,7 +27,9 @@ public record ArchiveConfig(
 
     static ArchiveConfig parseSection(ConfigSection root, Path nodeDirectory) {
         return new ArchiveConfig(
-                root.hasKey(KEY_FILE) ? checkKeyFile(nodeDirectory.resolve(root.getString(KEY_FILE))) : null,
+                root.hasKey(KEY_FILE)
+                        ? checkKeyFile(nodeDirectory.resolve(root.getString(KEY_FILE)))
+                        : nodeDirectory.resolve(DEFAULT_KEY_FILE_NAME),
                 root.hasKey(READ_ONLY_URL) ? root.getString(READ_ONLY_URL) : null,
                 Duration.ofSeconds(root.getInt(
                         "backup_interval_s", 1, MAX_BACKUP_INTERVAL_SECONDS, DEFAULT_BACKUP_INTERVAL_SECONDS)),

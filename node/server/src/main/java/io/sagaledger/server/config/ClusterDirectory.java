@@ -78,9 +78,9 @@ public final class ClusterDirectory {
         return usesTls() && !getAuthorityFiles().hasKey();
     }
 
-    /** Returns the archive's key file if {@code node} needs one to start and lacks it. */
+    /** Returns the archive's key file if {@code node} lacks it. */
     public Optional<Path> findMissingArchiveKeyFile(int node) throws IOException {
-        return ConfigLoader.loadArchiveKeyFile(configFile)
+        return Optional.of(ConfigLoader.loadArchiveKeyFile(configFile))
                 .filter(file -> !Files.exists(getNodeDirectory(node).resolve(file)));
     }
 
@@ -154,28 +154,30 @@ public final class ClusterDirectory {
             getAuthorityFiles()
                     .writeNodeFiles(authority, address.node(), address.host(), CertificateAuthority.DEFAULT_VALIDITY);
         }
-        if (address.isLoopback()) {
-            copyArchiveKeyFile(address.node());
-        } else {
+        copyArchiveKeyFile(address);
+        if (!address.isLoopback()) {
             ClusterInitializer.writePrivateFile(
                     nodeDirectory.resolve(ClusterInitializer.CONFIG_FILE), formatConfig(lines) + "node_directory: .\n");
         }
     }
 
-    /** Copies only from a node that runs on this host, because any other copy can predate a rotation of the keys. */
-    private void copyArchiveKeyFile(int node) throws IOException {
-        Path keyFile = findMissingArchiveKeyFile(node).orElse(null);
+    /** Prefers a node that runs on this host. The directory that a remote node left behind can predate a rotation of the keys. */
+    private void copyArchiveKeyFile(NodeAddress address) throws IOException {
+        Path keyFile = findMissingArchiveKeyFile(address.node()).orElse(null);
         if (keyFile == null) {
             return;
         }
-        for (NodeAddress member : listMembers()) {
-            Path source = getNodeDirectory(member.node()).resolve(keyFile);
-            if (member.isLoopback() && Files.exists(source)) {
-                Path destination = getNodeDirectory(node).resolve(keyFile);
-                Files.createDirectories(destination.resolveSibling(""), OwnerOnly.DIRECTORY);
-                ClusterInitializer.writePrivateFile(destination, Files.readString(source));
-                return;
-            }
+        Stream<Path> localNodeDirectories = listMembers().stream()
+                .filter(member -> address.isLoopback() && member.isLoopback())
+                .map(member -> getNodeDirectory(member.node()));
+        Optional<Path> source = Stream.concat(localNodeDirectories, Stream.of(directory))
+                .map(parent -> parent.resolve(keyFile))
+                .filter(Files::exists)
+                .findFirst();
+        if (source.isPresent()) {
+            Path destination = getNodeDirectory(address.node()).resolve(keyFile);
+            Files.createDirectories(destination.resolveSibling(""), OwnerOnly.DIRECTORY);
+            ClusterInitializer.writePrivateFile(destination, Files.readString(source.get()));
         }
     }
 

@@ -3,6 +3,7 @@ package io.sagaledger.server.config;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sagaledger.archive.KeyRing;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.gateway.HistoryOrigin.RestorePoint;
 import io.sagaledger.model.Tokens;
@@ -26,7 +27,6 @@ import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,8 +43,8 @@ public final class ClusterInitializer {
 
         CarriedSettings getCarriedSettings();
 
-        /** Returns, by name, the content of the private files that every node directory gets. */
-        Map<String, String> readNodeFiles() throws IOException;
+        /** Returns the content of the archive's key file. */
+        String readArchiveKeys() throws IOException;
 
         /** Adds the replicas of {@code node} to its formatted data directory. */
         void writeReplicas(ClusterIdentity cluster, int node, StorageFileSystem fileSystem) throws IOException;
@@ -105,16 +105,14 @@ public final class ClusterInitializer {
     private void writeFiles() throws IOException, GeneralSecurityException {
         LocalFileSystem.createDirectoriesDurably(directory);
         String config = formatConfig();
+        String archiveKeys = writeArchiveKeys();
         for (NodeAddress node : nodes) {
             Path nodeDirectory = Files.createDirectory(getNodeDirectory(node), OwnerOnly.DIRECTORY);
             formatDataDirectory(node);
             if (initialData != null) {
                 initialData.writeReplicas(cluster, node.node(), new LocalFileSystem(getDataDirectory(node)));
-                for (Map.Entry<String, String> file :
-                        initialData.readNodeFiles().entrySet()) {
-                    writePrivateFile(nodeDirectory.resolve(file.getKey()), file.getValue());
-                }
             }
+            writePrivateFile(nodeDirectory.resolve(ArchiveConfig.DEFAULT_KEY_FILE_NAME), archiveKeys);
             if (!options.isLocal()) {
                 writePrivateFile(nodeDirectory.resolve(CONFIG_FILE), config + "node_directory: .\n");
             }
@@ -124,6 +122,17 @@ public final class ClusterInitializer {
         }
         writePrivateFile(directory.resolve(CLUSTER_FILE), formatClusterFile());
         writePrivateFile(directory.resolve(CONFIG_FILE), config);
+    }
+
+    /** Returns the keys. An existing file is never replaced, because it can be the only copy of another cluster's keys. */
+    private String writeArchiveKeys() throws IOException {
+        String keys = initialData == null ? KeyRing.generateKeyLine() : initialData.readArchiveKeys();
+        Path file = directory.resolve(ArchiveConfig.DEFAULT_KEY_FILE_NAME);
+        if (Files.exists(file) && !Files.readString(file).equals(keys)) {
+            throw new ConfigException("%s exists; init never overwrites a key".formatted(file));
+        }
+        writePrivateFile(file, keys);
+        return keys;
     }
 
     private void formatDataDirectory(NodeAddress node) throws IOException {

@@ -24,7 +24,6 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -80,9 +79,8 @@ public final class ConfigLoader {
     }
 
     /** Returns the configured path, which is relative to each node's directory unless it is absolute. */
-    static Optional<Path> loadArchiveKeyFile(Path file) throws IOException {
-        return Optional.ofNullable(readYaml(file).path(ArchiveConfig.KEY_FILE).textValue())
-                .map(Path::of);
+    static Path loadArchiveKeyFile(Path file) throws IOException {
+        return Path.of(readYaml(file).path(ArchiveConfig.KEY_FILE).asText(ArchiveConfig.DEFAULT_KEY_FILE_NAME));
     }
 
     private static JsonNode readYaml(Path file) throws IOException {

@@ -9,11 +9,9 @@ import io.sagaledger.storage.backup.ShardArchive;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -59,32 +57,31 @@ public final class ArchivedCut {
                                     ? ""
                                     : " for cluster %s, only for %s".formatted(clusterId, baseKeys.keySet())));
         }
-        List<List<ShardCatalog>> clusters = new ArrayList<>();
-        for (Map.Entry<String, String> entry : baseKeys.entrySet()) {
-            if (clusterId == null || clusterId.equals(entry.getKey())) {
-                int groupCount = new Sharding(BackupObjects.readManifest(store, entry.getValue())
-                                .shardCount())
-                        .getGroupCount();
-                clusters.add(BlockingTasks.runInParallel(
-                        groupCount,
-                        LISTING_THREAD_COUNT,
-                        shard -> new ShardCatalog(new BackupObjects(store, entry.getKey(), shard), endMillis)));
-            }
+        if (clusterId != null) {
+            baseKeys.keySet().retainAll(List.of(clusterId));
         }
-        return findClusterCut(selectCluster(clusters, endMillis), endMillis);
+        Map.Entry<String, String> cluster = selectCluster(baseKeys, endMillis);
+        var sharding = new Sharding(
+                BackupObjects.readManifest(store, cluster.getValue()).shardCount());
+        List<ShardCatalog> catalogs = BlockingTasks.runInParallel(
+                sharding.getGroupCount(),
+                LISTING_THREAD_COUNT,
+                shard -> new ShardCatalog(new BackupObjects(store, cluster.getKey(), shard), endMillis));
+        return findClusterCut(catalogs, endMillis, describeCluster(cluster));
     }
 
-    /** Never guesses between two clusters, because the newer one may be a rehearsal. */
-    private static List<ShardCatalog> selectCluster(List<List<ShardCatalog>> clusters, long endMillis)
+    /** Never guesses between two clusters, because the newer one may be a rehearsal. It reads no object, because their keys can differ. */
+    private static Map.Entry<String, String> selectCluster(Map<String, String> baseKeysByCluster, long endMillis)
             throws IOException {
-        List<List<ShardCatalog>> candidates = clusters.stream()
-                .filter(catalogs -> summarizeBaseTimes(catalogs).getMin() <= endMillis)
+        List<Map.Entry<String, String>> candidates = baseKeysByCluster.entrySet().stream()
+                .filter(cluster -> parseBaseMillis(cluster.getValue()) <= endMillis)
                 .toList();
         if (candidates.size() == 1) {
             return candidates.getFirst();
         }
-        String descriptions =
-                clusters.stream().map(ArchivedCut::describeCluster).collect(Collectors.joining("; "));
+        String descriptions = baseKeysByCluster.entrySet().stream()
+                .map(ArchivedCut::describeCluster)
+                .collect(Collectors.joining("; "));
         throw new IOException(
                 candidates.isEmpty()
                         ? "the archive has no backup before %s: %s"
@@ -93,21 +90,17 @@ public final class ArchivedCut {
                                 + descriptions);
     }
 
-    private static LongSummaryStatistics summarizeBaseTimes(List<ShardCatalog> catalogs) {
-        return catalogs.stream()
-                .flatMap(catalog -> catalog.getBases().stream())
-                .mapToLong(BaseName::timeMillis)
-                .summaryStatistics();
+    private static long parseBaseMillis(String baseKey) {
+        return BaseName.parseKey(baseKey).orElseThrow().timeMillis();
     }
 
-    private static String describeCluster(List<ShardCatalog> catalogs) {
+    private static String describeCluster(Map.Entry<String, String> idAndBaseKey) {
         return "cluster %s has a backup from %s on"
-                .formatted(
-                        catalogs.getFirst().getObjects().clusterId(),
-                        Instant.ofEpochMilli(summarizeBaseTimes(catalogs).getMin()));
+                .formatted(idAndBaseKey.getKey(), Instant.ofEpochMilli(parseBaseMillis(idAndBaseKey.getValue())));
     }
 
-    private static ArchivedCut findClusterCut(List<ShardCatalog> catalogs, long endMillis) throws IOException {
+    private static ArchivedCut findClusterCut(List<ShardCatalog> catalogs, long endMillis, String description)
+            throws IOException {
         List<Long> timelines = catalogs.stream()
                 .flatMap(catalog -> catalog.getBases().stream())
                 .filter(base -> base.timeMillis() <= endMillis)
@@ -125,7 +118,7 @@ public final class ArchivedCut {
                 "the archive has no cut that is complete for all shards%s; a cut must follow a base of every shard; %s"
                         .formatted(
                                 endMillis == Long.MAX_VALUE ? " yet" : " before " + Instant.ofEpochMilli(endMillis),
-                                describeCluster(catalogs)));
+                                description));
     }
 
     /** Lowers the cut number until every shard can restore it. */

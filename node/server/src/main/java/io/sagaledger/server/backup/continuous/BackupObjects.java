@@ -25,7 +25,7 @@ record BackupObjects(ObjectStore store, String clusterId, int shard) {
     /** Sorts after every character of a key. */
     private static final String MAX_CHARACTER = "~";
 
-    /** Returns the ids of the clusters that have a base in {@code store}, each with the key of one. */
+    /** Returns the ids of the clusters that have a base in {@code store}, each with the key of its first shard's oldest one. */
     static Map<String, String> findBaseKeysByCluster(ObjectStore store) throws IOException {
         Map<String, String> keys = new TreeMap<>();
         String afterKey = "";
@@ -47,7 +47,9 @@ record BackupObjects(ObjectStore store, String clusterId, int shard) {
         byte[] content = store.readObject(baseKey);
         String source = "archive object " + store.formatUrl(baseKey);
         if (EncryptedObjectStore.isEncrypted(content)) {
-            throw new IOException(source + " is encrypted; name its keys with --key-file");
+            throw new IOException(
+                    source
+                            + " is encrypted; give --key-file with the archive.key from the cluster directory or from any node's directory");
         }
         return BackupManifest.parseContent(content, source);
     }

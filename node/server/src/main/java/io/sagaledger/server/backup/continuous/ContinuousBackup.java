@@ -1,6 +1,5 @@
 package io.sagaledger.server.backup.continuous;
 
-import io.sagaledger.archive.EncryptedObjectStore;
 import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.model.Retention;
@@ -8,7 +7,6 @@ import io.sagaledger.model.Settings;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.replica.Topology;
 import io.sagaledger.server.backup.BackupManifest;
-import io.sagaledger.server.config.ArchiveConfig;
 import io.sagaledger.server.config.ClusterIdentity;
 import io.sagaledger.server.config.NodeConfig;
 import io.sagaledger.server.thread.NodeThreads;
@@ -148,7 +146,7 @@ public final class ContinuousBackup implements AutoCloseable {
             try {
                 target = new Target(
                         newUrl,
-                        checkConfidentiality(stores.getStore(newUrl)),
+                        stores.getStore(newUrl),
                         createPool("backup-log-", LOG_THREAD_COUNT),
                         createPool("backup-base-", 1));
             } catch (IOException error) {
@@ -157,20 +155,6 @@ public final class ContinuousBackup implements AutoCloseable {
                 LOG.error("There is no continuous backup to archive_url={}: {}", newUrl, error.getMessage());
             }
         }
-    }
-
-    /** A key file, even one that selects no encryption, is the operator's decision. */
-    static ObjectStore checkConfidentiality(ObjectStore candidate) throws IOException {
-        if (candidate.sendsCleartext()) {
-            throw new IOException("it would send the signing secrets in clear text; use an https endpoint, or set "
-                    + ArchiveConfig.KEY_FILE);
-        }
-        if (!(candidate instanceof EncryptedObjectStore)) {
-            LOG.warn(
-                    "Whoever can read the archive can read the signing secrets in its backup. To encrypt it, set {}",
-                    ArchiveConfig.KEY_FILE);
-        }
-        return candidate;
     }
 
     private OwnedShard createOwnedShard(Target archive, int shard) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sagaledger.archive.EncryptedObjectStore;
+import io.sagaledger.archive.KeyRing;
 import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.server.backup.BackupManifest;
@@ -253,20 +254,16 @@ class ShardUploaderTest {
         assertThat(first.exportCount).isEqualTo(2);
     }
 
-    /** Opening a store sends no request. */
-    @ParameterizedTest
-    @CsvSource({"http://store.invalid,true", "https://store.invalid,false", "http://127.0.0.1:9000,false"})
-    void refusesCleartextOnTheNetworkWithoutKeyFile(String endpoint, boolean refused) throws IOException {
-        ObjectStore bucket = ObjectStore.open("s3://bucket?endpoint=" + endpoint);
-        ObjectStore encrypted = new EncryptedObjectStore(bucket, directory.resolve("keys"));
+    @Test
+    void listsClustersThatHaveDifferentKeys() throws IOException {
+        ObjectStore unencrypted = store;
+        store = new EncryptedObjectStore(
+                store, Files.writeString(directory.resolve("keys"), KeyRing.generateKeyLine()));
+        replaceUploaders("other");
+        uploadCut(1);
 
-        assertThat(ContinuousBackup.checkConfidentiality(encrypted)).isSameAs(encrypted);
-        if (refused) {
-            assertThatThrownBy(() -> ContinuousBackup.checkConfidentiality(bucket))
-                    .hasMessageContaining("clear text");
-        } else {
-            assertThat(ContinuousBackup.checkConfidentiality(bucket)).isSameAs(bucket);
-        }
+        assertThatThrownBy(() -> ArchivedCut.findCut(unencrypted, null, null))
+                .hasMessageContainingAll("--source-cluster", "cluster source", "cluster other");
     }
 
     @Test
