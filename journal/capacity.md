@@ -77,6 +77,18 @@ entry pages, hold lists, multi-account reads, status, events and deep audits, fr
 
 With 2 GiB heaps, one participant was refused at 2,099,471 holds, or 541 of 1,057 MiB, and the other had no error. Releasing them took 3.2 s.
 
+## One share for all tables
+
+Accounts, sagas and refund counters each compared only their own bytes with the free heap. One participant could therefore halve it three times, and in
+`CapacityTest` a bank with a quarter of the limit could then create no account, in each of three orders. From level 3 the three count together. Sagas within
+the reserve are exempt, so a bank whose accounts exceed its share still pays. By calculation, one flood now stops the growth only of a bank above 27% of the limit, instead of 11%.
+
+| Rejected default | Why |
+|---|---|
+| A quota | Any number refuses a program that follows the released sizing rule. |
+| Ranges of account ids, assigned or claimed by use | Released programs interleave the ids of several banks. A participant can hold about 10^8 of 2^53 ids, so it cannot take random ones. |
+| A share of the disk over its whole life | It would refuse the largest bank's payments while half of the disk is free. |
+
 ## Not solved
 
 - Each further runaway participant halves what remains. After eight or nine, the other participant's new accounts were refused, and in one run

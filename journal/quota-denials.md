@@ -20,3 +20,15 @@ recalls make that unlikely, not impossible.
 
 The first tests passed on the old code. With three shards the surplus never exceeds what the others leave, and a single batch hits the fault only
 by chance. `QuotaScenarioTest` therefore sends a series of batches.
+
+## The legs of a group
+
+A group took one unit at its coordinator, and its other shards could not wait for a grant. A quota of 1 therefore admitted 100 legs, and the simulator's check had been
+changed to count only first legs. It counts all of them again.
+
+| Option | Why not, or why |
+|---|---|
+| Each branch asks for its own legs | It would have to store its request while it waits, and a denial would compensate the group and use its key. |
+| The coordinator counts all legs until the group ends (chosen) | A refusal is a 429 without effect. A request to the pool names its count. |
+
+A denial of a group is stored beside the allowance's phase, because single transfers keep changing the phase and the group would never see it.

@@ -30,6 +30,8 @@ import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CapacityTest {
     private static final long HEAP_BYTES = 100_000;
@@ -62,6 +64,33 @@ class CapacityTest {
                 PAYER, "refund" + index, PAYEE, 1, new TransferId(1, index + 1, 0), 0, cluster.getTimeMillis()));
 
         assertThat(cluster.getOwner(0).machine.estimateTableBytes()).isBetween(HEAP_BYTES / 2, HEAP_BYTES);
+        assertOthersAreServed();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"accounts holds refunds", "holds accounts refunds", "refunds accounts holds"})
+    void admitsTheAccountsOfALargeParticipantAfterAnotherFloodsEachTableInTurn(String floods) {
+        while (cluster.getOwner(0).machine.estimateTableBytes() < HEAP_BYTES / 4) {
+            cluster.createAccount(unusedAccountIds.nextLong(), "other", 0);
+        }
+        setCapacity(SMALL_HEAP);
+
+        for (String flood : floods.split(" ", -1)) {
+            floodUntilRefused(index -> switch (flood) {
+                case "accounts" -> new CreateAccount(unusedAccountIds.nextLong(), "EUR", null, 0, Limits.NONE);
+                case "holds" -> createRequest("key" + index, PAYEE, 1, true);
+                default ->
+                    new CreateRefund(
+                            PAYER,
+                            "refund" + index,
+                            PAYEE,
+                            1,
+                            new TransferId(1, index + 1, 0),
+                            0,
+                            cluster.getTimeMillis());
+            });
+        }
+
         assertOthersAreServed();
     }
 

@@ -1,5 +1,7 @@
 package io.sagaledger.engine;
 
+import static io.sagaledger.engine.GroupFixture.PAYEES;
+import static io.sagaledger.engine.GroupFixture.PAYERS;
 import static io.sagaledger.engine.TestCluster.PAYEE;
 import static io.sagaledger.engine.TestCluster.PAYER;
 import static io.sagaledger.engine.TestCluster.assertProblem;
@@ -72,6 +74,41 @@ class QuotaTest {
         }
         assertThat(submitUntilAnswered(cluster, bank, createRequest("d", PAYEE, 1, true)))
                 .isInstanceOf(Response.Transfer.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void countsEveryLegOfAGroupUntilTheGroupHasEnded(int secondPayerShard) {
+        var fixture = new GroupFixture("http://bank.example/approve");
+        TestCluster cluster = fixture.cluster;
+        setQuotas(cluster, new Quotas(Quotas.UNLIMITED, 3));
+        long[] terms = {PAYERS[0], PAYEES[0], 1, PAYERS[secondPayerShard], PAYEES[1], 1};
+        Request secondGroup = fixture.createRequest("second", terms);
+
+        assertThat(submitUntilAnswered(cluster, fixture.bank, fixture.createRequest("first", terms)))
+                .isInstanceOf(Response.Transfer.class);
+        assertProblem(submitUntilAnswered(cluster, fixture.bank, secondGroup), ErrorCode.QUOTA_EXCEEDED);
+        assertThat(submitUntilAnswered(cluster, fixture.bank, createRequest("third", PAYEES[1], 1, true)))
+                .isInstanceOf(Response.Transfer.class);
+        assertProblem(
+                submitUntilAnswered(cluster, fixture.bank, createRequest("fourth", PAYEES[1], 1, true)),
+                ErrorCode.QUOTA_EXCEEDED);
+
+        cluster.advanceTime(TestCluster.TIMEOUT_MILLIS);
+        cluster.expireSagas();
+        cluster.deliverAllMessages();
+        assertThat(submitUntilAnswered(cluster, fixture.bank, secondGroup)).isInstanceOf(Response.Transfer.class);
+    }
+
+    @Test
+    void refusesAGroupWithMoreLegsThanTheQuotaAtOnce() {
+        var fixture = new GroupFixture();
+        setQuotas(fixture.cluster, new Quotas(Quotas.UNLIMITED, 1));
+
+        assertProblem(
+                fixture.cluster.submitRequest(
+                        fixture.bank, fixture.createRequest("key", PAYERS[0], PAYEES[0], 1, PAYERS[1], PAYEES[1], 1)),
+                ErrorCode.QUOTA_EXCEEDED);
     }
 
     @Property(tries = 50)

@@ -3,17 +3,22 @@ package io.sagaledger.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.model.ErrorCode;
+import io.sagaledger.model.GroupLeg;
 import io.sagaledger.model.Limits;
+import io.sagaledger.model.Metadata;
 import io.sagaledger.model.Patch;
 import io.sagaledger.model.Quotas;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.account.CreateAccount;
+import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.settings.PutParticipant;
 import io.sagaledger.simulator.cluster.ClusterConfig;
 import io.sagaledger.simulator.history.Operation;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +42,29 @@ class QuotaScenarioTest {
         assertThat(listErrors(1, payee, QuotaScenarioTest::createAccount)).isEmpty();
 
         assertAdmitsExactlyTheQuota(payer -> scenario.createHold(payer, payee, 1, 3_600_000));
+    }
+
+    @Test
+    void admitsConcurrentGroupsWhoseLegsFillTheQuota() {
+        setQuotas(new Quotas(Quotas.UNLIMITED, BATCH_SIZE));
+        long payee = BATCH_SIZE + 1;
+        assertThat(listErrors(1, payee, QuotaScenarioTest::createAccount)).isEmpty();
+        int participantId = ((Response.Account) scenario.executeRequest("s1n1", createAccount(1))).participantId();
+        int legCount = 5;
+
+        assertThat(listErrors(
+                        0,
+                        BATCH_SIZE / legCount - 1,
+                        group -> new CreateTransferGroup(
+                                "key" + group,
+                                IntStream.range(0, legCount)
+                                        .mapToObj(index -> new GroupLeg(
+                                                index, 1 + group * legCount + index, payee, 1, "EUR", participantId))
+                                        .toList(),
+                                10_000,
+                                null,
+                                Metadata.of(Map.of()))))
+                .isEmpty();
     }
 
     private void assertAdmitsExactlyTheQuota(LongFunction<Request> requestFactory) {

@@ -180,17 +180,33 @@ public final class CapacityGuard {
                 sagas.getAllocatedDetailBytes() - sagas.getDetailBytes().getTotal();
         long ownRowBytes = sagas.getSagaCounts().get(participantId) * SAGA_ROW_BYTES;
         long ownDetailBytes = sagas.getDetailBytes().get(participantId);
-        long ownNoticeBytes = notices.getBytes(ApprovalRole.PAYER, participantId);
-        return hasShare(
-                        principal,
-                        ownRowBytes
-                                + ownDetailBytes
-                                + groups.getUsedBytes().get(participantId)
-                                + ownNoticeBytes
-                                + unappliedBytes,
-                        unallocatedBytes + unusedRowBytes + unusedDetailBytes - unappliedBytes)
+        long ownBytes = getSagaBytes(participantId) + unappliedBytes;
+        long freeBytes = unallocatedBytes + unusedRowBytes + unusedDetailBytes - unappliedBytes;
+        return hasShare(principal, ownBytes, freeBytes)
+                && (ownBytes <= capacity.reservedHeapBytes()
+                        || hasHeapShare(principal, participantId, freeBytes - unappliedBytes))
                 && hasShare(principal, ownRowBytes, Math.max(0, unallocatedBytes) + unusedRowBytes)
                 && hasShare(principal, ownDetailBytes, Math.max(0, unallocatedBytes) + unusedDetailBytes);
+    }
+
+    /** With a share per table, one participant could take half of the free heap for each of them in turn. */
+    private boolean hasHeapShare(Principal principal, int participantId, long freeBytes) {
+        long ownBytes = getAccountBytes(participantId)
+                + refunds.getCounts().get(participantId) * REFUND_COUNTER_BYTES
+                + Math.max(0, getSagaBytes(participantId) - capacity.reservedHeapBytes());
+        return !context.getRules().combinesHeapShares() || hasShare(principal, ownBytes, freeBytes);
+    }
+
+    private long getAccountBytes(int participantId) {
+        return ledger.getAccountCount(participantId) * ACCOUNT_BYTES
+                + ledger.getProfileCount(participantId) * PROFILE_BYTES;
+    }
+
+    private long getSagaBytes(int participantId) {
+        return sagas.getSagaCounts().get(participantId) * SAGA_ROW_BYTES
+                + sagas.getDetailBytes().get(participantId)
+                + groups.getUsedBytes().get(participantId)
+                + notices.getBytes(ApprovalRole.PAYER, participantId);
     }
 
     private long getUnallocatedSagaBytes() {
@@ -211,17 +227,22 @@ public final class CapacityGuard {
 
     /** Checks a new account of {@code participantId}, or new limits of one. */
     public Response.@Nullable Problem checkAccount(Principal principal, int participantId) {
-        long ownBytes = ledger.getAccountCount(participantId) * ACCOUNT_BYTES
-                + ledger.getProfileCount(participantId) * PROFILE_BYTES;
-        return hasShare(principal, ownBytes, getFreePermanentBytes()) ? null : createMemoryProblem("accounts");
+        long freeBytes = getFreePermanentBytes();
+        return hasShare(principal, getAccountBytes(participantId), freeBytes)
+                        && hasHeapShare(principal, participantId, freeBytes)
+                ? null
+                : createMemoryProblem("accounts");
     }
 
     /** Checks the counter that a transfer's first refund creates. A small room for counters remains even on a full shard. */
     public Response.@Nullable Problem checkRefundCounter(Principal principal, int participantId) {
         UsageCounter counters = refunds.getCounts();
-        long freeBytes = Math.max(
-                getFreePermanentBytes(), capacity.reservedHeapBytes() / 2 - counters.getTotal() * REFUND_COUNTER_BYTES);
-        return hasShare(principal, counters.get(participantId) * REFUND_COUNTER_BYTES, freeBytes)
+        long ownBytes = counters.get(participantId) * REFUND_COUNTER_BYTES;
+        long freeBytes = getFreePermanentBytes();
+        long freeReserveBytes = capacity.reservedHeapBytes() / 2 - counters.getTotal() * REFUND_COUNTER_BYTES;
+        return hasShare(principal, ownBytes, freeReserveBytes)
+                        || (hasShare(principal, ownBytes, freeBytes)
+                                && hasHeapShare(principal, participantId, freeBytes))
                 ? null
                 : createMemoryProblem("recent refunds");
     }

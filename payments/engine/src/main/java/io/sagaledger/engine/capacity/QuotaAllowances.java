@@ -4,7 +4,9 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.CodeTable;
 import io.sagaledger.codec.Coded;
+import io.sagaledger.engine.context.LevelRules;
 import io.sagaledger.engine.context.MachineContext;
+import io.sagaledger.engine.group.GroupTable;
 import io.sagaledger.engine.message.Message;
 import io.sagaledger.engine.message.QuotaId;
 import io.sagaledger.engine.saga.SagaTable;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * How far this account shard may raise a participant's usage without asking the control shard's {@link QuotaPools}. The allowances of
  * all shards never sum to more than the quota, so it is exact although no transfer passes through the control shard.
+ *
+ * <p>All legs of a group count on its coordinator until the group has ended, because another shard cannot wait for a grant.
  */
 public final class QuotaAllowances {
     /** How long an answer waits for its write to be resubmitted. It is also the {@code Retry-After} of a denial. */
@@ -52,23 +56,49 @@ public final class QuotaAllowances {
         }
     }
 
-    /** {@code phase} began at {@code sinceMillis}. After a denial, {@code deniedUsage} is the usage that was too high. */
-    private record Allowance(QuotaId id, long maxUsage, Phase phase, long sinceMillis, long deniedUsage) {
-        void writeTo(ByteWriter writer) {
+    private static final class Allowance {
+        final QuotaId id;
+        long maxUsage;
+        Phase phase = Phase.IDLE;
+        long phaseStartMillis;
+        /** In the phase {@code DENIED}, the usage that was too high. */
+        long deniedUsage;
+        /** The units that the latest request needs. */
+        int requestedCount = 1;
+        /** The usage that the latest denied group would have reached. Single writes continue meanwhile, so this is no phase. */
+        long deniedGroupUsage;
+
+        long groupDenialEndMillis;
+
+        Allowance(QuotaId id) {
+            this.id = id;
+        }
+
+        void writeTo(ByteWriter writer, LevelRules rules) {
             id.writeTo(writer);
             writer.writeVarLong(maxUsage);
             writer.writeCode(phase);
-            writer.writeVarLong(sinceMillis);
+            writer.writeVarLong(phaseStartMillis);
             writer.writeVarLong(deniedUsage);
+            if (rules.requestsQuotaCounts()) {
+                writer.writeVarLong(requestedCount);
+                writer.writeVarLong(deniedGroupUsage);
+                writer.writeVarLong(groupDenialEndMillis);
+            }
         }
 
-        static Allowance readFrom(ByteReader reader) {
-            return new Allowance(
-                    QuotaId.readFrom(reader),
-                    reader.readVarLong(),
-                    reader.readCode(Phase.CODES),
-                    reader.readVarLong(),
-                    reader.readVarLong());
+        static Allowance readFrom(ByteReader reader, LevelRules rules) {
+            Allowance allowance = new Allowance(QuotaId.readFrom(reader));
+            allowance.maxUsage = reader.readVarLong();
+            allowance.phase = reader.readCode(Phase.CODES);
+            allowance.phaseStartMillis = reader.readVarLong();
+            allowance.deniedUsage = reader.readVarLong();
+            if (rules.requestsQuotaCounts()) {
+                allowance.requestedCount = reader.readVarInt();
+                allowance.deniedGroupUsage = reader.readVarLong();
+                allowance.groupDenialEndMillis = reader.readVarLong();
+            }
+            return allowance;
         }
     }
 
@@ -76,59 +106,82 @@ public final class QuotaAllowances {
     private final ReplicatedSettings settings;
     private final Ledger ledger;
     private final SagaTable sagas;
+    private final GroupTable groups;
     private final Map<Long, Allowance> allowancesByKey = new TreeMap<>();
 
-    public QuotaAllowances(MachineContext context, ReplicatedSettings settings, Ledger ledger, SagaTable sagas) {
+    public QuotaAllowances(
+            MachineContext context, ReplicatedSettings settings, Ledger ledger, SagaTable sagas, GroupTable groups) {
         this.context = context;
         this.settings = settings;
         this.ledger = ledger;
         this.sagas = sagas;
+        this.groups = groups;
     }
 
-    /** Returns null if the participant may have one more of {@code resource}, and otherwise the result of the write. */
-    public @Nullable ApplyResult checkQuota(int participantId, QuotaId.Resource resource) {
+    /** Returns null if the participant may have {@code count} more of {@code resource}, and otherwise the result of the write. */
+    public @Nullable ApplyResult checkQuota(int participantId, QuotaId.Resource resource, int count) {
         Settings.Participant participant = settings.findParticipantWithQuotas(participantId);
         if (participant == null || resource.getLimit(participant.quotas()) == Quotas.UNLIMITED) {
             return null;
         }
         Allowance allowance = getAllowance(new QuotaId(participantId, resource, participant.quotasVersion()));
-        long usage = getUsage(allowance.id());
-        if (usage < allowance.maxUsage()) {
-            if (allowance.phase() == Phase.GRANTED) {
-                enterPhase(allowance.id(), allowance.maxUsage(), Phase.IDLE);
+        long usage = getUsage(allowance.id);
+        if (usage + count <= allowance.maxUsage) {
+            if (allowance.phase == Phase.GRANTED && count >= allowance.requestedCount) {
+                enterPhase(allowance, Phase.IDLE);
             }
             return null;
         }
-        if (isInPhase(allowance, Phase.DENIED, ANSWER_LIFETIME_MILLIS) && usage >= allowance.deniedUsage()) {
+        long limit = resource.getLimit(participant.quotas());
+        if ((isInPhase(allowance, Phase.DENIED, ANSWER_LIFETIME_MILLIS) && usage >= allowance.deniedUsage)
+                || (count > 1 && (count > limit || isGroupDenied(allowance, usage + count)))) {
             return new ApplyResult.Ready(new Response.Problem(
                     ErrorCode.QUOTA_EXCEEDED,
-                    "participant=%s has reached quotas.%s=%d. The request had no effect."
+                    "participant=%s %s quotas.%s=%d. The request had no effect."
                             .formatted(
                                     participant.name(),
+                                    count == 1 ? "has reached" : "cannot add " + count + " legs within",
                                     resource.name().toLowerCase(Locale.ROOT),
-                                    resource.getLimit(participant.quotas()))));
+                                    limit)));
         }
         if (!isInPhase(allowance, Phase.REQUESTED, REQUEST_TIMEOUT_MILLIS)) {
-            enterPhase(allowance.id(), allowance.maxUsage(), Phase.REQUESTED);
-            sendToPool(new Message.QuotaRequest(allowance.id()));
+            // An answer does not name its request, so a repeated request has the same count.
+            if (allowance.phase != Phase.REQUESTED) {
+                allowance.requestedCount = count;
+            }
+            enterPhase(allowance, Phase.REQUESTED);
+            sendToPool(new Message.QuotaRequest(allowance.id, allowance.requestedCount));
         }
         return new ApplyResult.Resubmit(true);
     }
 
-    public void applyGrant(Message.QuotaGrant grant) {
-        enterPhase(grant.id(), grant.maxUsage(), grant.maxUsage() == 0 ? Phase.DENIED : Phase.GRANTED);
+    private boolean isGroupDenied(Allowance allowance, long requiredUsage) {
+        return context.getTimeMillis() < allowance.groupDenialEndMillis && requiredUsage >= allowance.deniedGroupUsage;
     }
 
-    /** Gives up the allowance, except for one unit of a new grant, which competing recalls could otherwise always take first. */
+    public void applyGrant(Message.QuotaGrant grant) {
+        Allowance allowance = getAllowance(grant.id());
+        allowance.maxUsage = grant.maxUsage();
+        if (grant.maxUsage() > 0) {
+            enterPhase(allowance, Phase.GRANTED);
+        } else if (allowance.requestedCount == 1) {
+            enterPhase(allowance, Phase.DENIED);
+        } else {
+            allowance.deniedGroupUsage = getUsage(allowance.id) + allowance.requestedCount;
+            allowance.groupDenialEndMillis = context.getTimeMillis() + ANSWER_LIFETIME_MILLIS;
+            enterPhase(allowance, Phase.IDLE);
+        }
+    }
+
+    /** Gives up the allowance, except for the requested units of a new grant, which competing recalls could otherwise always take first. */
     public void applyRecall(Message.QuotaRecall recall) {
         Allowance allowance = getAllowance(recall.id());
         long usage = getUsage(recall.id());
-        long keptUsage = isInPhase(allowance, Phase.GRANTED, ANSWER_LIFETIME_MILLIS)
-                ? Math.min(allowance.maxUsage(), usage + 1)
+        allowance.maxUsage = isInPhase(allowance, Phase.GRANTED, ANSWER_LIFETIME_MILLIS)
+                ? Math.min(allowance.maxUsage, usage + allowance.requestedCount)
                 : 0;
-        storeAllowance(new Allowance(
-                recall.id(), keptUsage, allowance.phase(), allowance.sinceMillis(), allowance.deniedUsage()));
-        sendToPool(new Message.QuotaReturn(recall.id(), recall.round(), Math.max(usage, keptUsage)));
+        storeAllowance(allowance);
+        sendToPool(new Message.QuotaReturn(recall.id(), recall.round(), Math.max(usage, allowance.maxUsage)));
     }
 
     /** Discards all allowances, because lost entries may have returned them. */
@@ -138,26 +191,32 @@ public final class QuotaAllowances {
 
     private Allowance getAllowance(QuotaId id) {
         Allowance allowance = allowancesByKey.get(id.getKey());
-        return allowance != null && allowance.id().equals(id) ? allowance : new Allowance(id, 0, Phase.IDLE, 0, 0);
+        return allowance != null && allowance.id.equals(id) ? allowance : new Allowance(id);
     }
 
     private long getUsage(QuotaId id) {
+        int participantId = id.participantId();
         return id.resource() == QuotaId.Resource.ACCOUNTS
-                ? ledger.getAccountCount(id.participantId())
-                : sagas.getSagaCounts().get(id.participantId());
+                ? ledger.getAccountCount(participantId)
+                : sagas.getSagaCounts().get(participantId)
+                        - sagas.getLegCounts().get(participantId)
+                        + groups.getCoordinatedLegCounts().get(participantId);
     }
 
     private boolean isInPhase(Allowance allowance, Phase phase, long lifetimeMillis) {
-        return allowance.phase() == phase && context.getTimeMillis() < allowance.sinceMillis() + lifetimeMillis;
+        return allowance.phase == phase && context.getTimeMillis() < allowance.phaseStartMillis + lifetimeMillis;
     }
 
-    private void enterPhase(QuotaId id, long maxUsage, Phase phase) {
-        storeAllowance(new Allowance(id, maxUsage, phase, context.getTimeMillis(), getUsage(id)));
+    private void enterPhase(Allowance allowance, Phase phase) {
+        allowance.phase = phase;
+        allowance.phaseStartMillis = context.getTimeMillis();
+        allowance.deniedUsage = getUsage(allowance.id);
+        storeAllowance(allowance);
     }
 
     private void storeAllowance(Allowance allowance) {
-        allowancesByKey.put(allowance.id().getKey(), allowance);
-        context.getStateHash().add(allowance.maxUsage(), allowance.phase().getCode());
+        allowancesByKey.put(allowance.id.getKey(), allowance);
+        context.getStateHash().add(allowance.maxUsage, allowance.phase.getCode());
     }
 
     private void sendToPool(Message message) {
@@ -165,11 +224,12 @@ public final class QuotaAllowances {
     }
 
     public void writeTo(ByteWriter writer) {
-        writer.writeList(allowancesByKey.values(), Allowance::writeTo);
+        writer.writeList(
+                allowancesByKey.values(), (allowance, target) -> allowance.writeTo(target, context.getRules()));
     }
 
     public void restore(ByteReader reader) {
-        reader.readList(Allowance::readFrom)
-                .forEach(allowance -> allowancesByKey.put(allowance.id().getKey(), allowance));
+        reader.readList(source -> Allowance.readFrom(source, context.getRules()))
+                .forEach(allowance -> allowancesByKey.put(allowance.id.getKey(), allowance));
     }
 }

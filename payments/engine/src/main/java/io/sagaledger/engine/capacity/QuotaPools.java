@@ -14,6 +14,7 @@ import java.util.BitSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,8 @@ public final class QuotaPools {
         final long[] maxUsages;
 
         BitSet waitingShards = new BitSet();
+        /** By shard, the least that its latest request needs. */
+        long[] requestedCounts;
 
         /** The waiting shards for which the previous recall left nothing. They are served first. */
         BitSet deferredShards = new BitSet();
@@ -51,6 +54,8 @@ public final class QuotaPools {
         Pool(QuotaId id, long[] maxUsages) {
             this.id = id;
             this.maxUsages = maxUsages;
+            requestedCounts = new long[maxUsages.length];
+            Arrays.fill(requestedCounts, 1);
         }
 
         void writeTo(ByteWriter writer, LevelRules rules) {
@@ -63,6 +68,9 @@ public final class QuotaPools {
             if (rules.confirmsQuotaDenials()) {
                 writer.writeBytes(deferredShards.toByteArray());
             }
+            if (rules.requestsQuotaCounts()) {
+                writer.writeVarLongs(requestedCounts);
+            }
         }
 
         static Pool readFrom(ByteReader reader, LevelRules rules) {
@@ -73,6 +81,9 @@ public final class QuotaPools {
             pool.recallCount = reader.readVarLong();
             if (rules.confirmsQuotaDenials()) {
                 pool.deferredShards = BitSet.valueOf(reader.readBytes());
+            }
+            if (rules.requestsQuotaCounts()) {
+                pool.requestedCounts = reader.readVarLongs();
             }
             return pool;
         }
@@ -89,6 +100,7 @@ public final class QuotaPools {
             return;
         }
         pool.waitingShards.set(sourceShard);
+        pool.requestedCounts[sourceShard] = request.count();
         boolean recalling = !pool.recalledShards.isEmpty();
         if (!recalling && pool.recallCount > 0) {
             grantWaitingShards(pool);
@@ -166,13 +178,24 @@ public final class QuotaPools {
                 .quotas();
         long freeCount = pool.id.resource().getLimit(quotas)
                 - Arrays.stream(pool.maxUsages).sum();
-        while (freeCount > 0 && !pool.waitingShards.isEmpty()) {
-            int shard = (pool.deferredShards.isEmpty() ? pool.waitingShards : pool.deferredShards).nextSetBit(0);
-            int reservedCount = context.getRules().confirmsQuotaDenials() ? pool.waitingShards.cardinality() - 1 : 0;
+        long waitingCount = pool.waitingShards.stream()
+                .mapToLong(shard -> pool.requestedCounts[shard])
+                .sum();
+        int[] shards = IntStream.concat(pool.deferredShards.stream(), pool.waitingShards.stream())
+                .distinct()
+                .toArray();
+        for (int shard : shards) {
+            long requestedCount = pool.requestedCounts[shard];
+            if (requestedCount > freeCount) {
+                continue;
+            }
+            waitingCount -= requestedCount;
+            long reservedCount = context.getRules().confirmsQuotaDenials() ? waitingCount : 0;
             long maxGrantCount = Math.max(0, freeCount - reservedCount) / 2;
             // A shard that keeps asking doubles its allowance, so one that has all of the usage needs few round trips.
             long grantedCount = Math.max(
-                    1, Math.clamp(pool.maxUsages[shard], maxGrantCount / pool.maxUsages.length, maxGrantCount));
+                    requestedCount,
+                    Math.clamp(pool.maxUsages[shard], maxGrantCount / pool.maxUsages.length, maxGrantCount));
             freeCount -= grantedCount;
             pool.maxUsages[shard] += grantedCount;
             answerShard(pool, shard, pool.maxUsages[shard]);

@@ -147,6 +147,16 @@ public enum LevelRules {
         return isAtLeast(LEVEL_3);
     }
 
+    /** Returns whether a shard can ask for several units of a quota together, as the legs of a group need. */
+    public boolean requestsQuotaCounts() {
+        return isAtLeast(LEVEL_3);
+    }
+
+    /** Returns whether a participant's accounts, sagas and refund counters have one share of the heap. Otherwise each has its own. */
+    public boolean combinesHeapShares() {
+        return isAtLeast(LEVEL_3);
+    }
+
     /** Returns whether tables shrink periodically in log time. */
     public boolean shrinksTables() {
         return isAtLeast(LEVEL_2);

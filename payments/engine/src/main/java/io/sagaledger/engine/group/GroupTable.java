@@ -30,6 +30,7 @@ public final class GroupTable {
     private final Set<Long> committedSequences = new TreeSet<>();
     private final Set<Long> committedGroupNumbers = new TreeSet<>();
     private final UsageCounter usedBytes = new UsageCounter();
+    private final UsageCounter coordinatedLegCounts = new UsageCounter();
 
     /** By shard, what the groups that this shard coordinates use there. */
     private final Map<Integer, UsageCounter> demandByShard = new TreeMap<>();
@@ -45,6 +46,11 @@ public final class GroupTable {
 
     public UsageCounter getUsedBytes() {
         return usedBytes;
+    }
+
+    /** Counts the legs of the open groups that this shard coordinates, by the participant of each leg's payer. */
+    public UsageCounter getCoordinatedLegCounts() {
+        return coordinatedLegCounts;
     }
 
     /** Returns the bytes that the open groups of {@code participantId}, which this shard coordinates, use on {@code shard}. */
@@ -97,6 +103,7 @@ public final class GroupTable {
     }
 
     private void countGroup(OpenGroup group, int sign) {
+        group.legs().forEach(leg -> coordinatedLegCounts.add(leg.payerParticipantId(), sign));
         usedBytes.add(
                 group.participantId(), sign * ((long) LEG_BYTES * group.legs().size() + group.details().length));
         estimateDemandBytes(group.legs(), group.details().length)

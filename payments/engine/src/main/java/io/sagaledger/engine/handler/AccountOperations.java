@@ -107,7 +107,7 @@ final class AccountOperations {
         }
         problem = state.capacity.checkAccount(principal, ownerId);
         ApplyResult refusal = problem == null
-                ? state.quotaAllowances.checkQuota(ownerId, QuotaId.Resource.ACCOUNTS)
+                ? state.quotaAllowances.checkQuota(ownerId, QuotaId.Resource.ACCOUNTS, 1)
                 : new ApplyResult.Ready(problem);
         if (refusal != null) {
             return refusal;

@@ -13,7 +13,6 @@ import io.sagaledger.model.GroupLeg;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.TransferId;
-import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Principal;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +39,7 @@ final class GroupBranches {
             return null;
         }
         SagaDetails details = SagaDetails.decode(request.details());
-        Reason refusal = request.abortReason() != null ? request.abortReason() : checkCapacity(request);
+        Reason refusal = request.abortReason() != null ? request.abortReason() : abortWithoutCapacity(request);
         List<Branch.Side> sides = new ArrayList<>();
         Response.Transfer firstLeg = null;
         for (GroupLeg leg : request.legs()) {
@@ -66,14 +65,13 @@ final class GroupBranches {
     }
 
     /** The coordinator has checked its own capacity before it accepted the request. */
-    private @Nullable Reason checkCapacity(GroupMessage.OpenBranch request) {
+    private @Nullable Reason abortWithoutCapacity(GroupMessage.OpenBranch request) {
         if (request.groupId().shard() == state.context.getShard()
                 || request.legs().isEmpty()) {
             return null;
         }
         var principal = new Principal(request.participantId(), 0);
-        // The branch cannot wait for a grant of quota, so only a denial refuses it.
-        if (!(checkAdmission(principal, request.participantId(), request.legs()) instanceof ApplyResult.Ready)) {
+        if (checkCapacity(principal, request.participantId(), request.legs()) == null) {
             return null;
         }
         state.groupOutbox.sendToCoordinator(new GroupMessage.AbortRequest(
@@ -81,19 +79,18 @@ final class GroupBranches {
         return Reason.CAPACITY_EXCEEDED;
     }
 
-    /** Returns null if this shard can store {@code legs} and start those that it pays, and otherwise the result of a write without effect. */
-    @Nullable
-    ApplyResult checkAdmission(Principal principal, int participantId, List<GroupLeg> legs) {
+    /** Returns why this shard cannot store {@code legs} and start those that it pays, or null. */
+    Response.@Nullable Problem checkCapacity(Principal principal, int participantId, List<GroupLeg> legs) {
         List<GroupLeg> paidLegs =
                 legs.stream().filter(leg -> isOwnAccount(leg.payer())).toList();
         Response.Problem problem = state.capacity.checkLegs(principal, participantId, paidLegs.size());
         if (problem != null) {
-            return new ApplyResult.Ready(problem);
+            return problem;
         }
         return paidLegs.stream()
                 .map(GroupLeg::payerParticipantId)
                 .distinct()
-                .map(payerParticipantId -> starter.checkAdmission(principal, payerParticipantId))
+                .map(payerParticipantId -> starter.checkCapacity(principal, payerParticipantId))
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse(null);

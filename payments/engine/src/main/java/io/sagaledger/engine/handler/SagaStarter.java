@@ -185,18 +185,20 @@ final class SagaStarter {
     }
 
     /** Returns null if {@code participantId} may start another saga, and otherwise the result of a write that has no effect. */
-    @Nullable
-    ApplyResult checkAdmission(Principal principal, int participantId) {
+    private @Nullable ApplyResult checkAdmission(Principal principal, int participantId) {
+        Response.Problem problem = checkCapacity(principal, participantId);
+        return problem == null
+                ? state.quotaAllowances.checkQuota(participantId, QuotaId.Resource.OPEN_SAGAS, 1)
+                : new ApplyResult.Ready(problem);
+    }
+
+    /** Returns why this shard cannot store another saga of {@code participantId}, or null. */
+    Response.@Nullable Problem checkCapacity(Principal principal, int participantId) {
         if (state.notices.isBacklogged(ApprovalRole.PAYER, participantId)) {
-            return new ApplyResult.Ready(CANCEL_BACKLOG);
+            return CANCEL_BACKLOG;
         }
         Response.Problem problem = state.capacity.checkSaga(principal, participantId);
-        if (problem == null) {
-            problem = state.capacity.checkHistory(principal, participantId);
-        }
-        return problem == null
-                ? state.quotaAllowances.checkQuota(participantId, QuotaId.Resource.OPEN_SAGAS)
-                : new ApplyResult.Ready(problem);
+        return problem != null ? problem : state.capacity.checkHistory(principal, participantId);
     }
 
     private SagaDefinition selectDefinition(SagaDefinition current) {

@@ -3,6 +3,7 @@ package io.sagaledger.engine.handler;
 import io.sagaledger.engine.group.GroupOutbox;
 import io.sagaledger.engine.group.OpenGroup;
 import io.sagaledger.engine.message.GroupMessage;
+import io.sagaledger.engine.message.QuotaId;
 import io.sagaledger.engine.state.MachineState;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.GroupLeg;
@@ -12,7 +13,11 @@ import io.sagaledger.model.TransferId;
 import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.Principal;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Starts transfer groups, and passes their messages to this shard's coordinator or branches. */
 public final class TransferGroups {
@@ -44,9 +49,10 @@ public final class TransferGroups {
         }
         Response.Problem problem = state.capacity.checkGroup(
                 participantId, OpenGroup.listShards(request.legs(), state.context.getSharding()));
-        ApplyResult refusal = problem == null
-                ? branches.checkAdmission(caller.principal(), participantId, request.legs())
-                : new ApplyResult.Ready(problem);
+        if (problem == null) {
+            problem = branches.checkCapacity(caller.principal(), participantId, request.legs());
+        }
+        ApplyResult refusal = problem == null ? checkQuotas(request.legs()) : new ApplyResult.Ready(problem);
         if (refusal != null) {
             return refusal;
         }
@@ -56,6 +62,19 @@ public final class TransferGroups {
         applyLocalMessages();
         coordinator.openRemoteBranches(group.id());
         return new ApplyResult.Ready(Objects.requireNonNull(firstLeg));
+    }
+
+    private @Nullable ApplyResult checkQuotas(List<GroupLeg> legs) {
+        Map<Integer, Integer> legCountsByParticipantId = new TreeMap<>();
+        legs.forEach(leg -> legCountsByParticipantId.merge(leg.payerParticipantId(), 1, Integer::sum));
+        for (Map.Entry<Integer, Integer> entry : legCountsByParticipantId.entrySet()) {
+            ApplyResult refusal =
+                    state.quotaAllowances.checkQuota(entry.getKey(), QuotaId.Resource.OPEN_SAGAS, entry.getValue());
+            if (refusal != null) {
+                return refusal;
+            }
+        }
+        return null;
     }
 
     void abortVotedLegs(long payer, Reason reason) {

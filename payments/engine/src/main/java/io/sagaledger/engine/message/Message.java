@@ -33,8 +33,8 @@ public sealed interface Message extends MachineMessage {
 
     record SettingsConfirmation(long version) implements Message {}
 
-    /** Asks the control shard for a higher allowance of a quota. */
-    record QuotaRequest(QuotaId id) implements Message {}
+    /** Asks the control shard to raise the allowance of a quota by at least {@code count}. */
+    record QuotaRequest(QuotaId id, int count) implements Message {}
 
     /** Lets a shard's usage grow to {@code maxUsage}; 0 denies its request. */
     record QuotaGrant(QuotaId id, long maxUsage) implements Message {}

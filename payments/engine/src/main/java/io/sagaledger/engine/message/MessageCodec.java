@@ -35,6 +35,7 @@ public final class MessageCodec implements RecordFormat<Message> {
     private static final int QUOTA_GRANT = 22;
     private static final int QUOTA_RECALL = 23;
     private static final int QUOTA_RETURN = 24;
+    private static final int QUOTA_REQUEST_WITH_COUNT = 25;
     private static final int REPEAT_CREDIT = 30;
     private static final int REPEAT_RESULT = 31;
 
@@ -61,9 +62,12 @@ public final class MessageCodec implements RecordFormat<Message> {
                 id.writeTo(writer);
                 writer.writeVarLong(creditMillis);
             }
-            case Message.QuotaRequest(QuotaId id) -> {
-                writer.writeByte(QUOTA_REQUEST);
+            case Message.QuotaRequest(QuotaId id, int count) -> {
+                writer.writeByte(count == 1 ? QUOTA_REQUEST : QUOTA_REQUEST_WITH_COUNT);
                 id.writeTo(writer);
+                if (count != 1) {
+                    writer.writeVarLong(count);
+                }
             }
             case Message.QuotaGrant(QuotaId id, long maxUsage) -> {
                 writer.writeByte(QUOTA_GRANT);
@@ -144,7 +148,8 @@ public final class MessageCodec implements RecordFormat<Message> {
             case LEVEL_1_SETTINGS_CHANGE -> toSettingsChange(Level1Requests.readWrite(reader));
             case REPEAT_CREDIT -> new Message.RepeatCredit(Losses.Transfer.readFrom(reader));
             case REPEAT_RESULT -> new Message.RepeatResult(TransferId.readFrom(reader), reader.readVarLong());
-            case QUOTA_REQUEST -> new Message.QuotaRequest(QuotaId.readFrom(reader));
+            case QUOTA_REQUEST -> new Message.QuotaRequest(QuotaId.readFrom(reader), 1);
+            case QUOTA_REQUEST_WITH_COUNT -> new Message.QuotaRequest(QuotaId.readFrom(reader), reader.readVarInt());
             case QUOTA_GRANT -> new Message.QuotaGrant(QuotaId.readFrom(reader), reader.readVarLong());
             case QUOTA_RECALL -> new Message.QuotaRecall(QuotaId.readFrom(reader), reader.readVarLong());
             case QUOTA_RETURN ->

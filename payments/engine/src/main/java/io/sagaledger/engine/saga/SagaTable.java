@@ -69,6 +69,7 @@ public final class SagaTable {
     /** By the payer's participant. */
     private final UsageCounter sagaCounts = new UsageCounter();
 
+    private final UsageCounter legCounts = new UsageCounter();
     private final UsageCounter detailBytes = new UsageCounter();
 
     /** Selects sagas by their current step and their payer, without loading them. */
@@ -105,6 +106,11 @@ public final class SagaTable {
 
     public UsageCounter getSagaCounts() {
         return sagaCounts;
+    }
+
+    /** Returns the part of {@link #getSagaCounts} that are legs of groups. */
+    public UsageCounter getLegCounts() {
+        return legCounts;
     }
 
     public UsageCounter getDetailBytes() {
@@ -437,6 +443,9 @@ public final class SagaTable {
 
     private void countUsage(Saga saga, int sign) {
         sagaCounts.add(saga.getPayerParticipantId(), sign);
+        if (saga.getDefinition().isLeg()) {
+            legCounts.add(saga.getPayerParticipantId(), sign);
+        }
         detailBytes.add(saga.getPayerParticipantId(), sign * BlobTable.getStoredBytes(saga.getDetailBytes()));
         TransferId original =
                 saga.getKind() == TransferKind.REFUND ? saga.getDetails().refundOf() : null;

@@ -75,12 +75,8 @@ final class QuotaChecker {
         for (Response.Transfer saga : ledger.getTransfers()) {
             long startTime = writes.getCreationDeadline(saga);
             long endTime = lastOpenTimes.getOrDefault(saga.id(), 0L);
-            // A group is admitted whole, so its further legs can exceed the quota.
-            if (startTime < endTime
-                    && (!GroupChecker.isLeg(saga)
-                            || GroupChecker.getMembership(saga).legIndex() == 0)
-                    && saga.payer() != 0
-                    && getParticipantId(saga.payer()) == participantId) {
+            if (startTime < endTime && saga.payer() != 0 && getParticipantId(saga.payer()) == participantId) {
+
                 countChanges.merge(startTime, 1, Integer::sum);
                 countChanges.merge(endTime, -1, Integer::sum);
             }
