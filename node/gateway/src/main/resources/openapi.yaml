@@ -238,6 +238,24 @@ paths:
         '200': {$ref: '#/components/responses/Transfer'}
         default: {$ref: '#/components/responses/Problem'}
 
+  /v1/key-search:
+    get:
+      operationId: searchKey
+      tags: [operator]
+      summary: Find the transfers that have an unexpired idempotency key, in any account (operator)
+      description: >-
+        A page examines up to 1,024 accounts of each shard, so it can be empty and still have a next_cursor.
+      parameters:
+        - {name: key, in: query, required: true, schema: {$ref: '#/components/schemas/Key'}}
+        - {name: participant, in: query, description: Only the accounts of this participant., schema: {$ref: '#/components/schemas/ParticipantName'}}
+        - {name: cursor, in: query, description: The next_cursor of the previous page., schema: {type: string}}
+        - $ref: '#/components/parameters/Consistency'
+      responses:
+        '200':
+          description: One page of matches.
+          content: {application/json: {schema: {$ref: '#/components/schemas/KeyMatchPage'}}}
+        default: {$ref: '#/components/responses/Problem'}
+
   /v1/transfer-groups:
     post:
       operationId: createTransferGroup
@@ -1619,6 +1637,21 @@ components:
           type: array
           items: {type: integer}
           description: The indexes that legs lacks, because a forced recovery lost them or the retention deleted them. Usually absent.
+    KeyMatch:
+      type: object
+      description: The account is the one that scopes the key.
+      additionalProperties: false
+      required: [account, transfer_id]
+      properties:
+        account: {$ref: '#/components/schemas/AccountId'}
+        transfer_id: {type: string}
+    KeyMatchPage:
+      type: object
+      additionalProperties: false
+      required: [matches, next_cursor]
+      properties:
+        matches: {type: array, items: {$ref: '#/components/schemas/KeyMatch'}}
+        next_cursor: {type: string, nullable: true}
     HoldPage:
       type: object
       additionalProperties: false
@@ -1670,6 +1703,7 @@ components:
             - get_transfer_group
             - get_transfer
             - list_holds
+            - search_key
             - list_losses
             - resolve_loss
             - get_accrued_fees
@@ -1753,6 +1787,7 @@ components:
         - $ref: '#/components/schemas/ExportPage'
         - $ref: '#/components/schemas/Currencies'
         - $ref: '#/components/schemas/HoldPage'
+        - $ref: '#/components/schemas/KeyMatchPage'
         - $ref: '#/components/schemas/TransferGroup'
         - $ref: '#/components/schemas/LossPage'
         - $ref: '#/components/schemas/AccruedFees'

@@ -93,10 +93,36 @@ class ConsoleTest {
         submitSearch("3000 unused-key");
         browser.waitForText("#result", "not_found");
         submitSearch("order-1");
-        browser.waitForText("#result", "put its account first: 42 order-1");
+        browser.waitForText("#result", "No transfer has this key");
         submitSearch(" 3000  " + key + " ");
         browser.waitForText("#result dl", Pattern.quote(key) + "Reference<i>rent</i>");
         browser.waitForText("#result", "<u>flat</u><s>4</s>");
+    }
+
+    @Test
+    void findsAKeyWithoutItsAccount() throws IOException {
+        Transfer numeric = client.createTransfer(new NewTransfer("20270109", 3000, 3001, 5))
+                .join();
+        Transfer ambiguous =
+                client.createTransfer(new NewTransfer("3001", 3000, 3001, 5)).join();
+        for (int payer = 3100; payer < 3125; payer++) {
+            client.createAccount(new NewAccount(payer, "NZD", 0)).join();
+            client.createTransfer(new NewTransfer("a&b #2", payer, 3001, 5)).join();
+        }
+        signIn();
+
+        submitSearch("20270109");
+        browser.waitForText("#result", "One transfer has this key.*" + numeric.id());
+
+        submitSearch("3001");
+        browser.waitForText("#result", "Account 3001");
+        browser.findElement("#result .search-as-key").sendKeys(Keys.ENTER);
+        browser.waitForText("#result .key-search", ambiguous.id());
+
+        submitSearch(" a&b #2 ");
+        browser.waitForText("#result", "More transfers may have this key");
+        browser.findElement("#result .next-page").sendKeys(Keys.ENTER);
+        browser.waitForText("#result", "25 transfers have this key");
     }
 
     @Test

@@ -259,6 +259,19 @@ public final class SagaledgerClient implements AutoCloseable {
     }
 
     /**
+     * Looks {@code key} up in the next accounts of {@code participant}, or of all if that is null. Needs an operator's token.
+     * {@code cursor} is null for the first page.
+     */
+    public CompletableFuture<KeyMatchPage> searchKey(
+            String key, @Nullable String participant, @Nullable String cursor) {
+        ObjectNode line = createLine("search_key").put("key", key);
+        if (participant != null) {
+            line.put("participant", participant);
+        }
+        return submitRead(cursor == null ? line : line.put("cursor", cursor), KeyMatchPage.class);
+    }
+
+    /**
      * Reads terminal transfers from the event stream, without waiting for new ones.
      *
      * @param cursor that of the previous page, {@code now}, or null for the oldest retained transfer

@@ -121,6 +121,7 @@ class OpenApiCoverageTest {
                 client -> client.putQuotas("bank", new Participant.Quotas(1L, 2L)));
         addCalls("releaseHolds", client -> client.releaseHolds("bank"));
         addCalls("listHolds", client -> client.withLocalReads().listHolds(new HoldFilter(1L, "bank"), 2, "cursor"));
+        addCalls("searchKey", client -> client.withLocalReads().searchKey("key", "bank", "cursor"));
         addCalls("getAccruedFees", client -> client.getAccruedFees("EUR"));
         addCalls("sweepFees", client -> client.sweepFees("EUR", 1, "key"));
         addCalls("getRetention", client -> client.withLocalReads().getRetention());

@@ -49,6 +49,7 @@ final class TestRouteCall implements RouteCall {
                 : switch (method.getName()) {
                     case "getShardCount" -> TestCluster.SHARDING.shardCount();
                     case "getKeySpelling" -> values.get(Field.KEY);
+                    case "isAlternativeSelected" -> arguments[2].equals(values.get((Field) arguments[0]));
                     case "hasValue", "hasObject", "isPresent" -> values.containsKey((Field) arguments[0]);
                     default -> values.get((Field) arguments[0]);
                 };

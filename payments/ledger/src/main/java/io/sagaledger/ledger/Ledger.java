@@ -17,7 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The accounts, fee accounts and running totals of one shard. */
@@ -121,7 +121,7 @@ public final class Ledger {
      * Passes up to {@code limit} accounts of {@code participantId} from the row {@code firstIndex} to {@code action}. It scans a bounded
      * number of rows, and returns the index at which to continue, or -1 at the end.
      */
-    public int scanAccounts(int participantId, int firstIndex, int limit, Consumer<Account> action) {
+    public int scanAccounts(int participantId, int firstIndex, int limit, ObjIntConsumer<Account> action) {
         boolean all = participantId == ALL_PARTICIPANTS;
         int remainingCount = limit;
         int index = firstIndex;
@@ -138,7 +138,7 @@ public final class Ledger {
                 return index;
             }
             if (matches) {
-                action.accept(new Account(row, profiles));
+                action.accept(new Account(row, profiles), index);
                 remainingCount--;
             }
         }

@@ -18,11 +18,11 @@ class AccountTableTest {
         LongStream.rangeClosed(1, 100_000).forEach(id -> createAccount(id, id % 1_000 == 0 ? 2 : 1));
         List<Long> ids = new ArrayList<>();
 
-        int index = ledger.scanAccounts(2, 0, 1_000, account -> ids.add(account.getId()));
+        int index = ledger.scanAccounts(2, 0, 1_000, (account, _) -> ids.add(account.getId()));
         assertThat(ids).hasSizeLessThan(50);
         LongStream.rangeClosed(100_001, 200_000).forEach(id -> createAccount(id, 1));
         while (index >= 0) {
-            index = ledger.scanAccounts(2, index, 7, account -> ids.add(account.getId()));
+            index = ledger.scanAccounts(2, index, 7, (account, _) -> ids.add(account.getId()));
         }
 
         assertThat(ids)
@@ -37,7 +37,7 @@ class AccountTableTest {
         ledger.sortAccounts();
         List<Long> ids = new ArrayList<>();
 
-        assertThat(ledger.scanAccounts(2, 0, 10, account -> ids.add(account.getId())))
+        assertThat(ledger.scanAccounts(2, 0, 10, (account, _) -> ids.add(account.getId())))
                 .isEqualTo(-1);
         assertThat(ids).containsExactly(60_001L);
         assertThat(LongStream.rangeClosed(1, 100_000))

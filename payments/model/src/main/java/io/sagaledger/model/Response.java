@@ -245,6 +245,22 @@ public sealed interface Response extends MachineResponse, View {
     /** {@code nextCursor} is 0 on the last page. */
     record AccountPage(List<Account> accounts, long nextCursor) implements Response {}
 
+    /** The transfers that have one key. {@code nextCursor} is the position at which the search continues, or 0 at its end. */
+    record KeyMatchPage(List<Match> matches, long nextCursor) implements Response {
+        /** {@code account} scopes the key, and has {@code position} in the search. */
+        public record Match(long position, long account, TransferId transferId) {
+            void writeTo(ByteWriter writer) {
+                writer.writeVarLong(position);
+                writer.writeVarLong(account);
+                transferId.writeTo(writer);
+            }
+
+            static Match readFrom(ByteReader reader) {
+                return new Match(reader.readVarLong(), reader.readVarLong(), TransferId.readFrom(reader));
+            }
+        }
+    }
+
     /** A page of open holds; {@code nextCursor} is 0 after the last. */
     record HoldPage(List<Transfer> holds, long nextCursor) implements Response {
         @Override

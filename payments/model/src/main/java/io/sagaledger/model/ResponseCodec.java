@@ -35,6 +35,7 @@ public final class ResponseCodec {
     private static final int WITH_BRANCHES = 56;
     private static final int MOVEMENTS_APPLIED = 57;
     private static final int USAGE = 82;
+    private static final int KEY_MATCH_PAGE = 116;
 
     private ResponseCodec() {}
 
@@ -58,6 +59,7 @@ public final class ResponseCodec {
             case Response.Positions _ -> POSITIONS;
             case Response.Usage _ -> USAGE;
             case Response.AccountPage _ -> ACCOUNT_PAGE;
+            case Response.KeyMatchPage _ -> KEY_MATCH_PAGE;
             case Response.Audit _ -> AUDIT;
             case Response.SiteStatus _ -> SITE_STATUS;
             case Response.HoldPage _ -> HOLD_PAGE;
@@ -102,6 +104,10 @@ public final class ResponseCodec {
             case Response.Accounts value -> writer.writeList(value.accounts(), ResponseCodec::writeAccount);
             case Response.AccountPage value -> {
                 writer.writeList(value.accounts(), ResponseCodec::writeAccount);
+                writer.writeVarLong(value.nextCursor());
+            }
+            case Response.KeyMatchPage value -> {
+                writer.writeList(value.matches(), Response.KeyMatchPage.Match::writeTo);
                 writer.writeVarLong(value.nextCursor());
             }
             case Response.Usage value -> value.rows().writeTo(writer);
@@ -184,6 +190,8 @@ public final class ResponseCodec {
             case ACCOUNTS -> new Response.Accounts(reader.readList(ResponseCodec::readAccount));
             case ACCOUNT_PAGE ->
                 new Response.AccountPage(reader.readList(ResponseCodec::readAccount), reader.readVarLong());
+            case KEY_MATCH_PAGE ->
+                new Response.KeyMatchPage(reader.readList(Response.KeyMatchPage.Match::readFrom), reader.readVarLong());
             case USAGE -> new Response.Usage(ParticipantRows.readFrom(reader));
             case POSITIONS ->
                 new Response.Positions(

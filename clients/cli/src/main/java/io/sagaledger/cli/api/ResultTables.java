@@ -6,6 +6,7 @@ import io.sagaledger.client.Audit;
 import io.sagaledger.client.ClusterStatus;
 import io.sagaledger.client.EntryPage;
 import io.sagaledger.client.HoldPage;
+import io.sagaledger.client.KeyMatchPage;
 import io.sagaledger.client.Transfer;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -84,6 +85,12 @@ public final class ResultTables {
                         entry.fee(),
                         entry.reference()));
         return formatPage(table, page.nextCursor()) + (page.truncated() ? "\nOlder entries were deleted." : "");
+    }
+
+    static String formatKeyMatches(KeyMatchPage page) {
+        Table table = new Table("ACCOUNT", "TRANSFER");
+        page.matches().forEach(match -> table.addRow(match.account(), match.transferId()));
+        return formatPage(table, page.nextCursor());
     }
 
     static String formatHolds(HoldPage page) {

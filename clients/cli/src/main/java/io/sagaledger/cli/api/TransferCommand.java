@@ -2,11 +2,16 @@ package io.sagaledger.cli.api;
 
 import io.sagaledger.client.ApprovalType;
 import io.sagaledger.client.HoldFilter;
+import io.sagaledger.client.KeyMatchPage;
 import io.sagaledger.client.NewTransfer;
+import io.sagaledger.client.SagaledgerClient;
 import io.sagaledger.client.Transfer;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -19,6 +24,8 @@ import picocli.CommandLine.Parameters;
         description = "Create, decide, refund and read transfers.",
         subcommands = EventsCommand.class)
 public final class TransferCommand {
+    private static final int MIN_PRINTED_MATCH_COUNT = 100;
+
     static final class TransferOptions {
         @Option(names = "--payer", required = true, paramLabel = "ID", description = "The account to debit.")
         private long payer;
@@ -175,6 +182,39 @@ public final class TransferCommand {
             throws IOException {
         return api.runTransfer(client -> client.createRefund(
                 id, money.getOrGenerateKey(), money.getAmount(), reason.getReasonCode(), timeoutMillis));
+    }
+
+    @Command(name = "search", description = "Find the transfers that have a key, in any account.")
+    int searchKey(
+            @Mixin ApiInvocation api,
+            @Parameters(paramLabel = "KEY") String key,
+            @Option(names = "--participant", paramLabel = "NAME", description = "Only its accounts, which is faster.")
+                    @Nullable
+                    String participant,
+            @Option(
+                            names = "--cursor",
+                            paramLabel = "CURSOR",
+                            description = "The cursor that the previous page printed.")
+                    @Nullable
+                    String cursor)
+            throws IOException {
+        return api.runOperation(
+                client -> CompletableFuture.completedFuture(collectKeyMatches(client, key, participant, cursor)),
+                ResultTables::formatKeyMatches,
+                page -> !page.matches().isEmpty());
+    }
+
+    /** Reads pages until the search ends or has {@link #MIN_PRINTED_MATCH_COUNT} matches. */
+    private static KeyMatchPage collectKeyMatches(
+            SagaledgerClient client, String key, @Nullable String participant, @Nullable String firstCursor) {
+        List<KeyMatchPage.Match> matches = new ArrayList<>();
+        String cursor = firstCursor;
+        do {
+            KeyMatchPage page = client.searchKey(key, participant, cursor).join();
+            matches.addAll(page.matches());
+            cursor = page.nextCursor();
+        } while (cursor != null && matches.size() < MIN_PRINTED_MATCH_COUNT);
+        return new KeyMatchPage(matches, cursor);
     }
 
     @Command(name = "get", description = "Read a transfer by id, or by key if --payer is given.")

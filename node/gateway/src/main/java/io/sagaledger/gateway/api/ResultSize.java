@@ -10,6 +10,7 @@ import io.sagaledger.model.operation.group.CreateTransferGroup;
 import io.sagaledger.model.operation.history.EntryDetailsCall;
 import io.sagaledger.model.operation.history.ExportHistory;
 import io.sagaledger.model.operation.transfer.ListHolds;
+import io.sagaledger.model.operation.transfer.SearchKey;
 
 /** Estimates the most memory that an operation occupies from its start until its result is written. */
 final class ResultSize {
@@ -31,6 +32,7 @@ final class ResultSize {
     /** Each leg repeats the key, the reference and the metadata of its group. If all three are the longest escapes, it takes a tenth more. */
     private static final long LEG_BYTES = 10 << 10;
 
+    private static final long KEY_MATCH_BYTES = 192;
     private static final int MAX_ELEMENT_COUNT = 1_000;
     private static final int REPORT_ELEMENT_COUNT = 100;
     /** A character of 4 bytes in the input is written as two escapes of 6. */
@@ -70,6 +72,7 @@ final class ResultSize {
                 ELEMENT_BYTES
                         * (ListAuditLog.MAX_READ_COUNT
                                 + (long) ListAuditLog.MIN_READ_COUNT_PER_SHARD * fields.getShardCount());
+            case KEY_MATCH_PAGE -> KEY_MATCH_BYTES * SearchKey.MAX_MATCHES_PER_SHARD * fields.getShardCount();
             case REPORT -> ELEMENT_BYTES * REPORT_ELEMENT_COUNT;
             case STORED_OBJECT -> STORED_TRANSFER_BYTES;
         };

@@ -27,6 +27,7 @@ public final class OperatorJson {
             case Response.AccruedFees fees -> writeAccruedFees(json, fees);
             case Response.Positions positions -> ParticipantJson.writePositions(json, positions);
             case Response.LossPage page -> LossJson.writePage(json, page);
+            case Response.KeyMatchPage page -> writeKeyMatches(json, page);
             case Response.ReleasedHolds released -> {
                 json.writeStartObject();
                 json.writeNumberField("released", released.count());
@@ -139,6 +140,20 @@ public final class OperatorJson {
         json.writeStringField("signing_secret", participant.signingSecret());
         json.writeNumberField(
                 "previous_secret_count", participant.previousSigningSecrets().size());
+        json.writeEndObject();
+    }
+
+    private static void writeKeyMatches(JsonGenerator json, Response.KeyMatchPage page) throws IOException {
+        json.writeStartObject();
+        json.writeArrayFieldStart("matches");
+        for (Response.KeyMatchPage.Match match : page.matches()) {
+            json.writeStartObject();
+            json.writeNumberField("account", match.account());
+            json.writeStringField("transfer_id", match.transferId().toApiString());
+            json.writeEndObject();
+        }
+        json.writeEndArray();
+        json.writeStringField("next_cursor", page.nextCursor() == 0 ? null : Long.toString(page.nextCursor()));
         json.writeEndObject();
     }
 

@@ -37,6 +37,7 @@ public final class ConsoleRoutes {
             "format",
             "history",
             "incidents",
+            "keys",
             "main",
             "plots",
             "search",

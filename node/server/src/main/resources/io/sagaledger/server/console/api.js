@@ -23,6 +23,7 @@
  * @typedef {{transfer_id: string | null, type: string, amount: number, balance: number, time: string}} Entry
  * @typedef {{kind: "no_quorum" | "unreachable" | "takeover", node: string, start_ms: number, end_ms: number | null,
  *   owner_changes: {previous_owner: string, owner: string, shards: number[]}[]}} Incident
+ * @typedef {{matches: {account: number, transfer_id: string}[], next_cursor: string | null}} KeyMatchPage
  * @typedef {{now_ms: number, incidents: Incident[]}} Timeline
  * @typedef {{control_shard: number, nodes: {id: string, host: string, api_port: number}[]}} ClusterMap
  */

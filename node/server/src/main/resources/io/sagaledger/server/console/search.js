@@ -4,6 +4,7 @@ import { loadAccountDetails } from "./account.js";
 import { ApiError, fetchJson } from "./api.js";
 import { createElement, getElement, getInput } from "./dom.js";
 import { formatError } from "./format.js";
+import { createKeySearch } from "./keys.js";
 import { createGroupDetails, createTransferDetails } from "./transfer.js";
 
 const TRANSFER_ID_PATTERN = /^[0-9a-f]+-[0-9a-f]+-[0-9a-f]{16}$/i;
@@ -20,20 +21,40 @@ export async function runSearch() {
   }
 }
 
-/** @param {string} query */
+/**
+ * A key can have any form, so a query that names nothing else is searched as a key.
+ * @param {string} query
+ */
 async function loadResult(query) {
+  try {
+    return (await loadNamedObject(query)) ?? [createKeySearch(query)];
+  } catch (error) {
+    if (!isNotFound(error) && !(error instanceof ApiError && error.status === 400)) {
+      throw error;
+    }
+    return [createElement("p.muted", formatError(error)), createKeySearch(query)];
+  }
+}
+
+/** @param {string} query */
+async function loadNamedObject(query) {
   if (TRANSFER_ID_PATTERN.test(query)) {
     return loadTransferOrGroup(query.toLowerCase());
   }
   const [, account, key] = ACCOUNT_AND_KEY_PATTERN.exec(query) ?? [];
   if (account === undefined) {
-    throw new Error(
-      `This is neither an account number nor a transfer id. If it is a key, put its account first: 42 ${query}`,
-    );
+    return null;
   }
   return key === undefined
-    ? loadAccountDetails(account)
+    ? [...(await loadAccountDetails(account)), createKeySearchButton(query)]
     : createTransferDetails(await fetchJson(`/v1/transfers?${new URLSearchParams({ payer: account, key })}`));
+}
+
+/** @param {string} key */
+function createKeySearchButton(key) {
+  const button = createElement("button.search-as-key", `Search for ${key} as a key`);
+  button.addEventListener("click", () => button.replaceWith(createKeySearch(key)));
+  return createElement("p", button);
 }
 
 /** @param {string} id The ids of transfers and of groups have the same form. */

@@ -62,7 +62,7 @@ final class AccountOperations {
                             participant == null ? Ledger.ALL_PARTICIPANTS : participant.id(),
                             request.firstSlot() - 1,
                             request.limit(),
-                            account -> accounts.add(state.describeAccount(account)));
+                            (account, _) -> accounts.add(state.describeAccount(account)));
                     return new Response.AccountPage(
                             accounts,
                             nextIndex < 0 ? 0 : ShardListCall.encodeCursor(context.getShard(), nextIndex + 1));

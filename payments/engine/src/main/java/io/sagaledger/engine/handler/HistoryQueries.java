@@ -129,7 +129,7 @@ final class HistoryQueries {
                 viewer.isOperator() ? Ledger.ALL_PARTICIPANTS : viewer.participantId(),
                 cursor == null ? 0 : Math.clamp(cursor.offset() - 1, 0, state.ledger.getAccountCount()),
                 limit,
-                action);
+                (account, _) -> action.accept(account));
         return nextIndex < 0
                 ? null
                 : new ExportCursor(nextIndex + 1L, state.ledger.getAccountCount() + 1L, HistoryReader.UNKNOWN_CHECKSUM);

@@ -9,6 +9,7 @@ import io.sagaledger.model.IdempotencyKeys;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
+import io.sagaledger.model.TransferId;
 import io.sagaledger.model.api.Field;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.HistoryReader;
@@ -108,6 +109,27 @@ public final class KeyLookup {
             // A waiter that started now could have missed the saga's last change.
             return result instanceof ApplyResult.Pending ? new ApplyResult.Resubmit(true) : result;
         });
+    }
+
+    /** Searches the sagas in flight now. The result searches the history, on any thread, and returns the id of the key's transfer or null. */
+    Function<HistoryReader, @Nullable TransferId> prepareIdLookup(Request.ForKey request) {
+        List<Probe> probes = createProbes(request, hashKey(request));
+        for (Probe probe : probes) {
+            Saga saga = findInFlight(probe);
+            if (saga != null) {
+                TransferId id = saga.getId();
+                return _ -> id;
+            }
+        }
+        return reader -> {
+            for (Probe probe : probes) {
+                TransferRecord transfer = probe.findInHistory(reader);
+                if (transfer != null) {
+                    return transfer.getId();
+                }
+            }
+            return null;
+        };
     }
 
     private @Nullable Saga findInFlight(Probe probe) {

@@ -55,6 +55,7 @@ import io.sagaledger.model.operation.transfer.ListHolds;
 import io.sagaledger.model.operation.transfer.RecordNoticeDelivered;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.model.operation.transfer.ReleaseHolds;
+import io.sagaledger.model.operation.transfer.SearchKey;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.model.operation.transfer.VoidHold;
 import io.sagaledger.replica.machine.ApplyResult;
@@ -126,6 +127,7 @@ public final class OperationHandlers {
         addHandler(FindPayee.SPEC, transfers::findPayee);
         addHandler(GetRefundOriginal.SPEC, transfers::getRefundOriginal);
         addHandler(FindTransfer.SPEC, transfers::findTransfer);
+        addHandler(SearchKey.SPEC, new KeySearch(state, keys)::searchKey);
         addHandler(FindRefundPayer.SPEC, refunds::findRefundPayer);
         addHandler(GetRefundTotal.SPEC, refunds::getRefundTotal);
         addHandler(GetRefundedAmount.SPEC, refunds::getRefundedAmount);

@@ -62,6 +62,7 @@ import io.sagaledger.model.operation.transfer.ListHolds;
 import io.sagaledger.model.operation.transfer.RecordNoticeDelivered;
 import io.sagaledger.model.operation.transfer.RejectHold;
 import io.sagaledger.model.operation.transfer.ReleaseHolds;
+import io.sagaledger.model.operation.transfer.SearchKey;
 import io.sagaledger.model.operation.transfer.SubmitVerdict;
 import io.sagaledger.model.operation.transfer.VoidHold;
 import java.util.List;
@@ -106,6 +107,7 @@ public final class Operations {
             BookLoss.SPEC,
             EndLossBooking.SPEC,
             FindTransfer.SPEC,
+            SearchKey.SPEC,
             FindPayee.SPEC,
             ListEvents.SPEC,
             GetSettings.SPEC,

@@ -13,6 +13,7 @@ public enum ResultShape {
     /** An account for each of the parameter {@code ids}, or without it a page of accounts. */
     ACCOUNT_LIST,
     HOLD_PAGE,
+    KEY_MATCH_PAGE,
     /** A transfer for each leg. */
     TRANSFER_GROUP,
     AUDIT_LOG_PAGE,

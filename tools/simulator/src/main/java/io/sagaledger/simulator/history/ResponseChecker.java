@@ -64,6 +64,7 @@ final class ResponseChecker {
                     Response.PayeeHint _,
                     Response.AuditRecords _,
                     Response.LossPage _,
+                    Response.KeyMatchPage _,
                     Response.GroupStatus _,
                     Response.WithBranches _,
                     Response.MovementsApplied _,
