@@ -16,10 +16,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down, or refuses the token of Prometheus"
       - alert: SagaledgerAuditMismatch
-        expr: sagaledger_audit_mismatches_total > 0
+        expr: sagaledger_audit_mismatched_currencies > 0
         labels: {severity: critical}
         annotations:
-          summary: "Balances plus open holds differ from the total issued"
+          summary: "Balances plus open holds differ from the total issued in the site of {{ $labels.instance }}"
       - alert: SagaledgerAuditMissing
         expr: sum(increase(sagaledger_audits_total[10m])) == 0
         for: 10m

@@ -36,12 +36,13 @@ tests:
   - name: an audit finds a mismatch
     interval: 10s
     input_series:
-      - {series: 'sagaledger_audit_mismatches_total{instance="a"}', values: 0x60 1x120}
+      - {series: 'sagaledger_audit_mismatched_currencies{instance="a"}', values: 0x60 1x120 0x6}
     promql_expr_test:
       - expr: &AuditMismatch count without (alertname, alertstate, severity, job) (ALERTS{alertname="SagaledgerAuditMismatch", alertstate="firing"})
         eval_time: 10m
         exp_samples: []
       - {expr: *AuditMismatch, eval_time: 10m10s, exp_samples: [{labels: '{instance="a"}', value: 1}]}
+      - {expr: *AuditMismatch, eval_time: 31m, exp_samples: []}
   - name: audits stop
     interval: 10s
     input_series:

@@ -35,6 +35,8 @@ final class Browser implements AutoCloseable {
                         "--disable-sync",
                         "--no-proxy-server",
                         "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
+        // A test cluster with TLS has its own authority.
+        options.setAcceptInsecureCerts(true);
         if (System.getProperty("user.name").equals("root")) {
             // Chromium does not start as root with its sandbox.
             options.addArguments("--no-sandbox");

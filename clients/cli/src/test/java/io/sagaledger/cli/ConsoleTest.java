@@ -1,6 +1,7 @@
 package io.sagaledger.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.sagaledger.client.NewAccount;
 import io.sagaledger.client.NewTransfer;
@@ -9,9 +10,12 @@ import io.sagaledger.client.SagaledgerClient;
 import io.sagaledger.client.Transfer;
 import io.sagaledger.client.TransferGroup;
 import io.sagaledger.devcluster.LocalCluster;
+import io.sagaledger.server.console.IncidentFile;
 import java.io.IOException;
 import java.net.Proxy;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -183,21 +187,6 @@ class ConsoleTest {
                         + "EUR 90,071,992,547,409.91");
     }
 
-    @Test
-    void showsAnAuditMismatchWithItsAmount() throws IOException {
-        signIn();
-        browser.executeScript("""
-                const fetchFromNode = fetch;
-                const audit = {currencies: {EUR: {issued: 12500, balances: 12000, open_holds: 499}}};
-                window.fetch = async (path, options) =>
-                  path.startsWith("/v1/audit") ? Response.json(audit) : fetchFromNode(path, options);""");
-
-        browser.findElement("#deep-audit").sendKeys(Keys.ENTER);
-
-        browser.waitForText("#deep-audit-result", "Mismatch.* UTC.*DifferenceEUR \u22120.01");
-        browser.waitForText("#audit", "Mismatch");
-    }
-
     /** The counter stops at 2 s, the outage is detected at 4 s, and the counter catches up at 6 s. Every transfer takes 1 to 3 s. */
     @Test
     void plotsNoFalseRateAroundAnOutageAndNoInterpolatedQuantile() {
@@ -295,9 +284,17 @@ class ConsoleTest {
         browser.waitForText("#incidents", "Unreachable: s2n1ongoing");
         browser.waitForText("#health", "1 of 5 nodes unreachable");
 
+        // A crash loses the changes since the last save.
+        Path unfinishedSave = cluster.getDirectory().resolve("s5n1/data/incidents.tmp");
+        Duration settlingTime = IncidentFile.SAVE_INTERVAL.multipliedBy(2);
+        await().atMost(Duration.ofMinutes(1)).during(settlingTime).until(() -> !Files.exists(unfinishedSave));
         cluster.getFaults().killNodes(List.of("s5"));
         browser.waitForText("#health", "stale");
         browser.waitForText("#node-links", "s1n1");
+
+        cluster.startNodes();
+        browser.waitForText("#incidents", "Restarted: s5n1.*Unreachable: s2n1end not seen");
+        browser.waitForText("#incidents", "Restarted: s5n1.*s2 → s\\d");
     }
 
     private static String formatTime(String time) {

@@ -8,6 +8,7 @@ import io.sagaledger.server.backup.continuous.ContinuousBackup;
 import io.sagaledger.server.config.NodeConfig;
 import io.sagaledger.server.health.HealthMonitor;
 import io.sagaledger.server.health.Watchdog;
+import io.sagaledger.server.metrics.PersistenceMetrics;
 import io.sagaledger.storage.NodeStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -123,7 +124,7 @@ public final class Node implements AutoCloseable {
         context.threads.scheduleTask(
                 ContinuousBackup.POLL_INTERVAL,
                 () -> backup.pollShards(context.requests.getSettings(), monitoring.health.getReplicaStatuses()));
-        context.metrics.registerBackup(backup);
+        PersistenceMetrics.registerBackup(context.metrics, backup);
     }
 
     private void startRetentionAdoption() {

@@ -10,7 +10,7 @@ import io.sagaledger.model.Settings;
 import io.sagaledger.server.adapter.LogClock;
 import io.sagaledger.server.dispatch.RequestDispatcher;
 import io.sagaledger.server.health.HealthMonitor;
-import io.sagaledger.server.metrics.NodeMetrics;
+import io.sagaledger.server.metrics.MetricRegistry;
 import io.sagaledger.server.usage.RequestWindow;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +23,7 @@ final class NodeBackend implements Backend {
 
     private final LogClock logClock;
     private final HealthMonitor health;
-    private final NodeMetrics metrics;
+    private final MetricRegistry metrics;
     private final RequestWindow requestWindow;
     private final List<ExtraRoute> extraRoutes;
 
@@ -31,7 +31,7 @@ final class NodeBackend implements Backend {
             RequestDispatcher requests,
             LogClock logClock,
             HealthMonitor health,
-            NodeMetrics metrics,
+            MetricRegistry metrics,
             RequestWindow requestWindow,
             List<ExtraRoute> extraRoutes) {
         this.requests = requests;

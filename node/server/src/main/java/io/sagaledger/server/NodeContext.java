@@ -13,7 +13,8 @@ import io.sagaledger.server.config.NodeConfig;
 import io.sagaledger.server.dispatch.RequestDispatcher;
 import io.sagaledger.server.health.DivergenceMarkers;
 import io.sagaledger.server.health.Watchdog;
-import io.sagaledger.server.metrics.NodeMetrics;
+import io.sagaledger.server.metrics.MetricRegistry;
+import io.sagaledger.server.metrics.PeerMetrics;
 import io.sagaledger.server.placement.Membership;
 import io.sagaledger.server.thread.NodeThreads;
 import io.sagaledger.server.tls.TlsReloader;
@@ -47,7 +48,8 @@ final class NodeContext {
     final ApprovalPoster approvals;
     final AdmissionController admission;
     final RequestDispatcher requests;
-    final NodeMetrics metrics = new NodeMetrics();
+    final MetricRegistry metrics = new MetricRegistry();
+    final PeerMetrics peerMetrics = new PeerMetrics();
     final LogClock logClock = new LogClock();
 
     NodeContext(NodeConfig config, Release release, Watchdog watchdog, Consumer<Throwable> fatalErrorHandler)
@@ -74,7 +76,8 @@ final class NodeContext {
                 ApprovalPoster.DEFAULT_TIMEOUT,
                 config.approvalHosts()::includesHost,
                 BackgroundResolver.INSTANCE,
-                resources.memory.getRequestBudget());
+                resources.memory.getRequestBudget(),
+                logClock::getWallTime);
         admission = new AdmissionController(node, topology.workerCount(), System.nanoTime());
         requests = new RequestDispatcher(topology, threads.workers);
     }

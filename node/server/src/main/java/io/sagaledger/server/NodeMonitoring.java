@@ -3,20 +3,27 @@ package io.sagaledger.server;
 import io.sagaledger.consensus.Health;
 import io.sagaledger.gateway.operation.ParticipantQueues;
 import io.sagaledger.server.adapter.FrameDispatcher;
+import io.sagaledger.server.console.IncidentFile;
 import io.sagaledger.server.console.IncidentTimeline;
 import io.sagaledger.server.console.LatencyCollector;
 import io.sagaledger.server.health.BackgroundAudit;
 import io.sagaledger.server.health.ChangeLogger;
 import io.sagaledger.server.health.HealthMonitor;
 import io.sagaledger.server.health.RecoveryMonitor;
-import io.sagaledger.server.metrics.NodeMetrics;
+import io.sagaledger.server.metrics.HealthMetrics;
+import io.sagaledger.server.metrics.LoadMetrics;
+import io.sagaledger.server.metrics.MetricRegistry;
+import io.sagaledger.server.metrics.PersistenceMetrics;
+import io.sagaledger.server.metrics.ReplicaMetrics;
 import io.sagaledger.server.thread.NodeThreads;
 import io.sagaledger.server.tls.TlsReloader;
 import io.sagaledger.server.usage.ParticipantMetrics;
 import io.sagaledger.server.usage.RequestReporter;
 import io.sagaledger.server.usage.RequestWindow;
 import io.sagaledger.storage.NodeStorage;
+import io.sagaledger.storage.file.LocalFileSystem;
 import io.sagaledger.transport.Lane;
+import java.io.IOException;
 import java.time.Duration;
 
 /** Schedules the node's health checks, audits and usage reports, and registers its metrics. */
@@ -27,7 +34,7 @@ final class NodeMonitoring {
     final RequestWindow requestWindow = new RequestWindow(System.nanoTime());
     private final NodeContext context;
     private final NodeThreads threads;
-    private final NodeMetrics metrics;
+    private final MetricRegistry metrics;
     private final BackgroundAudit audit;
 
     NodeMonitoring(NodeContext context) {
@@ -47,7 +54,7 @@ final class NodeMonitoring {
         latencies = new LatencyCollector(context.node, context.createSender(Lane.CONSOLE), health::getClusterView);
     }
 
-    void startMonitoring(NodeStorage storage, FrameDispatcher frames) {
+    void startMonitoring(NodeStorage storage, FrameDispatcher frames) throws IOException {
         context.watchdog.addExecutor(
                 "disk",
                 Health.DISK_STALLED,
@@ -57,30 +64,42 @@ final class NodeMonitoring {
         context.watchdog.addCondition("disk", Health.DISK_FULL, context.resources.diskSpace::isFull);
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, health::pollHealth);
         threads.scheduleTask(HealthMonitor.POLL_INTERVAL, new ChangeLogger(health)::logChanges);
-        threads.scheduleTask(
-                HealthMonitor.POLL_INTERVAL,
-                () -> incidents.recordSample(
-                        health.getClusterView(), health.getReplicaStatuses(), System.currentTimeMillis()));
+        startIncidentTimeline();
         threads.scheduleTask(Duration.ofNanos(context.config.tuning().auditIntervalNanos()), audit::startAudit);
 
         RecoveryMonitor recovery = new RecoveryMonitor(threads.consensus, storage);
-        threads.scheduleTask(HealthMonitor.POLL_INTERVAL, recovery::pollState);
-        metrics.registerRecovery(recovery);
-        metrics.registerHealth(health);
-        metrics.registerAudit(audit);
-        metrics.registerApprovals(context.approvals);
-        metrics.registerCycleInterval(threads::getBatchIntervalNanos);
-        metrics.registerAdmission(context.admission);
-        metrics.registerCapacity(context.resources.capacity);
-        metrics.registerStorage(storage::getMetrics);
-        metrics.registerArchive(storage::getArchiveMetrics);
-        metrics.registerVolume(context.config.dataDirectory().toFile());
-        metrics.registerPeerTraffic(context.transport, frames);
+        threads.scheduleTask(HealthMonitor.POLL_INTERVAL, () -> {
+            recovery.pollState();
+            context.logClock.setLeadMillis(recovery.getSample().clock().logLeadMillis());
+        });
+        HealthMetrics.registerRecovery(metrics, recovery);
+        HealthMetrics.registerHealth(metrics, health);
+        new ReplicaMetrics(metrics, health, context.logClock::getTimeMillis).registerMetrics();
+        HealthMetrics.registerAudit(metrics, audit);
+        LoadMetrics.registerApprovals(metrics, context.approvals);
+        LoadMetrics.registerCycleInterval(metrics, threads::getBatchIntervalNanos);
+        LoadMetrics.registerAdmission(metrics, context.admission);
+        LoadMetrics.registerCapacity(metrics, context.resources.capacity);
+        PersistenceMetrics.registerStorage(metrics, storage::getMetrics);
+        PersistenceMetrics.registerArchive(metrics, storage::getArchiveMetrics);
+        PersistenceMetrics.registerVolume(
+                metrics, context.config.dataDirectory().toFile());
+        context.peerMetrics.registerPeerTraffic(metrics, context.transport, frames);
         TlsReloader tls = context.tls;
         if (tls != null) {
             threads.scheduleBlockingTask(TlsReloader.POLL_INTERVAL, tls::pollFiles);
-            metrics.registerTls(tls);
+            HealthMetrics.registerTls(metrics, tls);
         }
+    }
+
+    private void startIncidentTimeline() throws IOException {
+        IncidentFile file = new IncidentFile(new LocalFileSystem(context.config.dataDirectory()), incidents);
+        file.loadIncidents();
+        threads.scheduleBlockingTask(IncidentFile.SAVE_INTERVAL, file::saveChanges);
+        threads.scheduleTask(
+                HealthMonitor.POLL_INTERVAL,
+                () -> incidents.recordSample(
+                        health.getClusterView(), health.getReplicaStatuses(), context.logClock.getTimeMillis()));
     }
 
     void startUsageReports(ParticipantQueues queues) {
@@ -88,6 +107,6 @@ final class NodeMonitoring {
         threads.scheduleTask(RequestReporter.INTERVAL, () -> reporter.reportRequests(context.membership.getMap()));
         ParticipantMetrics participants = new ParticipantMetrics(queues, context.requests);
         threads.scheduleTask(ParticipantMetrics.POLL_INTERVAL, () -> participants.pollCounts(audit.ownsControlShard()));
-        metrics.registerParticipants(participants);
+        LoadMetrics.registerParticipants(metrics, participants);
     }
 }

@@ -136,7 +136,7 @@ final class NodeReplicas {
         threads.consensus.start(consensus, (state, _) -> {
             recordCycle.run();
             context.admission.recordLinkDelay(state.getLinkBacklogNanos());
-            context.metrics.recordLinkHealth(state.isDegraded(), state.getLinkBacklogNanos());
+            context.peerMetrics.recordLinkHealth(state.isDegraded(), state.getLinkBacklogNanos());
             return state.flushFrames();
         });
 

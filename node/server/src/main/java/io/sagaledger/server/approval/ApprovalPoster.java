@@ -14,6 +14,7 @@ import io.sagaledger.transport.EventLoops;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -40,6 +41,7 @@ public final class ApprovalPoster implements AutoCloseable {
     private final Duration timeout;
     private final AddressResolver<InetSocketAddress> resolver;
     private final MemoryBudget memoryBudget;
+    private final InstantSource clock;
     private final Predicate<String> hostFilter;
     private final Map<EndpointId, Endpoint> endpoints = new HashMap<>();
     private final Map<String, Long> nextWarningNanosByParticipant = new HashMap<>();
@@ -60,13 +62,16 @@ public final class ApprovalPoster implements AutoCloseable {
      * @param sslContext for https URLs
      * @param timeout covers a whole post, including its wait for a connection
      * @param hostFilter a post to a host that it rejects fails without a connection attempt
+     * @param clock gives the time in signatures
      */
     public ApprovalPoster(
             SslContext sslContext,
             Duration timeout,
             Predicate<String> hostFilter,
             AddressResolverGroup<InetSocketAddress> resolvers,
-            MemoryBudget memoryBudget) {
+            MemoryBudget memoryBudget,
+            InstantSource clock) {
+        this.clock = clock;
         this.resolver = resolvers.getResolver(eventLoop);
         this.memoryBudget = memoryBudget;
         this.sslContext = sslContext;
@@ -131,7 +136,7 @@ public final class ApprovalPoster implements AutoCloseable {
                 new EndpointId(participant.name(), role),
                 (_, current) -> current != null && current.getUrl().equals(url)
                         ? current
-                        : new Endpoint(url, eventLoop, sslContext, resolver, codec));
+                        : new Endpoint(url, eventLoop, sslContext, resolver, codec, clock));
     }
 
     private void reportFailure(String participant, Throwable failure) {

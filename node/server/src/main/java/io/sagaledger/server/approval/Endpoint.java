@@ -27,7 +27,7 @@ import io.sagaledger.replica.EndpointBatch;
 import io.sagaledger.transport.EventLoops;
 import java.net.InetSocketAddress;
 import java.net.URI;
-import java.time.Instant;
+import java.time.InstantSource;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -59,6 +59,7 @@ final class Endpoint extends AbstractChannelPoolHandler {
     private final InetSocketAddress address;
     private final SslContext sslContext;
     private final ApprovalCodec codec;
+    private final InstantSource clock;
     private final FixedChannelPool pool;
     private final AddressSelector addresses;
     /** Connections of earlier generations are not reused. */
@@ -69,7 +70,9 @@ final class Endpoint extends AbstractChannelPoolHandler {
             EventLoop eventLoop,
             SslContext sslContext,
             AddressResolver<InetSocketAddress> resolver,
-            ApprovalCodec codec) {
+            ApprovalCodec codec,
+            InstantSource clock) {
+        this.clock = clock;
         this.codec = codec;
         this.url = url;
         this.sslContext = sslContext;
@@ -212,7 +215,7 @@ final class Endpoint extends AbstractChannelPoolHandler {
         String target = url.getRawQuery() == null ? path : path + "?" + url.getRawQuery();
         FullHttpRequest request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, target, body);
         String signature = ApprovalCodec.signBody(
-                batch.participant().listSigningSecrets(), Instant.now().getEpochSecond(), body);
+                batch.participant().listSigningSecrets(), clock.instant().getEpochSecond(), body);
         request.headers()
                 .set(HttpHeaderNames.HOST, url.getPort() < 0 ? url.getHost() : url.getHost() + ":" + url.getPort())
                 .set(HttpHeaderNames.CONTENT_TYPE, "application/x-ndjson")

@@ -3,6 +3,8 @@ package io.sagaledger.server.console;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.sagaledger.codec.ByteReader;
+import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.gateway.ClusterView;
 import io.sagaledger.model.SagaStatistics;
@@ -20,17 +22,19 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** The incidents that this node has observed since it first had a quorum, derived from successive health samples. Thread-safe. */
+/** The incidents that this node has observed while it ran, derived from successive health samples. Thread-safe. */
 public final class IncidentTimeline {
     static final int MAX_ENDED_COUNT = 100;
 
     /** An incident that recurs within this interval continues, so that shards that move one by one form one takeover. */
     static final long MERGE_INTERVAL_MILLIS = 2_000;
 
+    /** {@link IncidentFile} stores the names. */
     private enum Kind {
         NO_QUORUM,
         UNREACHABLE,
-        TAKEOVER
+        TAKEOVER,
+        RESTART
     }
 
     private record Condition(Kind kind, int node) {}
@@ -45,9 +49,38 @@ public final class IncidentTimeline {
         @Nullable
         Long endMillis;
 
+        /** Whether an earlier process recorded it. If it has no end, that process stopped first. */
+        boolean restored;
+
         Incident(Condition condition, long startMillis) {
             this.condition = condition;
             this.startMillis = startMillis;
+        }
+
+        void writeTo(ByteWriter writer) {
+            writer.writeString(condition.kind().name());
+            writer.writeVarLong(condition.node());
+            writer.writeLong(startMillis);
+            writer.writeNullable(endMillis, (millis, target) -> target.writeLong(millis));
+            writer.writeVarLong(shardsByChange.size());
+            shardsByChange.forEach((change, shards) -> {
+                writer.writeVarLong(change.previousSite());
+                writer.writeVarLong(change.site());
+                writer.writeList(List.copyOf(shards), (shard, target) -> target.writeVarLong(shard));
+            });
+        }
+
+        static Incident readFrom(ByteReader reader) {
+            var incident = new Incident(
+                    new Condition(Kind.valueOf(reader.readString()), reader.readVarInt()), reader.readLong());
+            incident.restored = true;
+            incident.endMillis = reader.readNullable(ByteReader::readLong);
+            for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
+                incident.shardsByChange.put(
+                        new OwnerChange(reader.readVarInt(), reader.readVarInt()),
+                        new TreeSet<>(reader.readList(ByteReader::readVarInt)));
+            }
+            return incident;
         }
     }
 
@@ -57,16 +90,23 @@ public final class IncidentTimeline {
     private final Deque<Incident> incidents = new ArrayDeque<>();
 
     private final Map<Integer, Integer> ownerSitesByShard = new HashMap<>();
-    private boolean hadQuorum;
+    private boolean joined;
+    private boolean restarted;
 
     public IncidentTimeline(int localNode) {
         this.localNode = localNode;
     }
 
     public synchronized void recordSample(ClusterView view, List<ShardStatus> replicas, long nowMillis) {
-        hadQuorum |= view.hasQuorum();
-        if (!hadQuorum) {
-            return;
+        if (!joined) {
+            // Until a replica has an owner, the node is still connecting, and nowMillis may be from its own clock.
+            if (!view.hasQuorum() || (!replicas.isEmpty() && replicas.stream().noneMatch(ShardStatus::lease))) {
+                return;
+            }
+            joined = true;
+            if (restarted) {
+                openIncident(new Condition(Kind.RESTART, localNode), nowMillis);
+            }
         }
         Set<Condition> conditions = new HashSet<>();
         view.nodes().stream()
@@ -81,10 +121,10 @@ public final class IncidentTimeline {
         int endedCount = 0;
         for (var iterator = incidents.iterator(); iterator.hasNext(); ) {
             Incident incident = iterator.next();
-            if (incident.endMillis == null && !conditions.contains(incident.condition)) {
+            if (!incident.restored && incident.endMillis == null && !conditions.contains(incident.condition)) {
                 incident.endMillis = nowMillis;
             }
-            if (incident.endMillis != null && ++endedCount > MAX_ENDED_COUNT) {
+            if ((incident.restored || incident.endMillis != null) && ++endedCount > MAX_ENDED_COUNT) {
                 iterator.remove();
             }
         }
@@ -115,7 +155,8 @@ public final class IncidentTimeline {
 
     private Incident openIncident(Condition condition, long nowMillis) {
         for (Incident incident : incidents) {
-            if (incident.condition.equals(condition)
+            if (!incident.restored
+                    && incident.condition.equals(condition)
                     && (incident.endMillis == null || nowMillis - incident.endMillis < MERGE_INTERVAL_MILLIS)) {
                 incident.endMillis = null;
                 return incident;
@@ -124,6 +165,16 @@ public final class IncidentTimeline {
         Incident incident = new Incident(condition, nowMillis);
         incidents.addFirst(incident);
         return incident;
+    }
+
+    synchronized void writeTo(ByteWriter writer) {
+        writer.writeList(List.copyOf(incidents), Incident::writeTo);
+    }
+
+    /** Adds what {@link #writeTo} wrote in an earlier process. Call it before the first sample. */
+    synchronized void restoreIncidents(ByteReader reader) {
+        incidents.addAll(reader.readList(Incident::readFrom));
+        restarted = true;
     }
 
     /** The result includes {@code nowMillis}, because the browser's clock may differ. */
@@ -136,6 +187,7 @@ public final class IncidentTimeline {
                     .put("node", NodeIds.format(incident.condition.node()))
                     .put("start_ms", incident.startMillis)
                     .put("end_ms", incident.endMillis)
+                    .put("ongoing", incident.endMillis == null && !incident.restored)
                     .putArray("owner_changes");
             incident.shardsByChange.forEach((change, shards) -> shards.forEach(changes.addObject()
                     .put("previous_owner", NodeIds.formatSite(change.previousSite()))

@@ -7,7 +7,12 @@ import { sumShards } from "./history.js";
 import { findUnownedShards } from "./sites.js";
 
 /** @type {Record<Incident["kind"], string>} */
-const TITLES = { no_quorum: "No quorum at", unreachable: "Unreachable:", takeover: "Takeover seen by" };
+const TITLES = {
+  no_quorum: "No quorum at",
+  unreachable: "Unreachable:",
+  takeover: "Takeover seen by",
+  restart: "Restarted:",
+};
 
 /**
  * @param {Incident[]} incidents newest first
@@ -25,18 +30,12 @@ export function renderIncidents(incidents, status) {
  * @param {Status} status
  */
 function createIncidentItem(incident, status) {
-  const { kind, node, start_ms: startMillis, end_ms: endMillis } = incident;
+  const { kind, node } = incident;
   const title = kind === "takeover" && incident.owner_changes.length === 0 ? "Lease lost, seen by" : TITLES[kind];
   return createElement(
     `li.${kind}`,
-    createElement(
-      "p.summary",
-      createElement("strong", `${title} ${node}`),
-      endMillis === null
-        ? createBadge("warning", "ongoing")
-        : createBadge("success", `ended after ${((endMillis - startMillis) / 1000).toFixed(1)} s`),
-    ),
-    createElement("p.muted", `${formatTime(startMillis)} to ${endMillis === null ? "now" : formatTime(endMillis)}`),
+    createElement("p.summary", createElement("strong", `${title} ${node}`), createStateBadge(incident)),
+    createElement("p.muted", formatPeriod(incident)),
     ...incident.owner_changes.map((change) =>
       createElement(
         "p",
@@ -46,8 +45,29 @@ function createIncidentItem(incident, status) {
         `: shards ${change.shards.join(", ")}`,
       ),
     ),
-    kind === "takeover" && endMillis === null ? createTakeoverProgress(status) : "",
+    kind === "takeover" && incident.ongoing ? createTakeoverProgress(status) : "",
   );
+}
+
+/** @param {Incident} incident */
+function createStateBadge({ kind, ongoing, start_ms: startMillis, end_ms: endMillis }) {
+  if (endMillis === null) {
+    return createBadge("warning", ongoing ? "ongoing" : "end not seen");
+  }
+  const seconds = (endMillis - startMillis) / 1000;
+  return kind === "restart" ? "" : createBadge("success", `ended after ${seconds.toFixed(1)} s`);
+}
+
+/** @param {Incident} incident */
+function formatPeriod({ kind, ongoing, start_ms: startMillis, end_ms: endMillis }) {
+  const start = formatTime(startMillis);
+  if (kind === "restart") {
+    return `Rejoined at ${start}. Other nodes list what happened while it was down.`;
+  }
+  if (endMillis === null) {
+    return ongoing ? `${start} to now` : `From ${start}. It was ongoing when this node stopped.`;
+  }
+  return `${start} to ${formatTime(endMillis)}`;
 }
 
 /** @param {Status} status */

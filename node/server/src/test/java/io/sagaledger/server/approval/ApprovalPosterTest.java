@@ -38,6 +38,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -298,7 +299,7 @@ class ApprovalPosterTest {
                 }.asAddressResolver();
             }
         };
-        return new ApprovalPoster(sslContext, timeout, isAllowedHost, resolvers, memoryBudget);
+        return new ApprovalPoster(sslContext, timeout, isAllowedHost, resolvers, memoryBudget, InstantSource.system());
     }
 
     private void replacePoster(Duration timeout, Predicate<String> isAllowedHost) throws IOException {

@@ -8,12 +8,16 @@ import io.sagaledger.consensus.NodeIds;
 import io.sagaledger.gateway.ClusterView;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.replica.ShardStatus;
+import io.sagaledger.storage.file.LocalFileSystem;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class IncidentTimelineTest {
-    private final IncidentTimeline timeline = new IncidentTimeline(0);
+    private IncidentTimeline timeline = new IncidentTimeline(0);
 
     @Test
     void keepsATakeoverAfterItsOwnerReturns() throws IOException {
@@ -52,6 +56,57 @@ class IncidentTimelineTest {
         assertThat(readIncidents()).hasSize(IncidentTimeline.MAX_ENDED_COUNT);
         assertThat(readIncidents().at("/0/start_ms").asLong())
                 .isEqualTo((IncidentTimeline.MAX_ENDED_COUNT + 1) * intervalMillis);
+    }
+
+    @Test
+    void keepsIncidentsAcrossARestartWithoutInventingAnEnd(@TempDir Path directory) throws IOException {
+        IncidentFile file = restartTimeline(directory);
+        recordSample(true, 1, 0, 0);
+        recordSample(true, 2, 0, 1_000);
+        recordSample(false, 2, 0, 9_000);
+        JsonNode takeover = readIncidents().get(1);
+        file.saveChanges();
+
+        restartTimeline(directory);
+        recordSample(true, 2, 0, 9_500);
+        recordSample(false, 2, 0, 9_700);
+
+        assertThat(readIncidents())
+                .extracting(incident -> "%s %s %s %s"
+                        .formatted(
+                                incident.get("kind").asText(),
+                                incident.get("start_ms"),
+                                incident.get("end_ms"),
+                                incident.get("ongoing")))
+                .containsExactly(
+                        "no_quorum 9700 null true",
+                        "restart 9500 9500 false",
+                        "no_quorum 9000 null false",
+                        "takeover 1000 1000 false");
+        assertThat(readIncidents().get(3)).isEqualTo(takeover);
+    }
+
+    @Test
+    void ignoresADamagedFileAndRepeatsAFailedWrite(@TempDir Path directory) throws IOException {
+        Files.writeString(directory.resolve(IncidentFile.FILE_NAME), "damaged content");
+        Path blockedPath = Files.createDirectory(directory.resolve(IncidentFile.FILE_NAME + ".tmp"));
+        IncidentFile file = restartTimeline(directory);
+        recordSample(true, 1, 0, 0);
+        recordSample(true, 2, 0, 1_000);
+
+        file.saveChanges();
+        Files.delete(blockedPath);
+        file.saveChanges();
+
+        restartTimeline(directory);
+        assertThat(readIncidents().findValuesAsText("kind")).containsExactly("takeover");
+    }
+
+    private IncidentFile restartTimeline(Path directory) throws IOException {
+        timeline = new IncidentTimeline(0);
+        IncidentFile file = new IncidentFile(new LocalFileSystem(directory), timeline);
+        file.loadIncidents();
+        return file;
     }
 
     private void recordSample(boolean hasQuorum, int ownerSite, long inheritedCount, long nowMillis) {

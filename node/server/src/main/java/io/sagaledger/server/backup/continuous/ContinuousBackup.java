@@ -150,7 +150,7 @@ public final class ContinuousBackup implements AutoCloseable {
                         createPool("backup-log-", LOG_THREAD_COUNT),
                         createPool("backup-base-", 1));
             } catch (IOException error) {
-                refusalMillis = System.currentTimeMillis();
+                refusalMillis = logClock.getAsLong();
                 failureCount.increment();
                 LOG.error("There is no continuous backup to archive_url={}: {}", newUrl, error.getMessage());
             }
@@ -202,7 +202,7 @@ public final class ContinuousBackup implements AutoCloseable {
         return currentShards.stream()
                         .flatMap(shard -> Stream.ofNullable(ownedShards.get(shard)))
                         .mapToLong(owned -> nowMillis - owned.getRecoveryPointMillis())
-                        .reduce(refusalMillis == 0 ? 0 : System.currentTimeMillis() - refusalMillis, Math::max)
+                        .reduce(refusalMillis == 0 ? 0 : logClock.getAsLong() - refusalMillis, Math::max)
                 / 1000.0;
     }
 

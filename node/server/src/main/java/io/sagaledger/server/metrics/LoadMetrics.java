@@ -1,0 +1,89 @@
+package io.sagaledger.server.metrics;
+
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.sagaledger.gateway.operation.ParticipantQueue;
+import io.sagaledger.model.Response;
+import io.sagaledger.replica.NodeCapacity;
+import io.sagaledger.server.admission.AdmissionController;
+import io.sagaledger.server.approval.ApprovalPoster;
+import io.sagaledger.server.usage.ParticipantMetrics;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+
+/** The metrics of the node's capacity, and of each participant's use of it. */
+public final class LoadMetrics {
+    private LoadMetrics() {}
+
+    public static void registerCapacity(MetricRegistry registry, NodeCapacity capacity) {
+        registry.addGauge(
+                "state_bytes",
+                "Estimated heap of the accounts, sagas and refund counters on this node",
+                capacity::getTableBytes);
+        registry.addGauge(
+                "state_limit_bytes",
+                "The state_bytes at which the shards of this node refuse growth",
+                capacity::getMaxTableBytes);
+    }
+
+    public static void registerCycleInterval(MetricRegistry registry, LongSupplier intervalNanos) {
+        registry.addGauge(
+                "cycle_interval_seconds",
+                "Least time between two cycles, which grows when cores are scarce or workers are busy",
+                () -> intervalNanos.getAsLong() / 1e9);
+    }
+
+    public static void registerAdmission(MetricRegistry registry, AdmissionController admission) {
+        registry.addGauge(
+                "admission_delay_seconds",
+                "How much queueing adds to a commit, without the slowest site",
+                () -> admission.getClusterDelayNanos() / 1e9);
+        registry.addGauge(
+                "admission_share_writes_per_second",
+                "Most that one participant may use of the cluster; infinite without a limit",
+                admission::getShareWritesPerSecond);
+    }
+
+    public static void registerParticipants(MetricRegistry registry, ParticipantMetrics participants) {
+        registry.addLabelledCounter(
+                "participant_requests",
+                "Responses and batch results of this node",
+                () -> labelByParticipant(participants.collectQueueCounters(ParticipantQueue::getResultCount)));
+        registry.addLabelledCounter(
+                "participant_refusals",
+                "Responses and batch results of this node with status 429",
+                () -> labelByParticipant(participants.collectQueueCounters(ParticipantQueue::getRefusalCount)));
+        registry.addLabelledGauge(
+                "participant_accounts",
+                "Accounts in the cluster",
+                () -> labelByParticipant(participants.collectCounts(Response.Usage.Counts::accounts)));
+        registry.addLabelledGauge(
+                "participant_open_sagas",
+                "Open sagas in the cluster",
+                () -> labelByParticipant(participants.collectCounts(Response.Usage.Counts::openSagas)));
+    }
+
+    public static void registerApprovals(MetricRegistry registry, ApprovalPoster approvals) {
+        registry.addLabelledCounter(
+                "approval_posts",
+                "Posts to approval endpoints that have ended",
+                () -> collectPostCounts(approvals, ApprovalPoster.PostCounts::postCount));
+        registry.addLabelledCounter(
+                "approval_post_failures",
+                "Approval posts without a valid response",
+                () -> collectPostCounts(approvals, ApprovalPoster.PostCounts::failureCount));
+    }
+
+    private static Map<Labels, Number> collectPostCounts(
+            ApprovalPoster approvals, Function<ApprovalPoster.PostCounts, Number> value) {
+        return approvals.getPostCountsByParticipant().entrySet().stream()
+                .collect(Collectors.toMap(
+                        entry -> Labels.of("participant", entry.getKey()), entry -> value.apply(entry.getValue())));
+    }
+
+    private static Map<Labels, Number> labelByParticipant(Map<String, Long> valuesByName) {
+        return valuesByName.entrySet().stream()
+                .collect(Collectors.toMap(entry -> Labels.of("participant", entry.getKey()), Map.Entry::getValue));
+    }
+}
