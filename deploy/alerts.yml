@@ -207,11 +207,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} spends more than 20% of its time in garbage collection pauses"
       - alert: SagaledgerMemoryBudgetFull
-        expr: sagaledger_gateway_memory_reserved_bytes / sagaledger_gateway_memory_budget_bytes > 0.8
+        # One participant that has filled its share, which is half of the budget, must trigger this.
+        expr: sagaledger_gateway_memory_reserved_bytes / sagaledger_gateway_memory_budget_bytes > 0.4
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "Requests have reserved more than 80% of the memory budget of {{ $labels.instance }}"
+          summary: "Requests have reserved more than 40% of the memory budget of {{ $labels.instance }}"
       - alert: SagaledgerNodeRestarting
         expr: changes(process_start_time_seconds{job="sagaledger"}[15m]) > 2
         labels: {severity: warning}

@@ -320,7 +320,7 @@ tests:
   - name: requests fill the memory budget
     interval: 10s
     input_series:
-      - {series: 'sagaledger_gateway_memory_reserved_bytes{instance="a"}', values: 80x60 81x120}
+      - {series: 'sagaledger_gateway_memory_reserved_bytes{instance="a"}', values: 40x60 41x120}
       - {series: 'sagaledger_gateway_memory_budget_bytes{instance="a"}', values: 100x180}
     promql_expr_test:
       - expr: &MemoryBudgetFull count without (alertname, alertstate, severity, job) (ALERTS{alertname="SagaledgerMemoryBudgetFull", alertstate="firing"})

@@ -42,6 +42,11 @@ public final class MemoryBudget {
         return reservedBytes.get();
     }
 
+    public long getReservedBytes(int participantId) {
+        AtomicLong participantBytes = bytesByParticipant.get(participantId);
+        return participantBytes == null ? 0 : participantBytes.get();
+    }
+
     /** Returns an empty reservation. Work that belongs to no participant uses an id that no participant has. */
     public Reservation createReservation(int participantId) {
         AtomicLong participantBytes = bytesByParticipant.get(participantId);

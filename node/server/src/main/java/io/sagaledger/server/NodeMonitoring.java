@@ -107,6 +107,6 @@ final class NodeMonitoring {
         threads.scheduleTask(RequestReporter.INTERVAL, () -> reporter.reportRequests(context.membership.getMap()));
         ParticipantMetrics participants = new ParticipantMetrics(queues, context.requests);
         threads.scheduleTask(ParticipantMetrics.POLL_INTERVAL, () -> participants.pollCounts(audit.ownsControlShard()));
-        LoadMetrics.registerParticipants(metrics, participants);
+        LoadMetrics.registerParticipants(metrics, participants, context.resources.memory.getRequestBudget());
     }
 }

@@ -2,6 +2,7 @@ package io.sagaledger.server.metrics;
 
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.sagaledger.gateway.operation.ParticipantQueue;
+import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.model.Response;
 import io.sagaledger.replica.NodeCapacity;
 import io.sagaledger.server.admission.AdmissionController;
@@ -45,7 +46,12 @@ public final class LoadMetrics {
                 admission::getShareWritesPerSecond);
     }
 
-    public static void registerParticipants(MetricRegistry registry, ParticipantMetrics participants) {
+    public static void registerParticipants(
+            MetricRegistry registry, ParticipantMetrics participants, MemoryBudget budget) {
+        registry.addLabelledGauge(
+                "participant_memory_bytes",
+                "Use of this node's memory budget",
+                () -> labelByParticipant(participants.collectReservedBytes(budget)));
         registry.addLabelledCounter(
                 "participant_requests",
                 "Responses and batch results of this node",

@@ -2,6 +2,7 @@ package io.sagaledger.server.usage;
 
 import io.sagaledger.gateway.operation.ParticipantQueue;
 import io.sagaledger.gateway.operation.ParticipantQueues;
+import io.sagaledger.memory.MemoryBudget;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
 import io.sagaledger.model.operation.account.GetUsage;
@@ -9,6 +10,7 @@ import io.sagaledger.server.dispatch.RequestDispatcher;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -46,12 +48,20 @@ public final class ParticipantMetrics {
     }
 
     public Map<String, Long> collectQueueCounters(ToLongFunction<ParticipantQueue> value) {
+        return collectLocalValues((_, queue) -> value.applyAsLong(queue));
+    }
+
+    public Map<String, Long> collectReservedBytes(MemoryBudget budget) {
+        return collectLocalValues((participantId, _) -> budget.getReservedBytes(participantId));
+    }
+
+    private Map<String, Long> collectLocalValues(ToLongBiFunction<Integer, ParticipantQueue> value) {
         Settings settings = requests.getSettings();
         Map<String, Long> valuesByName = new HashMap<>();
         queues.forEachQueue((participantId, queue) -> {
             Settings.Participant participant = settings.participantsById().get(participantId);
             if (participant != null) {
-                valuesByName.put(participant.name(), value.applyAsLong(queue));
+                valuesByName.put(participant.name(), value.applyAsLong(participantId, queue));
             }
         });
         return valuesByName;

@@ -16,6 +16,18 @@ class WatchdogTest {
     private final Watchdog watchdog = new Watchdog();
 
     @Test
+    void acceptsAComponentDuringAPoll() {
+        watchdog.addCondition("first", Health.DISK_STALLED, () -> {
+            watchdog.addCondition("second", Health.DISK_FULL, () -> true);
+            return false;
+        });
+
+        watchdog.pollComponents();
+
+        assertThat(watchdog.pollComponents()).isEqualTo(Health.DISK_FULL);
+    }
+
+    @Test
     void reportsThreadOnlyWhileItMakesNoProgress() {
         Runnable recordCycle = watchdog.addThread("worker-0");
         for (int cycle = 0; cycle < 3; cycle++) {
