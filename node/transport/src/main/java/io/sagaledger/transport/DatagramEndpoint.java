@@ -7,8 +7,9 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DatagramPacket;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,18 +17,26 @@ import org.slf4j.LoggerFactory;
 /** A node's UDP socket, which all of its sessions share. It discards a datagram of no session. Used on the event loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write is a lost datagram.
 final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket> {
+    interface Handler {
+        void onDatagram(DatagramPacket datagram);
+
+        /** Follows the last datagram of a poll. */
+        void onReadComplete();
+    }
+
     private static final Logger LOG = LoggerFactory.getLogger(DatagramEndpoint.class);
 
-    private final Map<DatagramHeader, Consumer<DatagramPacket>> handlers = new HashMap<>();
+    private final Map<DatagramHeader, Handler> handlers = new HashMap<>();
+    private final Set<Handler> handlersWithInput = new LinkedHashSet<>();
     private @Nullable Channel channel;
     private boolean flushNeeded;
 
-    void addHandler(DatagramHeader header, Consumer<DatagramPacket> handler) {
+    void addHandler(DatagramHeader header, Handler handler) {
         handlers.put(header, handler);
     }
 
     void removeHandler(DatagramHeader header) {
-        handlers.remove(header);
+        handlersWithInput.remove(handlers.remove(header));
     }
 
     /** Takes ownership of {@code datagram}. It is lost if the socket is not bound or its buffer is full. */
@@ -54,14 +63,17 @@ final class DatagramEndpoint extends SimpleChannelInboundHandler<DatagramPacket>
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, DatagramPacket datagram) {
-        Consumer<DatagramPacket> handler = handlers.get(DatagramHeader.findHeader(datagram.content()));
+        Handler handler = handlers.get(DatagramHeader.findHeader(datagram.content()));
         if (handler != null) {
-            handler.accept(datagram);
+            handlersWithInput.add(handler);
+            handler.onDatagram(datagram);
         }
     }
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
+        handlersWithInput.forEach(Handler::onReadComplete);
+        handlersWithInput.clear();
         flushDatagrams();
     }
 

@@ -39,7 +39,10 @@ public final class EventLoops {
     private static final int DATAGRAM_BUFFER_BYTES = 4 << 20;
 
     private static final int DATAGRAMS_PER_READ = 16;
-    private static final int MAX_DATAGRAMS_PER_POLL = 64;
+
+    /** One poll empties the buffer. Otherwise a node that polls seldom would leave a growing queue there, and heartbeats behind it. */
+    private static final int MAX_DATAGRAMS_PER_POLL = DATAGRAM_BUFFER_BYTES / DatagramCipher.MAX_DATAGRAM_BYTES;
+
     private static final int IPPROTO_TCP = 6;
     private static final int TCP_CONGESTION_OPTION = 13;
     private static final IntegerUnixChannelOption TCP_MAXSEG =

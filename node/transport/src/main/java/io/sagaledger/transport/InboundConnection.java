@@ -49,7 +49,7 @@ final class InboundConnection extends SimpleChannelInboundHandler<StreamRecord> 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
         if (accepted != null) {
-            accepted.session().onStreamReadComplete();
+            accepted.session().onReadComplete(Carrier.STREAM);
         }
     }
 

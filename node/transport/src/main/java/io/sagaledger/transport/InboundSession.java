@@ -10,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The accepting end of a session. It outlives its connections, and ends when neither carrier delivers. Used on the event loop. */
-final class InboundSession {
+final class InboundSession implements SessionSockets.PacketHandler {
     private static final Logger LOG = LoggerFactory.getLogger(InboundSession.class);
 
     private final Handshake handshake;
@@ -32,7 +32,7 @@ final class InboundSession {
         this.onClosed = onClosed;
         int sourceNode = handshake.sourceNode();
         sourceName = config.getNodeName(sourceNode);
-        sockets = new SessionSockets(connection, endpoint, handshake, false, this::onPacket);
+        sockets = new SessionSockets(connection, endpoint, handshake, false, this);
         receiver = new SessionReceiver(
                 sockets,
                 (laneCode, worker, payload) -> frames.onFrame(sourceNode, Lane.fromCode(laneCode), worker, payload),
@@ -54,22 +54,27 @@ final class InboundSession {
         return true;
     }
 
-    void onPacket(Carrier carrier, ByteReader packet) {
+    @Override
+    public void onPacket(Carrier carrier, ByteReader packet) {
         if (closed) {
             return;
         }
         idleTimeout.recordInput();
         try {
-            receiver.onPacket(carrier, packet, System.nanoTime());
+            receiver.onPacket(carrier, packet);
         } catch (RuntimeException exception) {
             LOG.warn("Closing the session from {}: {}", sourceName, exception.toString());
             close();
         }
     }
 
-    void onStreamReadComplete() {
-        receiver.onStreamReadComplete(System.nanoTime());
-        sockets.flushPackets();
+    @Override
+    public void onReadComplete(Carrier carrier) {
+        receiver.onReadComplete(carrier, System.nanoTime());
+        // The endpoint flushes the datagrams of all sessions together.
+        if (carrier == Carrier.STREAM) {
+            sockets.flushPackets();
+        }
     }
 
     private void close() {

@@ -10,11 +10,14 @@ import java.net.InetSocketAddress;
 
 /** Connects one end of a session to its TCP connection and to the node's UDP socket. Used on the event loop. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the connection.
-final class SessionSockets implements PacketSink {
+final class SessionSockets implements PacketSink, DatagramEndpoint.Handler {
     /** Handles an authentic packet, which is valid only during the call. */
     @FunctionalInterface
     interface PacketHandler {
         void onPacket(Carrier carrier, ByteReader packet);
+
+        /** Follows the last packet of a poll. */
+        default void onReadComplete(Carrier carrier) {}
     }
 
     private final DatagramEndpoint endpoint;
@@ -43,7 +46,7 @@ final class SessionSockets implements PacketSink {
         cipher = new DatagramCipher(outboundHeader, handshake.datagramKey());
         datagramAddress = (InetSocketAddress) connection.remoteAddress();
         inboundHeader = outboundHeader.reverseDirection();
-        endpoint.addHandler(inboundHeader, this::onDatagram);
+        endpoint.addHandler(inboundHeader, this);
     }
 
     void replaceConnection(Channel replacement) {
@@ -66,7 +69,13 @@ final class SessionSockets implements PacketSink {
         closeConnection();
     }
 
-    private void onDatagram(DatagramPacket datagram) {
+    @Override
+    public void onReadComplete() {
+        handler.onReadComplete(Carrier.DATAGRAM);
+    }
+
+    @Override
+    public void onDatagram(DatagramPacket datagram) {
         ByteReader packet = cipher.decryptPacket(datagram.content());
         if (packet == null) {
             return;

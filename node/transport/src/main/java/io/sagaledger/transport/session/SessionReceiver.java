@@ -28,6 +28,7 @@ public final class SessionReceiver {
     private long nextStreamAckNanos;
     private long nextDatagramAckNanos;
     private boolean hasNewStreamPacket;
+    private boolean hasNewDatagram;
     private long unacknowledgedBytes;
     private long recoveredPacketCount;
 
@@ -42,16 +43,12 @@ public final class SessionReceiver {
     }
 
     /** Throws MalformedDataException, after which the session is unusable, if {@code packet} cannot be decoded. */
-    public void onPacket(Carrier carrier, ByteReader packet, long nowNanos) {
+    public void onPacket(Carrier carrier, ByteReader packet) {
         unacknowledgedBytes += packet.getRemaining();
         if (packet.duplicate().readByte() != PacketType.PARITY) {
             readNumberedPacket(carrier, packet);
-            if (carrier == Carrier.STREAM) {
-                hasNewStreamPacket = true;
-            } else if (nowNanos - nextDatagramAckNanos >= 0) {
-                nextDatagramAckNanos = nowNanos + DATAGRAM_ACK_INTERVAL_NANOS;
-                sendAcknowledgement(Carrier.DATAGRAM, nowNanos);
-            }
+            hasNewStreamPacket |= carrier == Carrier.STREAM;
+            hasNewDatagram |= carrier == Carrier.DATAGRAM;
             return;
         }
         packet.skipBytes(1);
@@ -96,10 +93,26 @@ public final class SessionReceiver {
     }
 
     /**
-     * Ends a read of the stream. Only its last packet is timed, because the earlier ones waited for this process, which the sender would
+     * Ends a read of {@code carrier}. Only its last packet is timed, because the earlier ones waited for this process, which the sender would
      * take for a queue in the network.
      */
-    public void onStreamReadComplete(long nowNanos) {
+    public void onReadComplete(Carrier carrier, long nowNanos) {
+        if (carrier == Carrier.STREAM) {
+            acknowledgeStream(nowNanos);
+        } else {
+            acknowledgeDatagrams(nowNanos);
+        }
+    }
+
+    private void acknowledgeDatagrams(long nowNanos) {
+        if (hasNewDatagram && nowNanos - nextDatagramAckNanos >= 0) {
+            nextDatagramAckNanos = nowNanos + DATAGRAM_ACK_INTERVAL_NANOS;
+            sendAcknowledgement(Carrier.DATAGRAM, nowNanos);
+        }
+        hasNewDatagram = false;
+    }
+
+    private void acknowledgeStream(long nowNanos) {
         if (hasNewStreamPacket
                 && (nowNanos - nextStreamAckNanos >= 0 || unacknowledgedBytes >= MAX_UNACKNOWLEDGED_BYTES)
                 && sink.isStreamWritable()) {

@@ -257,6 +257,7 @@ public final class SessionSender {
             Carrier carrier = sink.isStreamWritable() ? carriers.selectCarrier(nowNanos) : Carrier.DATAGRAM;
             sendDataPacket(carrier, usesDatagrams, nowNanos);
         }
+        pacer.recordIdle();
         return Long.MAX_VALUE;
     }
 

@@ -55,7 +55,8 @@ class PacketFormatTest {
         SessionReceiver receiver = createReceiver();
 
         for (String packet : List.of(SIZE_PROBE, PROBE, PARITY, UNRELIABLE_FRAME, DATA)) {
-            receiver.onPacket(Carrier.DATAGRAM, parsePacket(packet), 0);
+            receiver.onPacket(Carrier.DATAGRAM, parsePacket(packet));
+            receiver.onReadComplete(Carrier.DATAGRAM, 0);
         }
 
         assertThat(sentPackets).containsExactly(ACKNOWLEDGEMENT);
@@ -70,7 +71,7 @@ class PacketFormatTest {
 
         try {
             if (random.nextBoolean()) {
-                createReceiver().onPacket(Carrier.DATAGRAM, new ByteReader(packet), 0);
+                createReceiver().onPacket(Carrier.DATAGRAM, new ByteReader(packet));
             } else {
                 new SessionSender(sink, true, 0).onAcknowledgement(Carrier.DATAGRAM, new ByteReader(packet), 0);
             }

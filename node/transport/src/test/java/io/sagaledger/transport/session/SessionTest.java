@@ -184,6 +184,27 @@ class SessionTest {
         assertThat(getLatencyMillis(DATA_LANE, 1)).isLessThanOrEqualTo(80 + 150);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 40", "40, 1", "40, 30", "25, 100"})
+    void keepsFullRateOnLossyLinkWhileItsEndsRunInLongCycles(long senderMillis, long receiverMillis) {
+        session.lossProbability = 0.01;
+        runLoad(3_000);
+        session.deliveries.clear();
+        session.senderPollNanos = senderMillis * MILLISECOND;
+        session.receiverPollNanos = receiverMillis * MILLISECOND;
+        int frameCount = (int) (10_000 / senderMillis);
+        byte[] frame = new byte[(int) (2_000 * senderMillis)];
+        session.random.nextBytes(frame);
+
+        session.repeatTask(
+                session.senderPollNanos,
+                session.nowNanos + 10_000 * MILLISECOND,
+                () -> session.sender.addFrame(DATA_LANE, 0, frame, session.nowNanos));
+        session.runFor(10_500);
+
+        assertThat(session.deliveries.size()).isEqualTo(frameCount);
+    }
+
     @Test
     void keepsWindowThroughDelayOfIdleLink() {
         session.extraStreamNanos = 70 * MILLISECOND;

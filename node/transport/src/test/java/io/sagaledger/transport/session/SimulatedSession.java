@@ -53,6 +53,9 @@ final class SimulatedSession {
     /** The receiver reads its sockets only at multiples of this, or at once if it is 0. */
     long receiverPollNanos;
 
+    /** The same for the sender's timers and reads. */
+    long senderPollNanos;
+
     long datagramBytes;
     long streamBytes;
 
@@ -132,10 +135,15 @@ final class SimulatedSession {
 
     private void flushSender() {
         long delayNanos = sender.flushOutput(nowNanos);
-        if (delayNanos != Long.MAX_VALUE && (timerNanos <= nowNanos || nowNanos + delayNanos < timerNanos)) {
-            timerNanos = nowNanos + delayNanos;
+        if (delayNanos != Long.MAX_VALUE
+                && (timerNanos <= nowNanos || getPollNanos(nowNanos + delayNanos, senderPollNanos) < timerNanos)) {
+            timerNanos = getPollNanos(nowNanos + delayNanos, senderPollNanos);
             scheduleEvent(timerNanos, this::flushSender);
         }
+    }
+
+    private static long getPollNanos(long dueNanos, long intervalNanos) {
+        return intervalNanos == 0 ? dueNanos : Math.ceilDiv(dueNanos, intervalNanos) * intervalNanos;
     }
 
     private void scheduleEvent(long nanos, Runnable action) {
@@ -218,9 +226,7 @@ final class SimulatedSession {
         }
 
         private long getReadNanos(long arrivalNanos) {
-            return fromSender && receiverPollNanos > 0
-                    ? Math.ceilDiv(arrivalNanos, receiverPollNanos) * receiverPollNanos
-                    : arrivalNanos;
+            return getPollNanos(arrivalNanos, fromSender ? receiverPollNanos : senderPollNanos);
         }
 
         /** Returns when the packet has left the bottleneck. */
@@ -238,8 +244,8 @@ final class SimulatedSession {
 
         private void deliverPacket(Carrier carrier, byte[] bytes) {
             if (fromSender) {
-                receiver.onPacket(carrier, new ByteReader(bytes), getReceiverNanos());
-                scheduleEvent(nowNanos, () -> receiver.onStreamReadComplete(getReceiverNanos()));
+                receiver.onPacket(carrier, new ByteReader(bytes));
+                scheduleEvent(nowNanos, () -> receiver.onReadComplete(carrier, getReceiverNanos()));
             } else {
                 sender.onAcknowledgement(carrier, new ByteReader(bytes), nowNanos);
                 flushSender();
