@@ -107,20 +107,23 @@ final class CycleScheduler<C> {
         }
     }
 
-    private void runCycle(int cycleIndex) {
+    private boolean runCycle(int cycleIndex) {
         int cycleCount = Math.max(1, policy.getCycleCount());
         peerLoop.runIfFree(() -> {
             peerLoop.pollSockets(0);
             consensus.runTasksThen(flushLog);
         });
         // The WAL syncs meanwhile, so the entries that have just arrived are often acknowledged in this cycle.
+        boolean backlogged = false;
         for (int index = cycleIndex; index < workers.size(); index += cycleCount) {
-            workers.get(index).tryRunCycle();
+            Actor<?> worker = workers.get(index);
+            backlogged |= worker.tryRunCycle() && worker.hasBacklog();
         }
-        peerLoop.runIfFree(() -> {
+        boolean flushed = peerLoop.runIfFree(() -> {
             consensus.tryRunCycle();
             peerLoop.runQueuedTasks();
         });
+        return backlogged || (flushed && consensus.hasBacklog());
     }
 
     /** Returns how long the actors' own threads may stay suspended. It is not positive while no cycle is used, or one is overdue. */

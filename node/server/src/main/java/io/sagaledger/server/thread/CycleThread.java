@@ -3,6 +3,7 @@ package io.sagaledger.server.thread;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /** Runs the sockets, consensus and some workers once per interval, while the {@link CyclePolicy} asks for that. Input never wakes it. */
 final class CycleThread extends ParkingThread {
@@ -11,10 +12,11 @@ final class CycleThread extends ParkingThread {
 
     private final CyclePolicy policy;
     private final int index;
-    private final Runnable cycle;
+    private final BooleanSupplier cycle;
     private volatile long overdueNanos = System.nanoTime();
 
-    CycleThread(CyclePolicy policy, int index, ThreadFactory factory, Runnable cycle) {
+    /** {@code cycle} returns whether it left tasks in a queue, in which case the next one follows at once. */
+    CycleThread(CyclePolicy policy, int index, ThreadFactory factory, BooleanSupplier cycle) {
         super(factory);
         this.policy = policy;
         this.index = index;
@@ -35,8 +37,9 @@ final class CycleThread extends ParkingThread {
         if (isUsed()) {
             long nextStartNanos = System.nanoTime() + policy.getIntervalNanos();
             overdueNanos = nextStartNanos + OVERDUE_NANOS;
-            cycle.run();
-            parkUntil(nextStartNanos);
+            if (!cycle.getAsBoolean()) {
+                parkUntil(nextStartNanos);
+            }
         } else {
             LockSupport.park();
         }

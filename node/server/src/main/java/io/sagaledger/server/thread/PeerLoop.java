@@ -51,15 +51,17 @@ final class PeerLoop extends SingleThreadIoEventLoop {
         }
     }
 
-    /** Runs {@code action} as the loop's owner, unless another thread owns the loop. */
-    void runIfFree(Runnable action) {
+    /** Runs {@code action} as the loop's owner, or returns false if another thread owns the loop. */
+    boolean runIfFree(Runnable action) {
         if (owner.compareAndSet(null, Thread.currentThread())) {
             try {
                 action.run();
+                return true;
             } finally {
                 owner.set(null);
             }
         }
+        return false;
     }
 
     /** Handles the ready sockets. It first waits up to {@code timeoutNanos} for a socket, a task or {@link #wakeThread}. */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sagaledger.transport.EventLoops;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -109,6 +111,23 @@ class CycleSchedulerTest {
                 assertThat(actor.postQuery(counter -> counter[0]++).join()).isEqualTo(round);
             }
         }
+    }
+
+    @Test
+    void startsNextCycleAtOnceWhileTasksRemain() throws InterruptedException {
+        var slowPolicy = new CyclePolicy(MILLISECOND, 1);
+        IntStream.range(0, 100).forEach(_ -> slowPolicy.recordSample(SCARCE));
+        // With an interval between them, these cycles would exceed the test's timeout.
+        var remainingCycles = new CountDownLatch(10_000);
+        var thread = new CycleThread(slowPolicy, 0, Thread.ofPlatform().daemon().factory(), () -> {
+            remainingCycles.countDown();
+            return remainingCycles.getCount() > 0;
+        });
+
+        thread.startThread();
+
+        assertThat(remainingCycles.await(30, TimeUnit.SECONDS)).isTrue();
+        thread.stopThread();
     }
 
     private void applySamples(CyclePolicy.Sample sample) {
