@@ -233,7 +233,10 @@ final class Benchmark {
                 options.checkFraction);
         try {
             stages.startStage("check_keys", "Checking the keys");
-            check.checkKeys(driver, events == null ? (_, _) -> {} : events::checkDelivered);
+            check.checkKeys(
+                    driver,
+                    environment.admin().getKeyRetention(),
+                    events == null ? (_, _) -> {} : events::checkDelivered);
             stages.startStage("check_accounts", "Checking the balances");
             check.checkAccounts();
             stages.startStage("check_audit", "Checking the audit");

@@ -58,6 +58,16 @@ class BenchCommandTest {
     }
 
     @Test
+    void passesRunThatOutlastsTheKeyRetention() throws IOException {
+        assertThat(runOnCluster(new FakeLedger(Defect.EXPIRES_KEYS), SiteBehaviour.HEALTHY, TRANSFERS))
+                .as("%s", console)
+                .isZero();
+
+        assertThat(readReport().at("/checks/key_count").asInt()).isOne();
+        assertThat(readReport().at("/checks/account_count").asInt()).isGreaterThan(300);
+    }
+
+    @Test
     void releasesHoldWhoseCreationWasNotAnswered() throws IOException {
         var ledger = new FakeLedger(Defect.LOSES_HOLD_RESPONSE);
 

@@ -55,6 +55,7 @@ final class FakeCluster implements AutoCloseable {
             HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
             server.createContext("/", exchange -> sendBody(exchange, "{\"token\":\"participant\"}"));
             server.createContext("/v1/status", exchange -> sendBody(exchange, STATUS));
+            server.createContext("/v1/retention", exchange -> sendBody(exchange, ledger.getRetention()));
             server.createContext("/v1/audit", exchange -> sendBody(exchange, ledger.getAudit()));
             server.createContext("/v1/batch", exchange -> {
                 boolean operator =

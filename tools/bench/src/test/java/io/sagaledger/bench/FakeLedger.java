@@ -35,7 +35,9 @@ final class FakeLedger {
         /** Not a wrong answer, only a miss. */
         EXPIRES_TRANSFER,
         /** Applies one hold of the load with an unknown outcome, and refuses its retry. Only a miss. */
-        LOSES_HOLD_RESPONSE
+        LOSES_HOLD_RESPONSE,
+        /** Not a wrong answer. With {@code key_hours} 0, no lookup finds a transfer. One transfer's outcome stays unknown. */
+        EXPIRES_KEYS
     }
 
     private static final int DEFECTIVE_TRANSFER_NUMBER = 20;
@@ -50,7 +52,7 @@ final class FakeLedger {
     private final Map<String, ObjectNode> transfersByKey = new HashMap<>();
     private final List<ObjectNode> transfers = new ArrayList<>();
     private int plainTransferCount;
-    private String unansweredHoldKey;
+    private String unansweredKey;
     private long issued;
     private long collectedFees;
 
@@ -66,8 +68,7 @@ final class FakeLedger {
         ObjectNode body = switch (line.path("op").asText()) {
             case "create_account" -> accounts.computeIfAbsent(line.path("id").asLong(), _ -> createAccount(line));
             case "get_account" -> accounts.get(line.path("id").asLong());
-            case "get_transfer" ->
-                expireIfDue(transfersByKey.get(line.path("key").asText()));
+            case "get_transfer" -> findTransfer(line.path("key").asText());
             case "list_entries" -> accounts.get(line.path("id").asLong());
             case "create_transfer" -> createTransfer(line);
             case "create_hold" -> createHold(line);
@@ -86,6 +87,10 @@ final class FakeLedger {
         return body == null ? createError(404, "not_found") : body.deepCopy();
     }
 
+    String getRetention() {
+        return "{\"key_hours\":%d}".formatted(defect == Defect.EXPIRES_KEYS ? 0 : 24);
+    }
+
     synchronized String getAudit() {
         long balances = collectedFees + sumAccounts("balance") + (defect == Defect.CREATES_MONEY ? 1 : 0);
         return "{\"currencies\":{\"EUR\":{\"issued\":%d,\"balances\":%d,\"open_holds\":%d}}}"
@@ -102,6 +107,12 @@ final class FakeLedger {
         return OperatorApi.JSON.createObjectNode().put("status", status).put("code", code);
     }
 
+    private ObjectNode findTransfer(String key) {
+        ObjectNode transfer = expireIfDue(transfersByKey.get(key));
+        boolean plainTransfer = transfer != null && transfer.path("op").asText().equals("create_transfer");
+        return defect == Defect.EXPIRES_KEYS && plainTransfer ? null : transfer;
+    }
+
     private ObjectNode createAccount(JsonNode line) {
         issued += line.path("opening_balance").asLong();
         return OperatorApi.JSON
@@ -112,6 +123,9 @@ final class FakeLedger {
 
     private ObjectNode createTransfer(JsonNode line) {
         String key = line.path("key").asText();
+        if (key.equals(unansweredKey)) {
+            return createError(429, "overloaded");
+        }
         if (transfersByKey.containsKey(key) && defect != Defect.IGNORES_KEYS) {
             ObjectNode earlier = transfersByKey.get(key);
             return earlier.path("state").asText().equals("crediting") ? createError(429, "overloaded") : earlier;
@@ -134,6 +148,10 @@ final class FakeLedger {
             transfersByKey.put(key, transfer);
             return createError(504, "outcome_unknown");
         }
+        if (activeDefect == Defect.EXPIRES_KEYS) {
+            unansweredKey = key;
+            return createError(504, "outcome_unknown");
+        }
         if (activeDefect != Defect.FORGETS_TRANSFER) {
             transfersByKey.put(key, transfer);
         }
@@ -147,12 +165,12 @@ final class FakeLedger {
 
     private ObjectNode createHold(JsonNode line) {
         String key = line.path("key").asText();
-        if (key.equals(unansweredHoldKey)) {
+        if (key.equals(unansweredKey)) {
             return createError(429, "overloaded");
         }
         ObjectNode hold = transfersByKey.computeIfAbsent(key, _ -> openHold(line));
-        if (defect == Defect.LOSES_HOLD_RESPONSE && plainTransferCount > 0 && unansweredHoldKey == null) {
-            unansweredHoldKey = key;
+        if (defect == Defect.LOSES_HOLD_RESPONSE && plainTransferCount > 0 && unansweredKey == null) {
+            unansweredKey = key;
             return createError(504, "outcome_unknown");
         }
         return hold;

@@ -1,6 +1,7 @@
 package io.sagaledger.bench.check;
 
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
@@ -27,6 +28,7 @@ public final class ExpectedBalances {
     private final boolean[] touched;
 
     private final Map<Long, HeldRange> heldByAccount = new ConcurrentHashMap<>();
+    private final Set<Long> unknownAccountIds = ConcurrentHashMap.newKeySet();
     private final LongAdder initialSum = new LongAdder();
     private final LongAdder openHoldCount = new LongAdder();
 
@@ -56,6 +58,14 @@ public final class ExpectedBalances {
     void addOpenHold(long accountId, long amount, boolean mayExpire) {
         heldByAccount.merge(accountId, new HeldRange(mayExpire ? 0 : amount, amount), HeldRange::add);
         openHoldCount.increment();
+    }
+
+    void markUnknown(long accountId) {
+        unknownAccountIds.add(accountId);
+    }
+
+    boolean isKnown(long accountId) {
+        return !unknownAccountIds.contains(accountId);
     }
 
     AccountRange getAccounts() {

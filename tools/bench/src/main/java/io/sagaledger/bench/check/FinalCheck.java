@@ -6,6 +6,7 @@ import io.sagaledger.bench.client.Result;
 import io.sagaledger.bench.cluster.OperatorApi;
 import io.sagaledger.bench.load.WorkerPool;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
@@ -24,6 +25,9 @@ public final class FinalCheck {
     /** What was read back. {@code fraction} is 1 unless the keys and accounts were sampled. */
     public record Summary(double fraction, long keyCount, long accountCount, OperatorApi.@Nullable Audit audit) {}
 
+    /** Covers the retries of a lookup and the clock error. */
+    private static final Duration KEY_EXPIRY_MARGIN = Duration.ofMinutes(3);
+
     private final WorkerPool workers;
     private final LedgerChecker checker;
     private final DeadlineChecker deadlines;
@@ -39,23 +43,35 @@ public final class FinalCheck {
         this.fraction = fraction;
     }
 
-    /** Looks up the keys. {@code lookupListener} also gets each result, on the workers' event loops. */
-    public void checkKeys(SagaRecords records, BiConsumer<ExpectedSaga, Result> lookupListener) throws IOException {
+    /**
+     * Looks up the keys, and samples only those that are younger than {@code keyRetention}. {@code lookupListener} also
+     * gets each result, on the workers' event loops.
+     */
+    public void checkKeys(SagaRecords records, Duration keyRetention, BiConsumer<ExpectedSaga, Result> lookupListener)
+            throws IOException {
+        long maxKeyAgeMillis = keyRetention.minus(KEY_EXPIRY_MARGIN).toMillis();
         workers.runBulkJobsWithSteps(workerIndex -> (sagaIndex, job) -> {
             ExpectedSaga expected = records.getExpectedSaga(workerIndex, sagaIndex);
-            if (expected != null && (isSampled() || !checker.applyRecordedSaga(expected))) {
+            if (expected == null) {
+                return false;
+            }
+            long lookupMillis = System.currentTimeMillis();
+            boolean keyMayExpire = lookupMillis - expected.earliestSendMillis() > maxKeyAgeMillis;
+            if ((!keyMayExpire && isSampled()) || !checker.applyRecordedSaga(expected)) {
                 keyCount.increment();
-                long lookupMillis = System.currentTimeMillis();
                 job.submitRequest(
                         new GetTransfer(
                                 expected.request().payer(), expected.request().key()),
                         result -> {
+                            if (keyMayExpire && checker.acceptExpiredKey(expected, result)) {
+                                return;
+                            }
                             checker.checkSaga(expected, result);
                             deadlines.checkSaga(expected.request(), result, lookupMillis);
                             lookupListener.accept(expected, result);
                         });
             }
-            return expected != null;
+            return true;
         });
     }
 
@@ -64,7 +80,7 @@ public final class FinalCheck {
         workers.runBulkJobs(workerIndex -> (itemIndex, job) -> {
             long accountId = balances.getAccounts().firstId() + itemIndex * workers.getWorkerCount() + workerIndex;
             boolean inRange = balances.getAccounts().contains(accountId);
-            if (inRange && balances.isTouched(accountId) && isSampled()) {
+            if (inRange && balances.isTouched(accountId) && balances.isKnown(accountId) && isSampled()) {
                 accountCount.increment();
                 job.submitRequest(new GetAccount(accountId), result -> checker.checkAccount(accountId, result));
             }

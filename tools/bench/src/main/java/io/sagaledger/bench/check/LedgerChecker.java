@@ -56,6 +56,22 @@ public final class LedgerChecker {
         return true;
     }
 
+    /**
+     * Returns true if the expiry of the key explains {@code result}. The key of an open hold never expires. If the
+     * saga's outcome is unknown, so are the balances of its accounts.
+     */
+    boolean acceptExpiredKey(ExpectedSaga expected, Result result) {
+        Observation observation = expected.outcome().observation();
+        if (result.status != Result.NOT_FOUND
+                || observation == Observation.HELD
+                || observation == Observation.REFUSED) {
+            return false;
+        }
+        balances.markUnknown(expected.request().payer());
+        balances.markUnknown(expected.request().payee());
+        return true;
+    }
+
     void checkAccount(long accountId, Result result) {
         long total = balances.getTotal(accountId);
         ExpectedBalances.HeldRange held = balances.getHeld(accountId);

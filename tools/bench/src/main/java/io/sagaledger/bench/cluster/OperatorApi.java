@@ -85,6 +85,11 @@ public final class OperatorApi implements AutoCloseable {
         callAnyNode("PUT", "/v1/retention", Map.of("archive_url", url));
     }
 
+    public Duration getKeyRetention() throws IOException, InterruptedException {
+        return Duration.ofHours(
+                callAnyNode("GET", "/v1/retention", null).required("key_hours").asLong());
+    }
+
     public Audit getDeepAudit(String currency) throws IOException, InterruptedException {
         JsonNode audit = callAnyNode("GET", "/v1/audit?deep=true", null);
         JsonNode totals = audit.path("currencies").path(currency);

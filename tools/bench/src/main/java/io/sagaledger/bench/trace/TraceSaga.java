@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the answers have shown about one key of a trace. Several rows can use the key at the same time. */
 final class TraceSaga {
+    private final long creationMillis = System.currentTimeMillis();
     private CreateSaga request;
     private Outcome outcome = Outcome.REFUSED;
     private long capturedAmount = ExpectedSaga.UNKNOWN_AMOUNT;
@@ -71,6 +72,6 @@ final class TraceSaga {
     }
 
     ExpectedSaga toExpectedSaga() {
-        return new ExpectedSaga(request, outcome, capturedAmount);
+        return new ExpectedSaga(request, outcome, capturedAmount, creationMillis);
     }
 }

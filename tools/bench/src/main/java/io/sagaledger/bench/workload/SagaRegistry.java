@@ -1,5 +1,6 @@
 package io.sagaledger.bench.workload;
 
+import com.carrotsearch.hppc.LongArrayList;
 import io.sagaledger.bench.check.ExpectedSaga;
 import io.sagaledger.bench.check.Outcome;
 import io.sagaledger.bench.check.OutcomeTable;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * so the outcomes and the open holds are shared.
  */
 final class SagaRegistry {
+    private static final int SAGAS_PER_TIMESTAMP = 1024;
+
+    private final LongArrayList planningTimesMillis = new LongArrayList();
     private final WorkloadConfig config;
     private final int workerIndex;
     private final SagaPlanner planner;
@@ -48,6 +52,9 @@ final class SagaRegistry {
     }
 
     SagaPlan planNextSaga() {
+        if (sagaCount % SAGAS_PER_TIMESTAMP == 0) {
+            planningTimesMillis.add(System.currentTimeMillis());
+        }
         return getOwnSaga(sagaCount++);
     }
 
@@ -88,6 +95,7 @@ final class SagaRegistry {
             return null;
         }
         SagaPlan plan = getOwnSaga(sequence);
-        return new ExpectedSaga(plan.request(), getOutcome(plan), plan.capturedAmount());
+        return new ExpectedSaga(plan.request(), getOutcome(plan), plan.capturedAmount(), planningTimesMillis.get((int)
+                (sequence / SAGAS_PER_TIMESTAMP)));
     }
 }
