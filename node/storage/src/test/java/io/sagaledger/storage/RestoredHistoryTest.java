@@ -74,6 +74,27 @@ class RestoredHistoryTest {
     }
 
     @Test
+    void indexesKeysWithoutReadingTheirPages() throws IOException {
+        ArchiveCatalog catalog = computeCatalog(NO_CUTOFF);
+        long keyCount = restoreReplica(catalog).node.storage.getMetrics().retainedKeyCount();
+        source.store.deleteObject(source.listKeys(".pages").get(2));
+
+        assertThat(restoreReplica(catalog).node.storage.getMetrics().retainedKeyCount())
+                .isEqualTo(keyCount);
+    }
+
+    @Test
+    void indexesKeysFromThePagesIfAnArchivedIndexIsLost() throws IOException {
+        List<String> indexKeys = source.listKeys(".pages").stream()
+                .map(key -> key.replace(".pages", ".index-0"))
+                .toList();
+        source.store.deleteObject(indexKeys.get(2));
+        source.store.putObject(indexKeys.get(40), new byte[source.store.readObject(indexKeys.get(40)).length]);
+
+        restoreReplica(computeCatalog(NO_CUTOFF)).verifyHistory();
+    }
+
+    @Test
     void indexesOnlyUnexpiredKeys() throws IOException {
         TestReplica restored = restoreReplica(computeCatalog(exportMillis - 5_000));
 

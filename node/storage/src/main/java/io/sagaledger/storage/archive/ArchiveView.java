@@ -2,11 +2,12 @@ package io.sagaledger.storage.archive;
 
 import io.sagaledger.storage.history.ArchiveCatalog;
 import io.sagaledger.storage.history.ArchiveException;
-import io.sagaledger.storage.history.ArchivedPages;
 import io.sagaledger.storage.history.ArchivedRange;
 import io.sagaledger.storage.history.HistoryView;
 import io.sagaledger.storage.history.PageBuffer;
 import io.sagaledger.storage.history.Pages;
+import io.sagaledger.storage.index.ArchivedIndexes;
+import io.sagaledger.storage.index.BucketIndex;
 import io.sagaledger.storage.index.OffsetRange;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongPredicate;
 
 /** A shard's archived history at one moment. Thread-safe. */
-public final class ArchiveView implements ArchivedPages {
+public final class ArchiveView implements ArchivedIndexes {
     /** Ends a read that needs the archive on a thread that must not wait for it. */
     public static final class BlockingRequiredException extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -58,9 +59,19 @@ public final class ArchiveView implements ArchivedPages {
     }
 
     @Override
-    public PageBuffer readPages(long page, long firstPage, long endPage) {
+    public ArchivedRange findSegment(long page) {
         checkMayBlock();
-        ArchivedRange segment = objects.findSegment(catalog, page);
+        return objects.findSegment(catalog, page);
+    }
+
+    @Override
+    public BucketIndex openIndex(ArchivedRange segment) {
+        return objects.openIndex(segment);
+    }
+
+    @Override
+    public PageBuffer readPages(long page, long firstPage, long endPage) {
+        ArchivedRange segment = findSegment(page);
         long startPage = Math.max(firstPage, segment.firstPage());
         return objects.readPages(segment, startPage, (int) (Math.min(endPage, segment.endPage()) - startPage));
     }

@@ -104,6 +104,11 @@ public final class BucketIndex {
         return offsets;
     }
 
+    /** Returns the entries whose offsets are in {@code offsets}. */
+    EntryCursor createCursor(OffsetRange offsets) {
+        return new RangeCursor(0, EntryCursor.END, offsets);
+    }
+
     /** Returns the blocks of a segment's {@code part}, with room for their checksums. */
     public byte[] encodePart(int part, KeyCollector keys) {
         return encodeEntries(
@@ -150,6 +155,7 @@ public final class BucketIndex {
     private final class RangeCursor extends EntryCursor {
         private final long firstFingerprint;
         private final long endFingerprint;
+        private final OffsetRange offsets;
         private int part;
         private int nextBlock;
         private boolean continues;
@@ -157,6 +163,11 @@ public final class BucketIndex {
         private int loadedPosition;
 
         RangeCursor(long firstFingerprint, long endFingerprint) {
+            this(firstFingerprint, endFingerprint, range);
+        }
+
+        RangeCursor(long firstFingerprint, long endFingerprint, OffsetRange offsets) {
+            this.offsets = offsets;
             this.firstFingerprint = firstFingerprint;
             this.endFingerprint = endFingerprint;
             part = (int) (firstFingerprint / bucketWidth / BUCKETS_PER_PART);
@@ -175,7 +186,9 @@ public final class BucketIndex {
             continues = continues && entries[2 * entryCount - 2] < endFingerprint;
             int keptCount = 0;
             for (int index = 0; index < 2 * entryCount; index += 2) {
-                if (entries[index] >= firstFingerprint && entries[index] < endFingerprint) {
+                if (entries[index] >= firstFingerprint
+                        && entries[index] < endFingerprint
+                        && offsets.containsOffset(entries[index + 1])) {
                     System.arraycopy(entries, index, entries, 2 * keptCount++, 2);
                 }
             }

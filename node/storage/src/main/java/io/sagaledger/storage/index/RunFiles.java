@@ -5,6 +5,7 @@ import io.sagaledger.storage.file.ChunkWriter;
 import io.sagaledger.storage.file.Directory;
 import io.sagaledger.storage.file.StorageFile;
 import io.sagaledger.storage.history.ArchiveException;
+import io.sagaledger.storage.history.ArchivedRange;
 import io.sagaledger.storage.history.DamagedPageException;
 import io.sagaledger.storage.history.HistoryView;
 import io.sagaledger.storage.history.Pages;
@@ -30,6 +31,8 @@ public final class RunFiles {
     private static final double UNSEALED_RUN_BITS_PER_KEY = 18;
 
     private static final int TABLES_PER_REBUILT_RUN = 16;
+    /** The index of each archived segment needs a buffer of 256 KiB. */
+    private static final int SEGMENTS_PER_REBUILT_RUN = 16;
 
     private final ShardContext context;
     private final Directory directory;
@@ -152,6 +155,48 @@ public final class RunFiles {
         if (range.start() == history.getFirstOffset() || !cursor.seekTo(range.start())) {
             cursor.seekToPage(history.firstPage());
         }
+        long firstPage = Pages.getPage(cursor.getNextFrameOffset());
+        if (firstPage < history.firstLocalPage() && history.archive() instanceof ArchivedIndexes archive) {
+            try {
+                return copyArchivedIndexes(history, archive, firstPage, range);
+            } catch (ArchiveException error) {
+                if (!error.isObjectLost()) {
+                    throw error;
+                }
+                context.reportWarning("indexing keys from their pages: " + error.getMessage());
+            }
+        }
+        return indexRecords(cursor, range);
+    }
+
+    /** Merges the indexes of the segments from that of {@code firstPage}. They are a tenth as large as the pages. */
+    private Run copyArchivedIndexes(HistoryView history, ArchivedIndexes archive, long firstPage, OffsetRange range)
+            throws IOException {
+        long maxKeyCount = (long) TABLES_PER_REBUILT_RUN * context.sizes().recentKeyCount();
+        List<BucketIndex> indexes = new ArrayList<>();
+        long keyCount = 0;
+        long endPage = firstPage;
+        do {
+            ArchivedRange segment = archive.findSegment(endPage);
+            indexes.add(archive.openIndex(segment));
+            keyCount += segment.keyCount();
+            endPage = segment.endPage();
+        } while (endPage < history.firstLocalPage()
+                && Pages.getStartOffset(endPage) < range.end()
+                && keyCount < maxKeyCount
+                && indexes.size() < SEGMENTS_PER_REBUILT_RUN);
+
+        // A segment indexes the frames that start in it, and the last of them can end in a later page.
+        RecordCursor nextFrame = new RecordCursor(history, context.keyHashPredictor());
+        nextFrame.seekToPage(endPage);
+        var copiedRange = new OffsetRange(range.start(), Math.min(nextFrame.getNextOffset(), range.end()));
+        return writeRun(
+                copiedRange,
+                keyCount,
+                indexes.stream().map(index -> index.createCursor(copiedRange)).toList());
+    }
+
+    private Run indexRecords(RecordCursor cursor, OffsetRange range) throws IOException {
         List<RecentKeys> tables = new ArrayList<>();
         long indexedEnd = range.start();
         while (indexedEnd < range.end() && tables.size() < TABLES_PER_REBUILT_RUN) {
@@ -189,7 +234,7 @@ public final class RunFiles {
             Run run = new Run(name, renamedFile, getSalt(name), layout);
             run.setCachedSummary(summary);
             return run;
-        } catch (IndexUnavailableException damagedInput) {
+        } catch (IndexUnavailableException | ArchiveException damagedInput) {
             directory.deleteFile(temporaryName);
             directory.closeFile(file);
             throw damagedInput;
