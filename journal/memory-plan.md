@@ -21,4 +21,15 @@ Only the last was built. The figures are calculations for a node with 2,315 MiB 
 
 - Usage is exchanged every 200 ms, so two parts can borrow the same bytes for that long. Growing state takes back borrowed bytes only as they drain.
 - A queue of frames may always hold 4 MiB, and a snapshot copy its window of 24 MiB. Both count as used, but can exceed the limit.
-- The pages that a checkpoint, backup or deep audit copies are in no part.
+
+## The pages of snapshots
+
+They were in no part, so a backup of a node whose state had 70% of the pool could ask for 140%. They now borrow up to a quarter of what the fixed parts leave.
+
+| At that limit | Verdict |
+|---|---|
+| Refuse or abort the snapshot | A full cluster could then take no backup, and a checkpoint must not fail. |
+| Stall the worker until the reader catches up | A slow backup client or disk would stop payments. |
+| **Copy further pages to mapped files** | The kernel can page them out. The worker pays for creating each 4 MiB file, and the disk reserve already has the size of the heap. |
+
+Snapshots are often dropped unread, so a `Cleaner` releases their copies. The copier reaches the tables as a scoped value, because about twenty methods would otherwise only pass it on.

@@ -27,6 +27,10 @@ Instead each shard keeps a branch from before the commit until every leg has end
 cut has the other branches. The first version copied every branch for audits and positions too, so waiting groups taxed everybody. Those cuts include the coordinator,
 and now copy only committed groups.
 
+A multi-account read still copied every branch of its accounts, at every cut and on the apply thread, and another bank could hold 65,000 of them open. It now reports only
+committed ones, and keeps a reference to the immutable map of all. One more round then fetches the undecided branches of the groups that another shard reported. Filtering by the
+group's accounts instead would fail as soon as a group pays two of those that are read.
+
 ## Capacity
 
 The first limit was per shard, checked when a branch opened. Files sent to a 20-shard local cluster showed that this turns load into declines. Each coordinator now keeps
@@ -60,7 +64,13 @@ the payee's participant was unknown, and a leg knows it earlier.
 
 Presuming an abort for an unknown group is wrong if the coordinator has already ended it, and starting a lost group again would pay its surviving legs twice without any listed loss.
 So the two shards first exchange the commits in their histories. A surviving leg of a lost group is remembered under its key hash, which a retry derives again.
-A leg's timer still fires before the reconciliation, as a transfer's does, so a group can end with differing legs. It then says `lost_in_recovery`.
+Timers wait at most 4 s for the reconciliation, so a group can still end with differing legs. It then says `lost_in_recovery`.
+
+Such a group is not repaired automatically. A lost leg's terms can be gone with its shard, and its reservation is, so paying it again could fail or take money that has been
+promised since. Reversing the paid legs would debit payees that have been told `credited`. Waiting for every peer would break P4 while one is down. A retry by the
+payer's bank repairs a lost group, and the answer names the legs in the other cases.
+
+One loss was repairable. A transfer that was rolled back to before it asked the payee's bank was completed from its surviving credit, but sent no `credited`. It does now.
 
 ## Latency
 

@@ -2,11 +2,12 @@ package io.sagaledger.memory;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * Divides a node's heap, so that no mix of requests exhausts it. The state, the key filters and the archive have fixed limits within a pool. The
- * parts that drain by themselves each have a reserve outside the pool, and borrow what the others leave of it. Thread-safe.
+ * parts that drain by themselves may have a reserve outside the pool, and borrow what the others leave of it. Thread-safe.
  */
 public final class MemoryPlan {
     private static final long MEBIBYTE = 1 << 20;
@@ -32,11 +33,13 @@ public final class MemoryPlan {
         /** Clients' connections, requests and results, and the posts to approval endpoints. */
         REQUESTS(64, 0.375),
         /** The frames that wait for a link to a peer, or for a thread of this node. */
-        PEER_FRAMES(24, 0.25);
+        PEER_FRAMES(24, 0.25),
+        /** The pages that checkpoints, backups and deep audits have not read yet, and that the tables have since changed. */
+        SNAPSHOTS(0, 0.25);
 
         private final long reserveBytes;
 
-        /** Of the pool for a part without a reserve, and otherwise of what those leave. */
+        /** Of the pool for a part with a fixed limit, and for a borrower of what those leave. */
         private final double maxFraction;
 
         Part(long reserveMebibytes, double maxFraction) {
@@ -45,7 +48,7 @@ public final class MemoryPlan {
         }
     }
 
-    private static final Part[] BORROWERS = {Part.LOGS, Part.REQUESTS, Part.PEER_FRAMES};
+    private static final List<Part> BORROWERS = List.of(Part.LOGS, Part.REQUESTS, Part.PEER_FRAMES, Part.SNAPSHOTS);
 
     private final long poolBytes;
     private final double reserveFraction;
@@ -96,6 +99,12 @@ public final class MemoryPlan {
         usedBytes.set(part.ordinal(), byteCount);
     }
 
+    /** Records the usage of {@code part}, and returns its limit. */
+    public long exchangeUsage(Part part, long byteCount) {
+        recordUsage(part, byteCount);
+        return getLimitBytes(part);
+    }
+
     /** Exchanges the usage and the limit with the request budget. Call it several times per second. */
     public void updateRequestBudget() {
         recordUsage(Part.REQUESTS, requestBudget.getReservedBytes());
@@ -104,7 +113,7 @@ public final class MemoryPlan {
 
     /** Returns how much {@code part} may use, given what the others use now. */
     public long getLimitBytes(Part part) {
-        if (part.reserveBytes == 0) {
+        if (!BORROWERS.contains(part)) {
             return (long) (part.maxFraction * poolBytes);
         }
         long unusedBytes = getUnusedPoolBytes();

@@ -21,7 +21,7 @@ class MemoryPlanTest {
         for (int seed = 0; seed < 20; seed++) {
             MemoryPlan plan = MemoryPlan.create(heapBytes, heapBytes, replicaCount);
             Random random = new Random(seed);
-            List<Part> borrowers = new ArrayList<>(List.of(Part.LOGS, Part.REQUESTS, Part.PEER_FRAMES));
+            List<Part> borrowers = new ArrayList<>(List.of(Part.LOGS, Part.REQUESTS, Part.PEER_FRAMES, Part.SNAPSHOTS));
             Collections.shuffle(borrowers, random);
 
             long totalBytes =

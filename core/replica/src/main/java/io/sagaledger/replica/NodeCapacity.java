@@ -128,7 +128,6 @@ public final class NodeCapacity {
     }
 
     private long exchangeLogUsage(long usedBytes) {
-        memory.recordUsage(Part.LOGS, usedBytes);
-        return memory.getLimitBytes(Part.LOGS);
+        return memory.exchangeUsage(Part.LOGS, usedBytes);
     }
 }

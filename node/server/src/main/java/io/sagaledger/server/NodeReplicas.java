@@ -23,7 +23,6 @@ import io.sagaledger.server.config.FixedSettingsFile;
 import io.sagaledger.server.config.NodeConfig;
 import io.sagaledger.server.config.Tuning;
 import io.sagaledger.server.health.HealthMonitor;
-import io.sagaledger.server.health.MappedScratchSpace;
 import io.sagaledger.server.placement.NodePlacement;
 import io.sagaledger.server.thread.Actor;
 import io.sagaledger.server.thread.NodeThreads;
@@ -189,7 +188,8 @@ final class NodeReplicas {
                             context.membership.getMap().topology(),
                             new PaymentProtocol(
                                     Retention.createDefault(config.retentionHours()),
-                                    new MappedScratchSpace(config.dataDirectory())),
+                                    resources.scratchSpace,
+                                    resources.pageCopier),
                             new WorkerEnvironment(worker, outputs)),
                     (host, queueDelayNanos) -> {
                         recordCycle.run();

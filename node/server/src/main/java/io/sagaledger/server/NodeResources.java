@@ -1,6 +1,8 @@
 package io.sagaledger.server;
 
 import io.sagaledger.consensus.ConsensusConfig;
+import io.sagaledger.ledger.table.PageCopier;
+import io.sagaledger.ledger.table.ScratchSpace;
 import io.sagaledger.memory.MemoryPlan;
 import io.sagaledger.memory.MemoryPlan.Part;
 import io.sagaledger.replica.NodeCapacity;
@@ -8,6 +10,7 @@ import io.sagaledger.replica.Topology;
 import io.sagaledger.server.adapter.FrameDispatcher;
 import io.sagaledger.server.config.NodeConfig;
 import io.sagaledger.server.health.DiskSpace;
+import io.sagaledger.server.health.MappedScratchSpace;
 import io.sagaledger.storage.NodeStorage;
 import io.sagaledger.storage.StorageMetrics;
 import io.sagaledger.storage.StorageSizes;
@@ -21,6 +24,8 @@ final class NodeResources {
     final MemoryPlan memory;
     final DiskSpace diskSpace;
     final NodeCapacity capacity;
+    final ScratchSpace scratchSpace;
+    final PageCopier pageCopier;
     private final int replicaCount;
 
     NodeResources(NodeConfig config, Topology topology) {
@@ -29,6 +34,8 @@ final class NodeResources {
         diskSpace = new DiskSpace(config.dataDirectory(), Runtime.getRuntime().maxMemory());
         capacity = new NodeCapacity(memory, diskSpace::getFreeBytes);
         capacity.setDiskReserveBytes(diskSpace.getReserveBytes());
+        scratchSpace = new MappedScratchSpace(config.dataDirectory());
+        pageCopier = new PageCopier(usedBytes -> memory.exchangeUsage(Part.SNAPSHOTS, usedBytes), scratchSpace);
     }
 
     StorageSizes createStorageSizes() {

@@ -43,28 +43,33 @@ public final class CutCombiner {
         this.parts = parts.stream()
                 .map(part -> part instanceof Response.WithBranches wrapper ? wrapper.result() : part)
                 .toList();
-        committedBranches = selectCommittedBranches(parts);
+        committedBranches = selectUnappliedBranches(listBranches(parts));
         repliesInTransit = messagesInTransit.stream()
                 .map(message -> (StepReply) MessageCodec.readMessage(message))
                 .toList();
     }
 
-    private static List<BranchCapture> selectCommittedBranches(List<MachineResponse> parts) {
-        List<BranchCapture> branches = parts.stream()
+    public static Response.CommittedGroups listCommittedGroups(List<MachineResponse> parts) {
+        return new Response.CommittedGroups(listBranches(parts).stream()
+                .map(BranchCapture::groupId)
+                .distinct()
+                .toList());
+    }
+
+    private static List<BranchCapture> listBranches(List<MachineResponse> parts) {
+        return parts.stream()
                 .flatMap(part ->
                         part instanceof Response.WithBranches wrapper ? wrapper.branches().stream() : Stream.empty())
                 .toList();
-        Set<TransferId> committedIds = branches.stream()
-                .filter(BranchCapture::committed)
-                .map(BranchCapture::groupId)
-                .collect(Collectors.toSet());
+    }
+
+    private static List<BranchCapture> selectUnappliedBranches(List<BranchCapture> branches) {
         Set<Map.Entry<TransferId, Integer>> reportedBranches = branches.stream()
                 .filter(branch -> !branch.presumed())
                 .map(branch -> Map.entry(branch.groupId(), branch.shard()))
                 .collect(Collectors.toSet());
         return branches.stream()
-                .filter(branch -> committedIds.contains(branch.groupId())
-                        && !branch.unappliedMovements().isEmpty())
+                .filter(branch -> !branch.unappliedMovements().isEmpty())
                 .filter(branch ->
                         !branch.presumed() || !reportedBranches.contains(Map.entry(branch.groupId(), branch.shard())))
                 .toList();
@@ -91,7 +96,7 @@ public final class CutCombiner {
 
     public Response buildResponse(CutRequest query) {
         Response result = buildResult(query);
-        return committedBranches.isEmpty() ? result : new Response.WithBranches(result, committedBranches);
+        return committedBranches.isEmpty() ? result : new Response.WithBranches(result, committedBranches, false);
     }
 
     private Response buildResult(CutRequest query) {

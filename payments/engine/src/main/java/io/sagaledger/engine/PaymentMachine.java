@@ -4,8 +4,8 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.Snapshot;
 import io.sagaledger.consensus.Generations;
 import io.sagaledger.engine.context.MachineContext;
+import io.sagaledger.engine.handler.BranchCaptures;
 import io.sagaledger.engine.handler.Caller;
-import io.sagaledger.engine.handler.GroupQueries;
 import io.sagaledger.engine.handler.KeyLookup;
 import io.sagaledger.engine.handler.OperationHandlers;
 import io.sagaledger.engine.handler.TransferGroups;
@@ -30,6 +30,7 @@ import io.sagaledger.model.Request;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.SagaStatistics;
 import io.sagaledger.model.Settings;
+import io.sagaledger.model.operation.account.GetAccounts;
 import io.sagaledger.model.operation.cluster.FencedWrite;
 import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.ArchivePolicy;
@@ -40,12 +41,14 @@ import io.sagaledger.replica.machine.HistoryWriter;
 import io.sagaledger.replica.machine.KeyUsage;
 import io.sagaledger.replica.machine.MachineMessage;
 import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** The state machine of a payment shard. It passes each input to the component that applies it. */
@@ -211,7 +214,12 @@ public final class PaymentMachine implements ReplicatedStateMachine {
 
     @Override
     public ApplyResult captureCut(Principal principal, CutRequest query) {
-        return new GroupQueries(state, history).addBranches(query, executeRead(principal, query));
+        return new BranchCaptures(state).addBranches(query, executeRead(principal, query));
+    }
+
+    @Override
+    public UnaryOperator<MachineResponse> captureCutSupplement(CutRequest query) {
+        return new BranchCaptures(state).captureUndecidedBranches((GetAccounts) query);
     }
 
     @Override

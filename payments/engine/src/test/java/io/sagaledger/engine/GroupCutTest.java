@@ -4,6 +4,7 @@ import static io.sagaledger.engine.GroupFixture.PAYEES;
 import static io.sagaledger.engine.GroupFixture.PAYERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.model.Reason;
 import io.sagaledger.model.Response;
 import io.sagaledger.model.Settings;
@@ -13,12 +14,14 @@ import io.sagaledger.model.operation.account.GetPositions;
 import io.sagaledger.model.operation.cluster.GetAudit;
 import io.sagaledger.model.operation.fee.GetAccruedFees;
 import io.sagaledger.model.operation.settings.PutFee;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -74,6 +77,25 @@ class GroupCutTest {
             assertThat(group.reason()).isIn(null, expires ? Reason.EXPIRED : null);
         }
         fixture.assertNothingOpen();
+    }
+
+    @Test
+    void capturesNothingOfAnotherBanksGroupsThatWaitForApproval() {
+        var waiting = new GroupFixture("http://bank.example/approve");
+        List<Integer> captureSizes = new ArrayList<>();
+
+        for (int index = 0; index < 20; index++) {
+            waiting.startGroup("key" + index, PAYERS[0], PAYEES[1], 1, PAYERS[0], PAYEES[2], 1);
+            waiting.cluster.deliverAllMessages();
+            TestReplica owner = waiting.cluster.getOwner(1);
+            var writer = new ByteWriter();
+            owner.resolveResult(owner.machine.captureCut(waiting.shop, new GetAccounts(PAYEES)))
+                    .join()
+                    .writeTo(writer);
+            captureSizes.add(writer.size());
+        }
+
+        assertThat(captureSizes).containsOnly(captureSizes.getFirst());
     }
 
     private void checkCuts() {

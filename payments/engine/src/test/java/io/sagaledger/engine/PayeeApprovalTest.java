@@ -270,6 +270,28 @@ class PayeeApprovalTest {
                 .isInstanceOf(Response.Transfer.class);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsASurvivingCreditAfterThePayersShardLostTheApproval(boolean requestSurvives) {
+        TransferId id = startTransferWithReplyInChannel();
+        if (requestSurvives) {
+            cluster.deliverAllMessages();
+        }
+        Runnable rollback = cluster.prepareRollback(0);
+        cluster.deliverAllMessages();
+        cluster.runSaga(createVerdict(id, true, 1));
+
+        rollback.run();
+        cluster.reconcileShards();
+        cluster.deliverAllMessages();
+
+        assertThat(cluster.getTransfer(id).state()).isEqualTo(TransferState.COMPLETED);
+        assertThat(cluster.getOwner(0).machine.listEndpointCalls())
+                .map(ApprovalTask.class::cast)
+                .map(task -> task.id() + " " + task.type())
+                .containsExactly(id + " CREDIT_NOTICE");
+    }
+
     private void setUrls(String participant, String approvalUrl, String creditApprovalUrl) {
         cluster.changeSettings(new PutParticipant(
                 participant, Patch.of(approvalUrl), Patch.ofAbsent(), "secret", Patch.of(creditApprovalUrl)));

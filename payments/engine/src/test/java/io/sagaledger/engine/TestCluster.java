@@ -41,6 +41,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -270,17 +271,23 @@ final class TestCluster {
     /** Executes a query at a cut, which is consistent because no shard applies anything meanwhile. */
     Response queryCut(Request.CutQuery query) {
         List<MachineResponse> parts = new ArrayList<>();
+        List<UnaryOperator<MachineResponse>> supplements = new ArrayList<>();
         List<ByteReader> inTransit = new ArrayList<>();
         for (int shard : query.getShards(SHARDING)) {
             TestReplica owner = owners.get(shard);
             parts.add(owner.resolveResult(owner.machine.captureCut(Principal.OPERATOR, query))
                     .join());
+            if (parts.getLast().needsSupplement()) {
+                supplements.add(owner.machine.captureCutSupplement(query));
+            }
             for (TestReplica.SentMessage message : owner.outbox) {
                 if (owner.machine.affectsCut(query, new ByteReader(message.bytes()))) {
                     inTransit.add(new ByteReader(message.bytes()));
                 }
             }
         }
+        MachineResponse summary = PaymentProtocol.INSTANCE.summarizeCut(parts);
+        supplements.forEach(supplement -> parts.add(supplement.apply(summary)));
         Response response = PaymentProtocol.INSTANCE.combineCut(query, parts, inTransit);
         return response instanceof Response.WithBranches wrapper ? wrapper.result() : response;
     }

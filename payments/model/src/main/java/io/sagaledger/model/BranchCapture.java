@@ -5,13 +5,11 @@ import io.sagaledger.codec.ByteWriter;
 import java.util.List;
 
 /**
- * What one shard had yet to apply of one group at a consistent cut.
+ * What one shard had yet to apply of one committed group at a consistent cut.
  *
- * @param committed whether the shard knew of the group's commit. If any shard of a cut does, the cut contains the commit.
  * @param presumed whether the coordinator states this for a shard that does not know of the commit. The shard's own capture replaces it.
  */
-public record BranchCapture(
-        int shard, TransferId groupId, boolean committed, boolean presumed, List<Movement> unappliedMovements) {
+public record BranchCapture(int shard, TransferId groupId, boolean presumed, List<Movement> unappliedMovements) {
     /** A credit of {@code amount} to {@code account}, or the settlement of its hold of {@code amount} plus {@code fee}. */
     public record Movement(
             long account,
@@ -55,7 +53,6 @@ public record BranchCapture(
     public void writeTo(ByteWriter writer) {
         writer.writeVarLong(shard);
         groupId.writeTo(writer);
-        writer.writeBoolean(committed);
         writer.writeBoolean(presumed);
         writer.writeList(unappliedMovements, Movement::writeTo);
     }
@@ -64,7 +61,6 @@ public record BranchCapture(
         return new BranchCapture(
                 reader.readVarInt(),
                 TransferId.readFrom(reader),
-                reader.readBoolean(),
                 reader.readBoolean(),
                 reader.readList(Movement::readFrom));
     }

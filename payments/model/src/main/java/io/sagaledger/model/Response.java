@@ -364,8 +364,12 @@ public sealed interface Response extends MachineResponse, View {
         }
     }
 
-    /** A shard's part of a cut with its branches, or the result of a cut with the branches whose movements it has counted in advance. */
-    record WithBranches(Response result, List<BranchCapture> branches) implements Response {
+    /**
+     * A shard's part of a cut with its branches, or the result of a cut with the branches whose movements it has counted in advance.
+     *
+     * @param needsSupplement whether the part omits branches whose commit only another shard may know
+     */
+    record WithBranches(Response result, List<BranchCapture> branches, boolean needsSupplement) implements Response {
         private static final long BYTES_PER_OBJECT = 80;
 
         @Override
@@ -378,7 +382,11 @@ public sealed interface Response extends MachineResponse, View {
         }
     }
 
+    /** The groups whose commit any shard of a cut knows. */
+    record CommittedGroups(List<TransferId> groupIds) implements Response {}
+
     record MovementsApplied() implements Response {}
+
     /** A transfer that may have refunds, whose total the payee's shard keeps under {@code creditId}. */
     record RefundCandidate(Transfer transfer, TransferId creditId) implements Response {}
 

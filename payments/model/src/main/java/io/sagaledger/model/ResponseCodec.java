@@ -34,6 +34,7 @@ public final class ResponseCodec {
     private static final int GROUP_STATUS = 55;
     private static final int WITH_BRANCHES = 56;
     private static final int MOVEMENTS_APPLIED = 57;
+    private static final int COMMITTED_GROUPS = 58;
     private static final int USAGE = 82;
     private static final int KEY_MATCH_PAGE = 116;
 
@@ -73,6 +74,7 @@ public final class ResponseCodec {
             case Response.GroupStatus _ -> GROUP_STATUS;
             case Response.WithBranches _ -> WITH_BRANCHES;
             case Response.MovementsApplied _ -> MOVEMENTS_APPLIED;
+            case Response.CommittedGroups _ -> COMMITTED_GROUPS;
             case Response.RefundOriginal _ -> REFUND_ORIGINAL;
             case Response.RefundCandidate _ -> REFUND_CANDIDATE;
             case Response.LossBooking _ -> LOSS_BOOKING;
@@ -135,8 +137,10 @@ public final class ResponseCodec {
             case Response.WithBranches value -> {
                 writeResponse(value.result(), writer);
                 writer.writeList(value.branches(), BranchCapture::writeTo);
+                writer.writeBoolean(value.needsSupplement());
             }
             case Response.MovementsApplied _ -> {}
+            case Response.CommittedGroups value -> writer.writeList(value.groupIds(), TransferId::writeTo);
             case Response.LossPage value -> {
                 writer.writeList(value.losses(), Losses.Listing::writeTo);
                 writer.writeVarLong(value.nextCursor());
@@ -208,7 +212,9 @@ public final class ResponseCodec {
                 new Response.AuditRecords(reader.readList(AuditLogRecord::readFrom), reader.readVarLong());
             case GROUP_STATUS -> Response.GroupStatus.readFields(reader);
             case WITH_BRANCHES ->
-                new Response.WithBranches(readResponse(reader), reader.readList(BranchCapture::readFrom));
+                new Response.WithBranches(
+                        readResponse(reader), reader.readList(BranchCapture::readFrom), reader.readBoolean());
+            case COMMITTED_GROUPS -> new Response.CommittedGroups(reader.readList(TransferId::readFrom));
             case MOVEMENTS_APPLIED -> new Response.MovementsApplied();
             case LOSS_PAGE -> new Response.LossPage(reader.readList(Losses.Listing::readFrom), reader.readVarLong());
             case REFUND_ORIGINAL -> new Response.RefundOriginal(readTransfer(reader), reader.readSignedVarLong());

@@ -17,10 +17,12 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 
 /**
  * Runs one query at a consistent cut, in three rounds: register with a replica of each shard, capture at a cut number above all of
  * theirs, and wait until the messages in transit that the result includes are applied, so that no later read precedes it.
+ * If a captured part needs a supplement, one more round follows the second.
  */
 public final class CutCoordinator {
     private static final int MAX_ATTEMPTS = 3;
@@ -69,12 +71,32 @@ public final class CutCoordinator {
                 .max()
                 .orElse(0);
         long cutNumber = CutQuery.selectCutNumber(query, maxCutNumber + 1);
-        BiConsumer<Integer, Consumer<Reply>> sender = (shard, onReply) -> {
+        runRound(
+                shards,
+                createSender(opened, queryId -> new Call.CaptureCut(queryId, cutNumber)),
+                Reply.CutCaptured.class,
+                captures -> supplementCut(opened, new CutResult(captures)));
+    }
+
+    private void supplementCut(Map<Integer, Reply.CutOpened> opened, CutResult result) {
+        MachineResponse summary = result.summarizeParts(protocol);
+        runRound(
+                result.getIncompleteShards(),
+                createSender(opened, queryId -> new Call.SupplementCut(queryId, summary)),
+                Reply.Executed.class,
+                supplements -> {
+                    supplements.values().forEach(supplement -> result.addSupplement(supplement.response()));
+                    awaitMessages(result);
+                });
+    }
+
+    /** Returns a sender to the replicas with which the query is registered. {@code callFactory} takes the query's id there. */
+    private BiConsumer<Integer, Consumer<Reply>> createSender(
+            Map<Integer, Reply.CutOpened> opened, LongFunction<Call> callFactory) {
+        return (shard, onReply) -> {
             Reply.CutOpened registration = Objects.requireNonNull(opened.get(shard));
-            router.callNode(
-                    registration.node(), shard, new Call.CaptureCut(registration.queryId(), cutNumber), onReply);
+            router.callNode(registration.node(), shard, callFactory.apply(registration.queryId()), onReply);
         };
-        runRound(shards, sender, Reply.CutCaptured.class, captures -> awaitMessages(new CutResult(captures)));
     }
 
     private void awaitMessages(CutResult result) {

@@ -5,10 +5,12 @@ import io.sagaledger.replica.channel.ChannelState;
 import io.sagaledger.replica.channel.ChannelSuspensions;
 import io.sagaledger.replica.channel.MessageQueue;
 import io.sagaledger.replica.log.ShardState;
+import io.sagaledger.replica.machine.ApplyResult;
 import io.sagaledger.replica.machine.CutRequest;
 import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
 import io.sagaledger.replica.machine.Refusal;
+import io.sagaledger.replica.machine.ReplicatedStateMachine;
 import io.sagaledger.replica.result.ResultResolver;
 import io.sagaledger.replica.routing.Call;
 import io.sagaledger.replica.routing.Reply;
@@ -104,6 +106,16 @@ public final class CutParticipant {
         requireCut(call.cutNumber());
     }
 
+    public Reply supplementCut(Call.SupplementCut call) {
+        CutQuery query = queries.get(call.queryId());
+        CutQuery.Capture capture = query == null ? null : query.findTargetCapture();
+        if (query == null || capture == null || capture.supplement() == null) {
+            return Reply.Failed.NOT_SERVING;
+        }
+        removeQuery(query);
+        return new Reply.Executed(capture.supplement().apply(call.summary()));
+    }
+
     public Reply advanceCut(long cutNumber) {
         requireCut(cutNumber);
         return new Reply.CutOpened(
@@ -137,11 +149,16 @@ public final class CutParticipant {
                 failQuery(query);
                 continue;
             }
+            ReplicatedStateMachine machine = state.get().getMachine();
+            ApplyResult result = machine.captureCut(query.call.principal(), query.call.query());
+            boolean needsSupplement =
+                    result instanceof ApplyResult.Ready(MachineResponse part) && part.needsSupplement();
             var capture = new CutQuery.Capture(
                     firstCutNumber,
                     lastCutNumber,
                     context.getNowNanos(),
-                    state.get().getMachine().captureCut(query.call.principal(), query.call.query()),
+                    result,
+                    needsSupplement ? machine.captureCutSupplement(query.call.query()) : null,
                     appliedSequences,
                     listAffectingMessages(query.call.query()));
             if (query.tryAddCapture(capture)) {
@@ -180,7 +197,9 @@ public final class CutParticipant {
     private void replyIfCaptured(CutQuery query) {
         CutQuery.Capture capture = query.findTargetCapture();
         if (capture != null) {
-            removeQuery(query);
+            if (capture.supplement() == null) {
+                removeQuery(query);
+            }
             results.resolveReadResult(
                     Principal.OPERATOR.participantId(),
                     capture.result(),

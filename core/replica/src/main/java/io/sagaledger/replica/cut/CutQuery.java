@@ -9,6 +9,7 @@ import io.sagaledger.replica.routing.Reply;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,7 @@ final class CutQuery {
             long lastCutNumber,
             long timeNanos,
             ApplyResult result,
+            @Nullable UnaryOperator<MachineResponse> supplement,
             long[] appliedSequences,
             List<Reply.OutboxMessage> messages) {
         boolean includesCut(long cutNumber) {
@@ -61,6 +63,7 @@ final class CutQuery {
     private final List<Capture> captures = new ArrayList<>();
     private final MemoryBudget.Reservation memory;
     private long targetCutNumber;
+    private boolean replied;
     private @Nullable Consumer<Reply> callback;
 
     CutQuery(long id, Call.OpenCut call, long deadlineNanos, MemoryBudget budget) {
@@ -85,7 +88,9 @@ final class CutQuery {
 
     /** Returns whether the query may need a cut from {@code firstCutNumber} to {@code lastCutNumber}. */
     boolean needsCapture(long firstCutNumber, long lastCutNumber) {
-        return (callback == null ? selectCutNumber(call.query(), firstCutNumber) : targetCutNumber) <= lastCutNumber;
+        return !replied
+                && (callback == null ? selectCutNumber(call.query(), firstCutNumber) : targetCutNumber)
+                        <= lastCutNumber;
     }
 
     /** Reserves the query's own memory from its participant's share. */
@@ -113,9 +118,10 @@ final class CutQuery {
         }
     }
 
-    /** Does nothing before the target cut number is set, when no call waits for a reply. */
+    /** Does nothing unless a call waits for a reply. */
     void sendReply(Reply reply) {
-        if (callback != null) {
+        if (callback != null && !replied) {
+            replied = true;
             callback.accept(reply);
         }
     }

@@ -9,17 +9,23 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** The shards' captures of one cut, and the messages that were in a channel between them. */
 final class CutResult {
     private final List<MachineResponse> parts = new ArrayList<>();
+    private final Set<Integer> incompleteShards = new TreeSet<>();
     private final List<ByteReader> messagesInTransit = new ArrayList<>();
     private final Map<Integer, long[]> unappliedSequences = new TreeMap<>();
 
     CutResult(Map<Integer, Reply.CutCaptured> captures) {
         captures.forEach((source, capture) -> {
             parts.add(capture.response());
+            if (capture.response().needsSupplement()) {
+                incompleteShards.add(source);
+            }
             for (Reply.OutboxMessage message : capture.messages()) {
                 int destination = message.destinationShard();
                 long[] applied =
@@ -31,6 +37,19 @@ final class CutResult {
                 }
             }
         });
+    }
+
+    /** Returns the shards whose parts need a supplement. */
+    Set<Integer> getIncompleteShards() {
+        return incompleteShards;
+    }
+
+    MachineResponse summarizeParts(MachineProtocol protocol) {
+        return protocol.summarizeCut(parts);
+    }
+
+    void addSupplement(MachineResponse supplement) {
+        parts.add(supplement);
     }
 
     /** Returns, by destination and source, the last message in transit that affects the result. */

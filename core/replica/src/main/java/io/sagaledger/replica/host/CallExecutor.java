@@ -72,6 +72,7 @@ final class CallExecutor {
                 executeRequest(principal, request, callback);
             case Call.OpenCut open -> reads.add(() -> callback.accept(cuts.openCut(open)), callback);
             case Call.CaptureCut capture -> cuts.captureCut(capture, callback);
+            case Call.SupplementCut supplement -> callback.accept(cuts.supplementCut(supplement));
             case Call.AdvanceCut(long cutNumber) -> callback.accept(cuts.advanceCut(cutNumber));
             case Call.AwaitMessages(long[] sequences) -> cuts.awaitMessages(sequences, callback);
             case Call.InspectChannel inspection -> inspector.inspectChannel(inspection, callback);

@@ -39,10 +39,13 @@ public interface MachineProtocol {
     /** Returns whether {@code response} rejects the caller's token, which a stale replica may not know yet. */
     boolean isUnauthorized(MachineResponse response);
 
+    /** Returns what the shards need to know of {@code parts} for their {@link ReplicatedStateMachine#captureCutSupplement supplements}. */
+    MachineResponse summarizeCut(List<MachineResponse> parts);
+
     /**
      * Combines the result of {@code query}.
      *
-     * @param parts what each shard captured, in shard order; none is a problem
+     * @param parts what each shard captured, in shard order, and then the supplements; none is a problem
      * @param messagesInTransit the messages between those shards that were in a channel at the cut and {@link
      *     ReplicatedStateMachine#affectsCut affect it}
      */

@@ -10,6 +10,11 @@ public interface MachineResponse {
     /** Writes the type code, the length and the fields. */
     void writeTo(ByteWriter writer);
 
+    /** Returns whether this part of a cut needs a {@link ReplicatedStateMachine#captureCutSupplement supplement}. */
+    default boolean needsSupplement() {
+        return false;
+    }
+
     /** Returns the heap of the fields whose size the caller of a {@link CutRequest} chooses. */
     default long estimateHeapBytes() {
         return 0;

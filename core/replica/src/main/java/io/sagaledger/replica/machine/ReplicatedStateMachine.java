@@ -4,6 +4,7 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.Snapshot;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,12 @@ public interface ReplicatedStateMachine {
 
     /** Captures this shard's part of a query at a consistent cut. */
     ApplyResult captureCut(Principal principal, CutRequest query);
+
+    /**
+     * Captures, without copying it, the state that matters to {@code query} only in combination with another shard's part. The result
+     * maps the {@link MachineProtocol#summarizeCut summary} of all parts to one more part.
+     */
+    UnaryOperator<MachineResponse> captureCutSupplement(CutRequest query);
 
     /** Returns whether {@code message}, from an outbox, changes the result of {@code query} if it is in its channel at the cut. */
     boolean affectsCut(CutRequest query, ByteReader message);

@@ -9,6 +9,7 @@ import io.sagaledger.replica.machine.FeatureLevel;
 import io.sagaledger.replica.machine.Idempotency;
 import io.sagaledger.replica.machine.MachineProtocol;
 import io.sagaledger.replica.machine.MachineRequest;
+import io.sagaledger.replica.machine.MachineResponse;
 import io.sagaledger.replica.machine.Principal;
 
 /** What a router asks of one replica. */
@@ -20,6 +21,9 @@ public sealed interface Call {
 
     /** Asks for what a registered query captured when the shard first reached {@code cutNumber}. */
     record CaptureCut(long queryId, long cutNumber) implements Call {}
+
+    /** Asks for the supplement of a captured part that needs one, given the {@code summary} of all parts. */
+    record SupplementCut(long queryId, MachineResponse summary) implements Call {}
 
     /** Waits until the shard has applied the channel message {@code sequences[source]} of each source. */
     record AwaitMessages(long[] sequences) implements Call {}
@@ -86,6 +90,11 @@ public sealed interface Call {
                 writer.writeLong(queryId);
                 writer.writeVarLong(cutNumber);
             }
+            case SupplementCut(long queryId, MachineResponse summary) -> {
+                writer.writeByte(13);
+                writer.writeLong(queryId);
+                summary.writeTo(writer);
+            }
             case AwaitMessages(long[] sequences) -> {
                 writer.writeByte(3);
                 writer.writeVarLongs(sequences);
@@ -118,6 +127,7 @@ public sealed interface Call {
             case 10 -> InspectChannel.readFields(reader);
             case 11 -> new AdvanceCut(reader.readVarLong());
             case 12 -> new RelayInspection(reader.readVarInt(), InspectChannel.readFields(reader));
+            case 13 -> new SupplementCut(reader.readLong(), protocol.readResponse(reader));
             default -> throw new MalformedDataException("unknown call tag=" + tag);
         };
     }

@@ -1,5 +1,6 @@
 package io.sagaledger.engine.context;
 
+import io.sagaledger.ledger.table.PageCopier;
 import io.sagaledger.ledger.table.ScratchSpace;
 import io.sagaledger.model.Retention;
 import io.sagaledger.replica.machine.Sharding;
@@ -12,8 +13,13 @@ import io.sagaledger.replica.machine.Sharding;
  * @param scratchSpace holds the tables that only a loss of data fills, and that have no size limit
  */
 public record SagaConfig(
-        int shard, Sharding sharding, long keyHashSeed, Retention defaultRetention, ScratchSpace scratchSpace) {
+        int shard,
+        Sharding sharding,
+        long keyHashSeed,
+        Retention defaultRetention,
+        ScratchSpace scratchSpace,
+        PageCopier pageCopier) {
     public SagaConfig(int shard, Sharding sharding, long keyHashSeed) {
-        this(shard, sharding, keyHashSeed, Retention.DEFAULT, ScratchSpace.HEAP);
+        this(shard, sharding, keyHashSeed, Retention.DEFAULT, ScratchSpace.HEAP, PageCopier.UNLIMITED);
     }
 }

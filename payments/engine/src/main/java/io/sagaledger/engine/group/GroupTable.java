@@ -6,6 +6,7 @@ import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.table.UsageCounter;
 import io.sagaledger.model.GroupLeg;
 import io.sagaledger.model.TransferId;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -14,6 +15,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
 
 /** The open groups that one shard coordinates, and its branches of any shard's groups. */
 public final class GroupTable {
@@ -25,8 +28,9 @@ public final class GroupTable {
 
     private final MachineContext context;
     private final NavigableMap<Long, OpenGroup> groupsBySequence = new TreeMap<>();
-    private final NavigableMap<Long, Branch> branchesByNumber = new TreeMap<>();
-    private final Map<Long, Set<Long>> groupNumbersByAccount = new TreeMap<>();
+    private PSortedMap<Long, Branch> branchesByNumber = TreePMap.empty();
+    private final AccountGroupIndex undecidedBranches = new AccountGroupIndex();
+    private final AccountGroupIndex committedBranches = new AccountGroupIndex();
     private final Set<Long> committedSequences = new TreeSet<>();
     private final Set<Long> committedGroupNumbers = new TreeSet<>();
     private final UsageCounter usedBytes = new UsageCounter();
@@ -125,13 +129,26 @@ public final class GroupTable {
         return List.copyOf(branchesByNumber.values());
     }
 
-    /** Returns the branches in which one of this shard's {@code accounts} pays or is paid. */
-    public List<Branch> listBranchesOf(long... accounts) {
-        Set<Long> groupNumbers = new TreeSet<>();
-        for (long account : accounts) {
-            groupNumbers.addAll(groupNumbersByAccount.getOrDefault(account, Set.of()));
-        }
-        return groupNumbers.stream().map(branchesByNumber::get).toList();
+    /** Returns the present branches by {@link #getGroupNumber}, as an immutable map. */
+    public Map<Long, Branch> getBranchesByNumber() {
+        return branchesByNumber;
+    }
+
+    /** Returns the branches without a known commit in which this shard's {@code account} pays or is paid. */
+    public List<Branch> listUndecidedBranchesOf(long account) {
+        return undecidedBranches.listGroupNumbers(account).stream()
+                .map(branchesByNumber::get)
+                .toList();
+    }
+
+    public boolean hasUndecidedBranch(long[] accounts) {
+        return undecidedBranches.containsAnyAccount(accounts);
+    }
+
+    public List<Branch> listCommittedBranchesOf(long[] accounts) {
+        return committedBranches.listGroupNumbers(accounts).stream()
+                .map(branchesByNumber::get)
+                .toList();
     }
 
     public List<Branch> listCommittedBranches() {
@@ -140,28 +157,23 @@ public final class GroupTable {
 
     public void putBranch(Branch branch) {
         Long groupNumber = getGroupNumber(branch.getGroupId());
-        if (branch.committed()) {
-            committedGroupNumbers.add(groupNumber);
-        }
-        if (branchesByNumber.put(groupNumber, branch) == null) {
+        if (!branchesByNumber.containsKey(groupNumber)) {
             usedBytes.add(branch.participantId(), getBytes(branch));
-            streamOwnAccounts(branch)
-                    .forEach(account -> groupNumbersByAccount
-                            .computeIfAbsent(account, _ -> new TreeSet<>())
-                            .add(groupNumber));
+            undecidedBranches.addGroup(groupNumber, streamOwnAccounts(branch));
         }
+        if (branch.committed() && committedGroupNumbers.add(groupNumber)) {
+            undecidedBranches.removeGroup(groupNumber, streamOwnAccounts(branch));
+            committedBranches.addGroup(groupNumber, streamOwnAccounts(branch));
+        }
+        branchesByNumber = branchesByNumber.plus(groupNumber, branch);
     }
 
     public void removeBranch(Branch branch) {
         long groupNumber = getGroupNumber(branch.getGroupId());
-        branchesByNumber.remove(groupNumber);
-        committedGroupNumbers.remove(groupNumber);
+        branchesByNumber = branchesByNumber.minus(groupNumber);
         usedBytes.add(branch.participantId(), -getBytes(branch));
-        streamOwnAccounts(branch)
-                .forEach(account -> groupNumbersByAccount.computeIfPresent(account, (_, groupNumbers) -> {
-                    groupNumbers.remove(groupNumber);
-                    return groupNumbers.isEmpty() ? null : groupNumbers;
-                }));
+        AccountGroupIndex index = committedGroupNumbers.remove(groupNumber) ? committedBranches : undecidedBranches;
+        index.removeGroup(groupNumber, streamOwnAccounts(branch));
     }
 
     private static long getBytes(Branch branch) {
@@ -177,7 +189,7 @@ public final class GroupTable {
 
     public SnapshotPart takeSnapshot() {
         List<OpenGroup> groups = listGroups();
-        List<Branch> branches = listBranches();
+        Collection<Branch> branches = branchesByNumber.values();
         boolean stored = context.getRules().hasTransferGroups();
         return chunks -> {
             if (stored) {

@@ -47,9 +47,9 @@ final class CutQueries {
         if (!query.deep()) {
             return createAudit(state.ledger.getAuditTotals(), collectedFees, inFlightCount, losses);
         }
-        DeepAudit audit = state.ledger.captureDeepAudit();
+        DeepAudit audit = state.pageCopier.captureTables(state.ledger::captureDeepAudit);
         Stream<Losses.Transfer> listedLosses = state.losses.captureListedLosses();
-        Runnable addHolds = state.sagas.captureHolds(audit);
+        Runnable addHolds = state.pageCopier.captureTables(() -> state.sagas.captureHolds(audit));
         return new ApplyResult.Deferred(_ -> {
             addHolds.run();
             return createAudit(

@@ -141,9 +141,9 @@ final class GroupBranches {
 
     /** A leg that has voted cannot end by itself, so this asks its coordinator, which may have committed already. */
     void abortVotedLegs(long payer, Reason reason) {
-        for (Branch branch : state.groups.listBranchesOf(payer)) {
+        for (Branch branch : state.groups.listUndecidedBranchesOf(payer)) {
             branch.sides().values().stream()
-                    .filter(side -> side.leg().payer() == payer && side.isDebitPending() && !branch.committed())
+                    .filter(side -> side.leg().payer() == payer && side.isDebitPending())
                     .limit(1)
                     .forEach(side -> state.groupOutbox.sendToCoordinator(new GroupMessage.AbortRequest(
                             branch.getGroupId(), side.leg().index(), reason)));

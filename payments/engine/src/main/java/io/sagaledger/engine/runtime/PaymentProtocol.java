@@ -10,6 +10,7 @@ import io.sagaledger.engine.history.StoredTransferRow;
 import io.sagaledger.engine.level1.EntryTranslator;
 import io.sagaledger.engine.message.MessageCodec;
 import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.ledger.table.PageCopier;
 import io.sagaledger.ledger.table.ScratchSpace;
 import io.sagaledger.model.ErrorCode;
 import io.sagaledger.model.Request;
@@ -36,13 +37,16 @@ import java.util.function.Supplier;
 
 /** Connects the payment state machine, and its requests and responses, to the replica runtime. */
 public final class PaymentProtocol implements MachineProtocol {
-    public static final PaymentProtocol INSTANCE = new PaymentProtocol(Retention.DEFAULT, ScratchSpace.HEAP);
+    public static final PaymentProtocol INSTANCE =
+            new PaymentProtocol(Retention.DEFAULT, ScratchSpace.HEAP, PageCopier.UNLIMITED);
 
     private final Retention defaultRetention;
     private final ScratchSpace scratchSpace;
+    private final PageCopier pageCopier;
 
     /** Creates a protocol whose machines apply {@code defaultRetention} until the replicated one is set. */
-    public PaymentProtocol(Retention defaultRetention, ScratchSpace scratchSpace) {
+    public PaymentProtocol(Retention defaultRetention, ScratchSpace scratchSpace, PageCopier pageCopier) {
+        this.pageCopier = pageCopier;
         this.scratchSpace = scratchSpace;
         this.defaultRetention = defaultRetention;
     }
@@ -66,7 +70,13 @@ public final class PaymentProtocol implements MachineProtocol {
 
     private MachineState createState(MachineConfig config, Consumer<Effect> effects) {
         return new MachineState(
-                new SagaConfig(config.shard(), config.sharding(), config.keyHashSeed(), defaultRetention, scratchSpace),
+                new SagaConfig(
+                        config.shard(),
+                        config.sharding(),
+                        config.keyHashSeed(),
+                        defaultRetention,
+                        scratchSpace,
+                        pageCopier),
                 effects);
     }
 
@@ -112,6 +122,11 @@ public final class PaymentProtocol implements MachineProtocol {
     @Override
     public boolean isUnauthorized(MachineResponse response) {
         return response instanceof Response.Problem problem && problem.code() == ErrorCode.UNAUTHORIZED;
+    }
+
+    @Override
+    public Response summarizeCut(List<MachineResponse> parts) {
+        return CutCombiner.listCommittedGroups(parts);
     }
 
     @Override

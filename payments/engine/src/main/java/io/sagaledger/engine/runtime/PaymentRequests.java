@@ -45,7 +45,7 @@ public final class PaymentRequests {
 
     /** Delays the result of a cut until the movements that it has counted in advance are applied, so that no later read precedes it. */
     private static void awaitGroupMovements(ShardHost host, Response response, Consumer<Response> callback) {
-        if (!(response instanceof Response.WithBranches(Response result, List<BranchCapture> branches))) {
+        if (!(response instanceof Response.WithBranches(Response result, List<BranchCapture> branches, boolean _))) {
             callback.accept(response);
             return;
         }

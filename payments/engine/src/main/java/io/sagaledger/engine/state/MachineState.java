@@ -36,6 +36,7 @@ import io.sagaledger.engine.table.PartialReplies;
 import io.sagaledger.engine.table.RefundCounters;
 import io.sagaledger.ledger.Account;
 import io.sagaledger.ledger.Ledger;
+import io.sagaledger.ledger.table.PageCopier;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.PackedKey;
 import io.sagaledger.model.Response;
@@ -58,6 +59,7 @@ public final class MachineState {
     public static final long SEQUENCES_PER_MILLISECOND = 512;
 
     public final MachineContext context;
+    public final PageCopier pageCopier;
     public final Ledger ledger = new Ledger();
     public final SagaTable sagas;
     public final ReplicatedSettings settings;
@@ -91,6 +93,7 @@ public final class MachineState {
     public MachineState(SagaConfig config, Consumer<Effect> effects, KeyHasher keyHasher) {
         context = new MachineContext(config, effects, keyHasher);
         defaultRetention = config.defaultRetention();
+        pageCopier = config.pageCopier();
         refunds = new RefundCounters(context, ledger);
         sagas = new SagaTable(SagaDefinitions.CODES, context, ledger, refunds);
         settings = new ReplicatedSettings(config.sharding().shardCount(), new SettingsChannel(context));
@@ -192,7 +195,7 @@ public final class MachineState {
     public Snapshot takeSnapshot() {
         ByteWriter header = new ByteWriter();
         writeHeader(header);
-        SnapshotPart body = SnapshotPart.concatenateParts(
+        SnapshotPart body = pageCopier.captureTables(() -> SnapshotPart.concatenateParts(
                 settings.takeSnapshot(),
                 ledger.takeSnapshot(),
                 sagas.takeSnapshot(),
@@ -200,7 +203,7 @@ public final class MachineState {
                 losses.takeSnapshot(),
                 groups.takeSnapshot(),
                 bookingReceipts.takeSnapshot(),
-                notices.takeSnapshot());
+                notices.takeSnapshot()));
         return chunkSink -> {
             ChunkWriter chunks = new ChunkWriter(chunkSink);
             chunks.writeLargeItem(header);

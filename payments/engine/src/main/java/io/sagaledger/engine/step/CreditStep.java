@@ -45,7 +45,7 @@ public final class CreditStep implements RemoteAction {
 
     @Override
     public StepResult executeStep(Saga saga, StepContext context) {
-        if (!context.losses().isEmpty() && SurvivingCredits.tryReuseCredit(saga, context.losses(), context.machine())) {
+        if (!context.losses().isEmpty() && SurvivingCredits.tryReuseCredit(saga, context)) {
             return StepResult.Progress.DONE;
         }
         if (saga.getCapturedAmount() == 0) {

@@ -3,8 +3,10 @@ package io.sagaledger.engine.step;
 import io.sagaledger.engine.context.MachineContext;
 import io.sagaledger.engine.message.Stamp;
 import io.sagaledger.engine.saga.Saga;
+import io.sagaledger.engine.saga.StepContext;
 import io.sagaledger.engine.table.Loss;
 import io.sagaledger.engine.table.LossTable;
+import io.sagaledger.model.ApprovalRole;
 import io.sagaledger.model.Losses;
 import io.sagaledger.model.Step;
 import io.sagaledger.model.TransferKind;
@@ -31,12 +33,21 @@ public final class SurvivingCredits {
     }
 
     /** Records a surviving credit as the credit step of {@code saga}, and returns whether there is one. */
-    public static boolean tryReuseCredit(Saga saga, LossTable losses, MachineContext context) {
-        Loss loss = findLoss(saga, Loss.State.OPEN, losses, context);
+    public static boolean tryReuseCredit(Saga saga, StepContext context) {
+        LossTable losses = context.losses();
+        Loss loss = findLoss(saga, Loss.State.OPEN, losses, context.machine());
         if (loss == null || losses.isReconciling(loss)) {
             return false;
         }
-        reuseCredit(saga, loss, losses, context);
+        reuseCredit(saga, loss, losses, context.machine());
+        // The shard may have lost that it asked the payee's endpoint. A notice with a retry's id would look like a
+        // second credit.
+        if (loss.transfer().id().equals(saga.getId())
+                && saga.getKind() != TransferKind.HOLD
+                && !saga.isApprovalRequested(ApprovalRole.PAYEE)
+                && context.settings().hasApprovalEndpoint(ApprovalRole.PAYEE, saga.getPayeeParticipantId())) {
+            context.notices().sendNotice(ApprovalRole.PAYEE, saga);
+        }
         return true;
     }
 

@@ -1,5 +1,8 @@
 package io.sagaledger.ledger.table;
 
+import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The content of a page at the time of one or more snapshots.
  *
@@ -7,11 +10,13 @@ package io.sagaledger.ledger.table;
  * stays in the old generation and the copy dies young. A page that every snapshot has already read is not copied.
  */
 final class PageVersion {
-    private long[] content;
+    private final PageCopier copier = PageCopier.getCurrent();
+    private final long[] livePage;
+    private PageCopier.@Nullable Copy copy;
     private int readerCount;
 
     PageVersion(long[] livePage) {
-        content = livePage;
+        this.livePage = livePage;
     }
 
     synchronized void addReader() {
@@ -20,17 +25,17 @@ final class PageVersion {
 
     synchronized void detachFromLivePage() {
         if (readerCount > 0) {
-            content = content.clone();
+            copy = copier.copyPage(livePage, this);
         }
     }
 
     /** Returns a private copy of the content, in {@code buffer} if that has the same length, and removes one reader. */
     synchronized long[] readOnce(long[] buffer) {
-        readerCount--;
-        if (buffer.length != content.length) {
-            return content.clone();
+        long[] target = buffer.length == livePage.length ? buffer : new long[livePage.length];
+        MemorySegment.ofArray(target).copyFrom(copy == null ? MemorySegment.ofArray(livePage) : copy.content());
+        if (--readerCount == 0 && copy != null) {
+            copy.cleanable().clean();
         }
-        System.arraycopy(content, 0, buffer, 0, content.length);
-        return buffer;
+        return target;
     }
 }

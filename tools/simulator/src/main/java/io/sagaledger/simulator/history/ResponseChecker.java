@@ -68,6 +68,7 @@ final class ResponseChecker {
                     Response.GroupStatus _,
                     Response.WithBranches _,
                     Response.MovementsApplied _,
+                    Response.CommittedGroups _,
                     Response.LossBooking _,
                     Response.RefundOriginal _,
                     Response.RefundTotal _,

@@ -2,6 +2,7 @@ package io.sagaledger.server.backup.continuous;
 
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.engine.runtime.PaymentProtocol;
+import io.sagaledger.ledger.table.PageCopier;
 import io.sagaledger.ledger.table.ScratchSpace;
 import io.sagaledger.model.Retention;
 import io.sagaledger.replica.FeatureLevelConfig;
@@ -88,7 +89,8 @@ final class LogReplayer implements StorageListener {
                     new PaymentProtocol(
                             Retention.createDefault(
                                     manifest.getCarriedSettings().getRetentionHours()),
-                            ScratchSpace.HEAP),
+                            ScratchSpace.HEAP,
+                            PageCopier.UNLIMITED),
                     new ReplayEnvironment());
             host.addReplica(shard, storage.openShard(shard, tasks::add, () -> new int[] {NODE}));
             BackupSource source = Objects.requireNonNull(host.findBackupSource(shard));

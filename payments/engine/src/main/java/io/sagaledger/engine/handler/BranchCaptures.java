@@ -1,0 +1,119 @@
+package io.sagaledger.engine.handler;
+
+import com.carrotsearch.hppc.LongHashSet;
+import io.sagaledger.engine.group.Branch;
+import io.sagaledger.engine.group.OpenGroup;
+import io.sagaledger.engine.message.GroupMessage;
+import io.sagaledger.engine.state.MachineState;
+import io.sagaledger.model.BranchCapture;
+import io.sagaledger.model.GroupLeg;
+import io.sagaledger.model.Response;
+import io.sagaledger.model.operation.account.GetAccounts;
+import io.sagaledger.replica.machine.ApplyResult;
+import io.sagaledger.replica.machine.CutRequest;
+import io.sagaledger.replica.machine.MachineResponse;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Captures the movements that committed groups have yet to apply at a cut. Groups that wait for a decision cost a read nothing. */
+public record BranchCaptures(MachineState state) {
+    /** Adds the committed branches that can affect {@code query} to {@code part}, which this shard has captured for it. */
+    public ApplyResult addBranches(CutRequest query, ApplyResult part) {
+        if (query instanceof GetAccounts(long[] accounts)) {
+            List<Branch> branches = state.groups.listCommittedBranchesOf(accounts);
+            return wrapPart(part, captureBranches(branches, accounts), state.groups.hasUndecidedBranch(accounts));
+        }
+        // Any other cut includes every coordinator, which reports the branches that do not know of a commit yet.
+        List<BranchCapture> branches = Stream.concat(
+                        state.groups.listCommittedBranches().stream().map(branch -> captureBranch(branch, _ -> true)),
+                        state.groups.listCommittedGroups().stream().flatMap(this::presumeBranches))
+                .toList();
+        return wrapPart(part, branches, false);
+    }
+
+    /** The result selects, by the commits that other shards know, the branches that are undecided here now. */
+    public UnaryOperator<MachineResponse> captureUndecidedBranches(GetAccounts query) {
+        Map<Long, Branch> branchesByNumber = state.groups.getBranchesByNumber();
+        return summary -> {
+            List<Branch> branches = ((Response.CommittedGroups) summary)
+                    .groupIds().stream()
+                            .map(groupId -> branchesByNumber.get(state.groups.getGroupNumber(groupId)))
+                            .filter(branch -> branch != null && !branch.committed())
+                            .toList();
+            return new Response.WithBranches(
+                    new Response.Accounts(List.of()), captureBranches(branches, query.accounts()), false);
+        };
+    }
+
+    private static ApplyResult wrapPart(ApplyResult part, List<BranchCapture> branches, boolean needsSupplement) {
+        return switch (part) {
+            case ApplyResult.Deferred deferred ->
+                new ApplyResult.Deferred(reader -> wrapPart(deferred.task().apply(reader), branches, needsSupplement));
+            case ApplyResult.Ready(Response response)
+            when !response.isProblem() && (needsSupplement || !branches.isEmpty()) ->
+                new ApplyResult.Ready(new Response.WithBranches(response, branches, needsSupplement));
+            default -> part;
+        };
+    }
+
+    private List<BranchCapture> captureBranches(List<Branch> branches, long[] accounts) {
+        if (branches.isEmpty()) {
+            return List.of();
+        }
+        LongHashSet accountSet = LongHashSet.from(accounts);
+        return branches.stream()
+                .map(branch -> captureBranch(branch, accountSet::contains))
+                .toList();
+    }
+
+    private BranchCapture captureBranch(Branch branch, LongPredicate accountFilter) {
+        List<BranchCapture.Movement> movements = branch.sides().values().stream()
+                .flatMap(BranchCaptures::streamUnappliedMovements)
+                .filter(movement -> accountFilter.test(movement.account()))
+                .toList();
+        return new BranchCapture(state.context.getShard(), branch.getGroupId(), false, movements);
+    }
+
+    private Stream<BranchCapture> presumeBranches(OpenGroup group) {
+        return group.legs().stream()
+                .filter(leg -> !group.isLegTerminal(leg.index()))
+                .flatMap(leg -> streamUnappliedMovements(
+                        new Branch.Side(leg, group.legStatuses().get(leg.index()), true)))
+                .collect(Collectors.groupingBy(
+                        movement -> state.context.getSharding().getShard(movement.account())))
+                .entrySet()
+                .stream()
+                .map(shard -> new BranchCapture(shard.getKey(), group.id(), true, shard.getValue()));
+    }
+
+    private static Stream<BranchCapture.Movement> streamUnappliedMovements(Branch.Side side) {
+        GroupLeg leg = side.leg();
+        GroupMessage.LegStatus status = side.status();
+        Stream.Builder<BranchCapture.Movement> movements = Stream.builder();
+        if (status != null && side.isDebitPending()) {
+            movements.add(new BranchCapture.Movement(
+                    leg.payer(),
+                    leg.currency(),
+                    false,
+                    leg.amount(),
+                    status.fee(),
+                    leg.payerParticipantId(),
+                    status.payeeParticipantId()));
+        }
+        if (side.creditPending()) {
+            movements.add(new BranchCapture.Movement(
+                    leg.payee(),
+                    leg.currency(),
+                    true,
+                    leg.amount(),
+                    0,
+                    leg.payerParticipantId(),
+                    Response.Transfer.UNKNOWN_PARTICIPANT));
+        }
+        return movements.build();
+    }
+}
