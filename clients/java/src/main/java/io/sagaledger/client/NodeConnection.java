@@ -248,5 +248,9 @@ final class NodeConnection implements AutoCloseable {
     public synchronized void close() {
         closed = true;
         httpClients.forEach(HttpClient::shutdownNow);
+        // The Cleaner of an HttpClient reaches this object through its last requests, so a reference back would keep
+        // both for ever.
+        httpClients.clear();
+        currentHttpClient = null;
     }
 }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.ref.WeakReference;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -63,6 +64,28 @@ class NodeConnectionTest {
 
             assertThat(node.isReady()).isTrue();
         }
+    }
+
+    @Test
+    void closedClientBecomesUnreachable() throws IOException, InterruptedException {
+        try (var mock = new MockNode(request -> MockNode.COMPLETED)) {
+            WeakReference<ClientConfig> config = useAndCloseClient(mock);
+
+            for (int attempt = 0; attempt < 100 && config.get() != null; attempt++) {
+                System.gc();
+                Thread.sleep(100);
+            }
+
+            assertThat(config.get()).isNull();
+        }
+    }
+
+    private static WeakReference<ClientConfig> useAndCloseClient(MockNode mock) {
+        var config = new ClientConfig(List.of(mock.getUrl()), "token");
+        try (var client = new SagaledgerClient(config)) {
+            client.getTransfer("1").join();
+        }
+        return new WeakReference<>(config);
     }
 
     /** Otherwise each page of a backlog of events would read the whole backlog. */
