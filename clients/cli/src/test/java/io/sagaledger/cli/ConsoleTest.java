@@ -68,7 +68,7 @@ class ConsoleTest {
                 .startsWith("default-src 'none'")
                 .doesNotContain("unsafe");
         browser.findElement("#token").sendKeys("invalid-token", Keys.ENTER);
-        browser.waitForText("#sign-in-error", "not the operator token");
+        browser.waitForText("#sign-in-error", "not a viewer's or an admin's token");
         assertThat(browser.findElement("#dashboard").isDisplayed()).isFalse();
 
         signIn();

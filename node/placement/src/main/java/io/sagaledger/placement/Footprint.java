@@ -22,8 +22,15 @@ public record Footprint(long heapBytes, long diskBytes) {
      * @param capacity the node's maximum heap and its free disk space
      */
     boolean canAdd(Footprint replica, Footprint capacity) {
+        Footprint required = computeRequiredCapacity(replica);
+        return capacity.heapBytes >= required.heapBytes && capacity.diskBytes >= required.diskBytes;
+    }
+
+    /** Returns the least capacity for which {@link #canAdd} is true. */
+    Footprint computeRequiredCapacity(Footprint replica) {
         Footprint total = add(replica);
-        return total.heapBytes <= capacity.heapBytes / HEAP_DIVISOR
-                && capacity.diskBytes - replica.diskBytes >= total.diskBytes / DISK_GROWTH_DIVISOR + WAL_RESERVE_BYTES;
+        return new Footprint(
+                total.heapBytes * HEAP_DIVISOR,
+                replica.diskBytes + total.diskBytes / DISK_GROWTH_DIVISOR + WAL_RESERVE_BYTES);
     }
 }

@@ -97,12 +97,14 @@ final class RereplicationDriver {
         Footprint capacity = environment.measureCapacity();
         boolean hasRoom = hosted.canAdd(replica, capacity);
         if (!hasRoom && shardsWarnedOf.add(shard)) {
+            Footprint required = hosted.computeRequiredCapacity(replica);
             LOG.warn(
-                    "No room to re-replicate shard={}: it needs {}, this node hosts {}, and its maximum heap and free disk are {}",
+                    "No room to re-replicate shard={}: this node needs heap_pool_bytes={} and has {}, and needs free_disk_bytes={} and has {}",
                     shard,
-                    replica,
-                    hosted,
-                    capacity);
+                    required.heapBytes(),
+                    capacity.heapBytes(),
+                    required.diskBytes(),
+                    capacity.diskBytes());
         }
         return hasRoom;
     }

@@ -96,10 +96,11 @@ final class NodeMonitoring {
         IncidentFile file = new IncidentFile(new LocalFileSystem(context.config.dataDirectory()), incidents);
         file.loadIncidents();
         threads.scheduleBlockingTask(IncidentFile.SAVE_INTERVAL, file::saveChanges);
-        threads.scheduleTask(
-                HealthMonitor.POLL_INTERVAL,
-                () -> incidents.recordSample(
-                        health.getClusterView(), health.getReplicaStatuses(), context.logClock.getTimeMillis()));
+        threads.scheduleTask(HealthMonitor.POLL_INTERVAL, () -> {
+            long nowMillis = context.logClock.getTimeMillis();
+            incidents.recordTick(System.nanoTime(), nowMillis);
+            incidents.recordSample(health.getClusterView(), health.getReplicaStatuses(), nowMillis);
+        });
     }
 
     void startUsageReports(ParticipantQueues queues) {

@@ -20,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The incidents that this node has observed while it ran, derived from successive health samples. Thread-safe. */
@@ -29,12 +30,16 @@ public final class IncidentTimeline {
     /** An incident that recurs within this interval continues, so that shards that move one by one form one takeover. */
     static final long MERGE_INTERVAL_MILLIS = 2_000;
 
+    /** Ten sampling intervals. */
+    private static final long MIN_PAUSE_MILLIS = 2_000;
+
     /** {@link IncidentFile} stores the names. */
     private enum Kind {
         NO_QUORUM,
         UNREACHABLE,
         TAKEOVER,
-        RESTART
+        RESTART,
+        PAUSE
     }
 
     private record Condition(Kind kind, int node) {}
@@ -92,9 +97,20 @@ public final class IncidentTimeline {
     private final Map<Integer, Integer> ownerSitesByShard = new HashMap<>();
     private boolean joined;
     private boolean restarted;
+    private boolean takeoverInProgress;
+    private long tickNanos;
 
     public IncidentTimeline(int localNode) {
         this.localNode = localNode;
+    }
+
+    /** Call it before each sample. A long interval between two calls is a pause of this process, which no sample shows. */
+    public synchronized void recordTick(long nowNanos, long nowMillis) {
+        long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - tickNanos);
+        tickNanos = nowNanos;
+        if (joined && elapsedMillis >= MIN_PAUSE_MILLIS) {
+            openIncident(new Condition(Kind.PAUSE, localNode), nowMillis - elapsedMillis);
+        }
     }
 
     public synchronized void recordSample(ClusterView view, List<ShardStatus> replicas, long nowMillis) {
@@ -114,7 +130,11 @@ public final class IncidentTimeline {
                 .forEach(node -> conditions.add(new Condition(Kind.UNREACHABLE, node.id())));
         if (!view.hasQuorum()) {
             conditions.add(new Condition(Kind.NO_QUORUM, localNode));
-        } else if (recordOwners(replicas, nowMillis)) {
+        } else {
+            // Without a quorum the node cannot see a takeover end.
+            takeoverInProgress = recordOwners(replicas, nowMillis);
+        }
+        if (takeoverInProgress) {
             conditions.add(new Condition(Kind.TAKEOVER, localNode));
         }
         conditions.forEach(condition -> openIncident(condition, nowMillis));

@@ -21,7 +21,7 @@
  *   limits?: {per_transfer?: number, daily?: number}, operator_controls?: {status: string},
  *   participant_controls?: {status: string}}} Account
  * @typedef {{transfer_id: string | null, type: string, amount: number, balance: number, time: string}} Entry
- * @typedef {{kind: "no_quorum" | "unreachable" | "takeover" | "restart", node: string, start_ms: number,
+ * @typedef {{kind: "no_quorum" | "unreachable" | "takeover" | "restart" | "pause", node: string, start_ms: number,
  *   end_ms: number | null, ongoing: boolean,
  *   owner_changes: {previous_owner: string, owner: string, shards: number[]}[]}} Incident
  * @typedef {{matches: {account: number, transfer_id: string}[], next_cursor: string | null}} KeyMatchPage

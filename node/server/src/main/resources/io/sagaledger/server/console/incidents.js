@@ -12,6 +12,7 @@ const TITLES = {
   unreachable: "Unreachable:",
   takeover: "Takeover seen by",
   restart: "Restarted:",
+  pause: "Paused:",
 };
 
 /**

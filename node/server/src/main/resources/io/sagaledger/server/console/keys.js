@@ -1,7 +1,7 @@
 /** @file Searches every account for a key. */
 
 /** @import {KeyMatchPage, Transfer} from "./api.js" */
-import { fetchJson } from "./api.js";
+import { ApiError, fetchJson } from "./api.js";
 import { createElement, createSearchLink, createTable } from "./dom.js";
 import { formatAmount, formatError, formatInteger } from "./format.js";
 import { createTransferDetails } from "./transfer.js";
@@ -60,7 +60,11 @@ export function createKeySearch(key) {
       } while (output.isConnected && transfers.length < maxCount);
       pauseSearch("More transfers may have this key.");
     } catch (error) {
-      pauseSearch(`The search for this key is incomplete: ${formatError(error)}`);
+      if (error instanceof ApiError && error.status === 400) {
+        progress.replaceWith(createElement("p.error", formatError(error)));
+      } else {
+        pauseSearch(`The search for this key is incomplete: ${formatError(error)}`);
+      }
     }
   }
 

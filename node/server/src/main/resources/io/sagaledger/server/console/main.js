@@ -97,7 +97,7 @@ async function signIn() {
     deleteToken();
     getElement("sign-in").hidden = false;
     getElement("sign-in-error").textContent = isTokenRejected(error)
-      ? "This is not the operator token."
+      ? "This is not a viewer's or an admin's token."
       : formatError(error);
     return;
   }

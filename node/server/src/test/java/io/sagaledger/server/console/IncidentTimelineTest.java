@@ -102,6 +102,29 @@ class IncidentTimelineTest {
         assertThat(readIncidents().findValuesAsText("kind")).containsExactly("takeover");
     }
 
+    @Test
+    void lossOfTheQuorumDoesNotEndATakeover() throws IOException {
+        recordSample(true, 1, 0, 0);
+        recordSample(true, NodeIds.NONE, 0, 1_000);
+        recordSample(false, NodeIds.NONE, 0, 1_200);
+        recordSample(true, 2, 0, 9_000);
+
+        assertThat(readIncidents().findValuesAsText("start_ms")).containsExactly("1200", "1000");
+        assertThat(readIncidents().findValuesAsText("end_ms")).containsExactly("9000", "9000");
+    }
+
+    @Test
+    void recordsAPauseOfTheProcess() throws IOException {
+        for (long nowMillis : new long[] {5_000, 5_200, 12_000, 12_200}) {
+            timeline.recordTick(nowMillis * 1_000_000, nowMillis);
+            recordSample(true, 1, 0, nowMillis);
+        }
+
+        assertThat(readIncidents().findValuesAsText("kind")).containsExactly("pause");
+        assertThat(readIncidents().at("/0/start_ms").asLong()).isEqualTo(5_200);
+        assertThat(readIncidents().at("/0/end_ms").asLong()).isEqualTo(12_000);
+    }
+
     private IncidentFile restartTimeline(Path directory) throws IOException {
         timeline = new IncidentTimeline(0);
         IncidentFile file = new IncidentFile(new LocalFileSystem(directory), timeline);
