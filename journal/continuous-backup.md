@@ -66,9 +66,21 @@ the 32 cores between 35 and 73, and the spread exceeds the 5% in question.
 
 The upload threads alone took 1.9% of the nodes' CPU over 30 s, with S3 and encryption.
 
-## Not solved
+## A site without access
 
-Only the owner uploads. One site without access to the archive therefore stops the recovery point of the whole cluster, until the operator answers the alert.
+At first only the owner uploaded, so one site without access stopped the recovery point of the whole cluster. A node whose directory was not mounted was worse: it
+wrote its backup to its own disk, and reported a current age.
+
+| Option | Decision |
+|---|---|
+| The owner gives up its shards | It moves payments for a fault that does not concern them, and an outage of the store would move all of them. |
+| Followers list the archive, and upload when it is stale | Four listings per shard and interval, and history would still need a way into the log |
+| Followers offer once a second, and the owner grants for 3 s (chosen) | One probe per node, and three small messages. Nothing is replicated. |
+
+Access has four ranks instead of two. With a plain penalty for a failed upload, no follower would offer for its duration after a general outage. Without one, a path that passes
+the empty probe and drops large packets would keep the role.
+
+Two replicas can now export at the same log index, with different bytes, so a base's name has a random part.
 
 ## Measurements
 

@@ -2,6 +2,7 @@ package io.sagaledger.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.cli.backup.RestoreCommand;
@@ -151,6 +152,8 @@ class ContinuousBackupTest {
                 .get("signing_secret")
                 .asText();
 
+        runWithoutArchiveAccess(source.getDirectory().resolve("s2n1/archive.key"), survivors);
+
         // This site owns the control shard, which requests the cuts.
         source.getFaults().killNodes(List.of("s1"));
         archive.waitForCut();
@@ -164,6 +167,27 @@ class ContinuousBackupTest {
         archive.setAvailable(true);
         archive.waitForCut();
         waitUntil(() -> readMetric(survivors, "backup_age_seconds").allMatch(age -> age < 3));
+    }
+
+    /** Without its key file, one owner can neither read nor write the archive. */
+    private void runWithoutArchiveAccess(Path keyFile, List<ApiCaller> nodes) throws Exception {
+        Path movedFile = Files.move(keyFile, keyFile.resolveSibling("moved.key"));
+        Instant minCutTime = Instant.now().plusSeconds(2);
+        List<String> earlierKeys = archive.listKeys();
+
+        await().atMost(Duration.ofSeconds(60))
+                .until(() -> archive.readCutTime(null).isAfter(minCutTime));
+        await().atMost(Duration.ofSeconds(60)).until(() -> countShardsWithNewSegment(earlierKeys) == SHARD_COUNT);
+        waitUntil(() -> readMetric(nodes, "backup_age_seconds").allMatch(age -> age < 3));
+        Files.move(movedFile, keyFile);
+    }
+
+    private long countShardsWithNewSegment(List<String> earlierKeys) throws IOException {
+        return archive.listKeys().stream()
+                .filter(key -> key.matches(".*/history/[0-4]/.*pages") && !earlierKeys.contains(key))
+                .map(key -> key.substring(0, key.lastIndexOf('/')))
+                .distinct()
+                .count();
     }
 
     private void sendTransfers(SagaledgerClient sourceClient, long sender) {

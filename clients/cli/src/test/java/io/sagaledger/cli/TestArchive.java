@@ -84,4 +84,12 @@ final class TestArchive {
             return ArchivedCut.findCut(store, null, maxTime).readTime();
         }
     }
+
+    List<String> listKeys() throws IOException {
+        try (ObjectStore store = ObjectStore.open(getUrl())) {
+            return store.listObjects("").stream()
+                    .map(ObjectStore.ObjectSummary::key)
+                    .toList();
+        }
+    }
 }

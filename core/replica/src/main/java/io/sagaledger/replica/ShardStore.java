@@ -65,7 +65,10 @@ public interface ShardStore extends HistoryWriter {
 
     void setArchivePolicy(ArchivePolicy policy);
 
-    /** Starts the archive's background work, if any is due. The owner of {@code epoch} passes {@code log}, which proposes an update. */
+    /** Does not block. Call it once per second. */
+    ArchiveAccess getArchiveAccess();
+
+    /** Starts the archive's background work, if any is due. The uploader in {@code epoch} passes {@code log}, which proposes an update. */
     void maintainArchive(long nowMillis, long epoch, @Nullable Consumer<ByteWriter> log);
 
     /** Applies a committed update of {@link #maintainArchive}. */

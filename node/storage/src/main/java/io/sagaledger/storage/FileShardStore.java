@@ -4,6 +4,7 @@ import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
 import io.sagaledger.codec.Snapshot;
 import io.sagaledger.consensus.LogPosition;
+import io.sagaledger.replica.ArchiveAccess;
 import io.sagaledger.replica.ShardExport;
 import io.sagaledger.replica.ShardStore;
 import io.sagaledger.replica.machine.ArchivePolicy;
@@ -242,6 +243,11 @@ final class FileShardStore implements ShardStore, Closeable {
     @Override
     public void setArchivePolicy(ArchivePolicy policy) {
         archiver.setPolicy(policy);
+    }
+
+    @Override
+    public ArchiveAccess getArchiveAccess() {
+        return archiver.getAccess();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.sagaledger.replica.cut;
 
+import io.sagaledger.replica.ArchiveAccess;
 import io.sagaledger.replica.ShardExport;
 import io.sagaledger.replica.ShardStore;
 import io.sagaledger.replica.channel.ChannelSuspensions;
@@ -10,6 +11,7 @@ import io.sagaledger.replica.worker.HostContext;
 import io.sagaledger.replica.worker.ReplicaView;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -44,6 +46,7 @@ public final class BackupSource {
     private final ShardStore store;
     private final ReadBarrierQueue reads;
     private final CutParticipant cuts;
+    private final BooleanSupplier isUploader;
     private @Nullable Registration registration;
     private long cutTimeMillis;
 
@@ -53,13 +56,15 @@ public final class BackupSource {
             Supplier<ShardState> state,
             ShardStore store,
             ReadBarrierQueue reads,
-            CutParticipant cuts) {
+            CutParticipant cuts,
+            BooleanSupplier isUploader) {
         this.context = context;
         this.replica = replica;
         this.state = state;
         this.store = store;
         this.reads = reads;
         this.cuts = cuts;
+        this.isUploader = isUploader;
     }
 
     public boolean isServing() {
@@ -70,10 +75,14 @@ public final class BackupSource {
         return state.get().getChannels().getCutNumber();
     }
 
-    /** Returns null unless this replica owns the shard and is reconciled with all other shards. */
-    public @Nullable BackupPosition findOwnerPosition(String archiveUrl) {
+    public boolean isUploader() {
+        return isUploader.getAsBoolean();
+    }
+
+    /** Returns null unless this replica is the uploader, shares the archive with its peers and is reconciled with all other shards. */
+    public @Nullable BackupPosition findUploaderPosition(String archiveUrl) {
         ChannelSuspensions suspensions = state.get().getChannels().getSuspensions();
-        if (!replica.isOwner() || suspensions.findSuspendedPeer(0) >= 0) {
+        if (!isUploader() || store.getArchiveAccess() == ArchiveAccess.NONE || suspensions.findSuspendedPeer(0) >= 0) {
             return null;
         }
         long timeline = IntStream.range(0, context.getTopology().sharding().getGroupCount())

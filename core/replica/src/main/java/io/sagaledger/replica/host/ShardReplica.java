@@ -40,6 +40,7 @@ import io.sagaledger.replica.machine.Sharding;
 import io.sagaledger.replica.ownership.CapacityExchange;
 import io.sagaledger.replica.ownership.OwnerPorts;
 import io.sagaledger.replica.ownership.Ownership;
+import io.sagaledger.replica.ownership.UploadDelegation;
 import io.sagaledger.replica.reconciliation.ChannelInspector;
 import io.sagaledger.replica.reconciliation.ReconciliationDriver;
 import io.sagaledger.replica.result.OutcomeWaiters;
@@ -77,6 +78,7 @@ final class ShardReplica implements ReplicaView {
     private final CallExecutor calls;
     private final Ownership ownership;
     private final CapacityExchange capacity;
+    private final UploadDelegation uploads;
     private final BackupSource backupSource;
     private final ChannelSender sender;
     private final ChannelReceiver receiver;
@@ -125,13 +127,14 @@ final class ShardReplica implements ReplicaView {
                 new ChannelInspector(this, this::getState, router, results, this::addChannelControl));
         reconciliation =
                 new ReconciliationDriver(context, this, this::getState, router, results, this::addChannelControl);
-        backupSource = new BackupSource(context, this, this::getState, store, reads, cuts);
         sender = new ChannelSender(
                 context, this, this::getChannels, () -> state.getPosition().term());
         receiver = new ChannelReceiver(context, this, this::getChannels, this::tryAddMessage);
         ownership = new Ownership(
                 context, new OwnerPorts(this, this::getState, store, sender, receiver, writes::sendRefusal), endpoints);
         capacity = new CapacityExchange(context, this, this::getMachine, ownership::tryAddWrite);
+        uploads = new UploadDelegation(context, this, ownership, store);
+        backupSource = new BackupSource(context, this, this::getState, store, reads, cuts, uploads::isUploader);
         checkpointer = new Checkpointer(context, this, this::getState, store);
         hashes = new StateHashComparator(context, shard);
 
@@ -260,6 +263,9 @@ final class ShardReplica implements ReplicaView {
                         message.readVarLong(),
                         message.readLong());
             case CAPACITY -> capacity.onReport(NodeIds.getSite(link.getNode()), message);
+            case UPLOAD_OFFER -> uploads.onOffer(link, message);
+            case UPLOAD_GRANT -> uploads.onGrant(message.readVarLong());
+            case PROPOSE_ARCHIVE_UPDATE -> uploads.onProposal(message);
             case CHANNEL_MESSAGE -> receiver.onMessage(link, ChannelMessage.readFrom(message));
             case RELAYED_MESSAGE -> receiver.onRelayedMessage(link, ChannelMessage.readFrom(message));
             case CHANNEL_PROBE -> receiver.onProbe(link, message.readVarInt(), message.readVarLong());
@@ -422,10 +428,7 @@ final class ShardReplica implements ReplicaView {
         capacity.onTick();
         reconciliation.onTick();
         ownership.onTick();
-        store.maintainArchive(
-                context.getClusterTimeMillis(),
-                status.term(),
-                ownership.hasLease() ? ownership::addArchiveUpdate : null);
+        uploads.onTick();
     }
 
     WriteLoad.ReplicaLoad measureWriteLoad() {

@@ -31,6 +31,12 @@ public enum MessageType implements Coded {
     PROPOSE_SUSPENSION(20),
     /** From a follower to its leader: how far the follower's state may grow. */
     CAPACITY(21),
+    /** From a follower to its leader: the follower reaches the archive. */
+    UPLOAD_OFFER(24),
+    /** From the owner to a follower, which uploads instead of it for a few seconds. */
+    UPLOAD_GRANT(25),
+    /** Asks the owner to log what a follower has uploaded. */
+    PROPOSE_ARCHIVE_UPDATE(26),
     /** From a replica to the owner, after a {@link #FORWARD} may have been lost. */
     FORWARD_FENCE(15),
     /** From a source replica to a destination replica that has not subscribed: its last sequence. */

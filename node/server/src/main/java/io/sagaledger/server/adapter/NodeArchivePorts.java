@@ -3,19 +3,26 @@ package io.sagaledger.server.adapter;
 import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.archive.ObjectStoreCache;
 import io.sagaledger.memory.MemoryPlan;
+import io.sagaledger.replica.ArchiveAccess;
 import io.sagaledger.server.config.NodeConfig;
 import io.sagaledger.storage.archive.ArchiveLimits;
 import io.sagaledger.storage.archive.ArchivePorts;
+import io.sagaledger.storage.archive.MonitoredStore;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The threads and object stores of a node's tiered history. The watchdog ignores them, because an archive's outage is no fault of the node. */
 public final class NodeArchivePorts implements ArchivePorts.StoreProvider, Closeable {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeArchivePorts.class);
     private static final int REQUEST_THREAD_COUNT = 128;
     private static final long IDLE_TIMEOUT_SECONDS = 60;
 
@@ -23,6 +30,7 @@ public final class NodeArchivePorts implements ArchivePorts.StoreProvider, Close
     private final MemoryPlan memory;
     private final ArchiveLimits limits;
     private final ObjectStoreCache stores;
+    private final Map<String, MonitoredStore> monitoredStoresByUrl = new ConcurrentHashMap<>();
     private final ExecutorService uploads = createPool("archive-upload-", 1);
     private final ExecutorService reads;
     private final ExecutorService requests = createPool("archive-request-", REQUEST_THREAD_COUNT);
@@ -44,7 +52,18 @@ public final class NodeArchivePorts implements ArchivePorts.StoreProvider, Close
     @Override
     public ObjectStore getStore(String url) throws IOException {
         memory.recordUsage(MemoryPlan.Part.ARCHIVE, limits.getHeapBytes());
-        return stores.getStore(url);
+        ObjectStore store = stores.getStore(url);
+        return monitoredStoresByUrl.computeIfAbsent(
+                url,
+                _ -> new MonitoredStore(
+                        store, config.cluster().id(), config.self().node(), requests, System::nanoTime, LOG::warn));
+    }
+
+    /** Opening a store is too slow for the calling worker, and the upload of the node's marker does it. */
+    @Override
+    public ArchiveAccess getAccess(String url, int[] members) {
+        MonitoredStore store = monitoredStoresByUrl.get(url);
+        return store == null ? ArchiveAccess.NONE : store.getAccess(members);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.sagaledger.storage.archive;
 
 import io.sagaledger.archive.ObjectStore;
+import io.sagaledger.replica.ArchiveAccess;
 import java.io.IOException;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,11 @@ public record ArchivePorts(
     @FunctionalInterface
     public interface StoreProvider {
         ObjectStore getStore(String url) throws IOException;
+
+        /** Returns how well this node reaches the store that a shard's {@code members} have at {@code url}. Does not block. */
+        default ArchiveAccess getAccess(String url, int[] members) {
+            return ArchiveAccess.HEALTHY;
+        }
 
         default boolean isWritable(String url) {
             return true;

@@ -22,7 +22,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rereads the archived objects of a shard in small steps while its replica is the owner, so that a loss is noticed while the store still has
+ * Rereads the archived objects of a shard in small steps while its replica is the uploader, so that a loss is noticed while the store still has
  * other versions or copies. Belongs to the worker thread.
  */
 final class ArchiveScrubber {
@@ -63,8 +63,8 @@ final class ArchiveScrubber {
         secondsUntilPass = context.sizes().scrubPauseSeconds();
     }
 
-    /** Call it once per second. A former owner only repeats its failed steps, so that it reports a loss until its repair. */
-    void advanceSecond(ShardObjects objects, ArchiveCatalog catalog, boolean isOwner, long nowMillis) {
+    /** Call it once per second. A former uploader only repeats its failed steps, so that it reports a loss until its repair. */
+    void advanceSecond(ShardObjects objects, ArchiveCatalog catalog, boolean isUploader, long nowMillis) {
         secondsUntilPass--;
         if (stepRunning) {
             return;
@@ -72,7 +72,7 @@ final class ArchiveScrubber {
         repeatsFailedStep = !repeatsFailedStep && !failedSteps.isEmpty();
         if (repeatsFailedStep) {
             repeatFailedStep(objects, catalog);
-        } else if (isOwner) {
+        } else if (isUploader) {
             continuePass(objects, catalog, nowMillis);
         }
     }

@@ -2,6 +2,7 @@ package io.sagaledger.storage.archive;
 
 import io.sagaledger.codec.ByteReader;
 import io.sagaledger.codec.ByteWriter;
+import io.sagaledger.replica.ArchiveAccess;
 import io.sagaledger.replica.machine.ArchivePolicy;
 import io.sagaledger.storage.history.ArchiveCatalog;
 import io.sagaledger.storage.history.ArchiveLocation;
@@ -25,6 +26,7 @@ public final class Archiver {
     private static final long MIN_SEAL_INTERVAL_MILLIS = 1_000;
     private static final long MAX_SEAL_INTERVAL_MILLIS = 3_600_000;
     private static final long DELETION_INTERVAL_MILLIS = 3_600_000;
+    private static final int PROPOSAL_TIMEOUT_SECONDS = 5;
     private static final int SEALS_PER_LOCAL_PERIOD = 4;
     private static final int MAX_CHECKED_SEGMENTS_PER_TASK = 64;
 
@@ -44,9 +46,10 @@ public final class Archiver {
     private boolean scrubDue;
     private boolean taskRunning;
 
-    // The update that was last passed to the log. It is applied, unless its epoch ends first.
+    // The update that was last passed to the log. It is lost if its epoch ends first, or on its way to the owner.
     private long proposedEpoch;
     private long proposedVersion;
+    private long proposalAgeSeconds;
 
     // Only the running task uses these: the pages before which this node has checked segments, and deleted objects.
     private long checkedPage;
@@ -116,8 +119,15 @@ public final class Archiver {
                 .endPage();
     }
 
+    public ArchiveAccess getAccess() {
+        return uploadUrl == null
+                ? ArchiveAccess.NONE
+                : archive.getPorts().stores().getAccess(uploadUrl, members.get());
+    }
+
     /** Call it once per second. */
     public void advanceSecond() {
+        proposalAgeSeconds++;
         scrubDue = true;
         taskDue = true;
     }
@@ -159,7 +169,9 @@ public final class Archiver {
         if (awaitsWrite) {
             history.submitCompletePages();
         }
-        boolean awaitsLog = epoch == proposedEpoch && catalog.version() < proposedVersion;
+        boolean awaitsLog = epoch == proposedEpoch
+                && catalog.version() < proposedVersion
+                && proposalAgeSeconds < PROPOSAL_TIMEOUT_SECONDS;
         startTask(nowMillis, epoch, awaitsWrite || awaitsLog ? null : log);
     }
 
@@ -196,6 +208,7 @@ public final class Archiver {
 
     private void proposeCatalog(ArchiveCatalog catalog, long epoch, Consumer<ByteWriter> log) {
         proposedEpoch = epoch;
+        proposalAgeSeconds = 0;
         proposedVersion = catalog.version();
         ByteWriter update = new ByteWriter();
         catalog.writeTo(update);

@@ -16,7 +16,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A bounded part of an owner's work on the archive, whose result is the next catalog. Used by one background task. */
+/** A bounded part of an uploader's work on the archive, whose result is the next catalog. Used by one background task. */
 final class CatalogUpdate {
     private static final int MAX_SEGMENTS_PER_UPDATE = 64;
     private static final int MAX_RELEASED_PAGES_PER_UPDATE = 128 << 10;

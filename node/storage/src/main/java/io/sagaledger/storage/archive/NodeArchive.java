@@ -1,6 +1,7 @@
 package io.sagaledger.storage.archive;
 
 import io.sagaledger.archive.ObjectStore;
+import io.sagaledger.replica.ArchiveAccess;
 import io.sagaledger.storage.history.ArchivedRange;
 import io.sagaledger.storage.task.ShardContext;
 import java.io.IOException;
@@ -73,9 +74,17 @@ public final class NodeArchive {
                     "archive_url=%s has markers in %s from only %d of the shard's %d nodes; all nodes must share the archive"
                             .formatted(url, getMarkerPrefix(), markerCount, members.length));
         }
+        if (ports.stores().getAccess(url, members) == ArchiveAccess.NONE) {
+            throw new IOException(
+                    "this node has not read the markers in %s of archive_url=%s yet".formatted(getMarkerPrefix(), url));
+        }
     }
 
     private String getMarkerPrefix() {
+        return formatMarkerPrefix(clusterId);
+    }
+
+    static String formatMarkerPrefix(String clusterId) {
         return clusterId + "/nodes/";
     }
 

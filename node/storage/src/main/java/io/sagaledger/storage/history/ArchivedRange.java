@@ -6,8 +6,8 @@ import io.sagaledger.codec.ByteWriter;
 /**
  * A node of the tree of archived history. Tier 0 is a segment, which has pages. A higher tier has children. Both have a key index.
  *
- * @param epoch that of the owner that created it
- * @param version that of the catalog at the time. Both are part of the object keys, so no other owner, generation or upload writes other content there.
+ * @param epoch that in which it was created
+ * @param version that of the catalog at the time. Both are part of the object keys, so no other generation or catalog writes there. Two uploaders of one key write the same content.
  * @param endMillis no frame that starts before {@code endPage} has a later log time
  */
 public record ArchivedRange(

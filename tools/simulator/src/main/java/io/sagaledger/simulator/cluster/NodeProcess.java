@@ -226,7 +226,7 @@ public final class NodeProcess {
                         peer -> peer.tasks.scheduleTask(0, () -> peer.storage.onFrame(node.getId(), frame))),
                 new StorageEvents(),
                 new ArchivePorts(
-                        _ -> context.archive(),
+                        new SimulatedArchive(context, node.getId()),
                         writeThreads.createExecutor(delayNanos),
                         readThreads.createExecutor(delayNanos),
                         Runnable::run,

@@ -28,9 +28,9 @@ final class BaseObjects {
      *
      * @param description the manifest without its time and files
      */
-    static BackupManifest uploadBase(BackupObjects objects, ReplicaAccess.Export export, BackupManifest description)
+    static BackupManifest uploadBase(
+            BackupObjects objects, BaseName base, ReplicaAccess.Export export, BackupManifest description)
             throws IOException {
-        BaseName base = BaseName.createAt(export.getPosition());
         Map<String, BackupManifest.FileSummary> summaries = new TreeMap<>();
         for (ShardExport.Part part : ShardExport.Part.values()) {
             long sizeBytes = export.getSizeBytes(part);

@@ -6,6 +6,7 @@ import io.sagaledger.model.Retention;
 import io.sagaledger.model.Settings;
 import io.sagaledger.replica.ShardStatus;
 import io.sagaledger.replica.Topology;
+import io.sagaledger.replica.cut.BackupSource;
 import io.sagaledger.server.backup.BackupManifest;
 import io.sagaledger.server.config.ClusterIdentity;
 import io.sagaledger.server.config.NodeConfig;
@@ -30,7 +31,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's part in the continuous backup. It uploads the shards that the node owns, on its own threads. The owner of the control shard
+ * A node's part in the continuous backup. It uploads the shards whose uploader is on the node, on its own threads. The owner of the control shard
  * also makes all shards log a cut at each interval.
  */
 public final class ContinuousBackup implements AutoCloseable {
@@ -51,8 +52,8 @@ public final class ContinuousBackup implements AutoCloseable {
      */
     private record Target(String url, ObjectStore store, ExecutorService logThreads, ExecutorService baseThread) {}
 
-    private record OwnedShard(ShardUploader uploader, BackgroundJob logJob, BackgroundJob baseJob, long startMillis) {
-        /** Counts from the start of the ownership until this node has uploaded a cut. */
+    private record ShardJobs(ShardUploader uploader, BackgroundJob logJob, BackgroundJob baseJob, long startMillis) {
+        /** Counts from the start of the role until this node knows a restorable cut. */
         long getRecoveryPointMillis() {
             return uploader.getRecoveryPointMillis() > 0 ? uploader.getRecoveryPointMillis() : startMillis;
         }
@@ -69,12 +70,12 @@ public final class ContinuousBackup implements AutoCloseable {
     private final Topology topology;
     private final BackupManifest description;
 
-    private final Map<Integer, OwnedShard> ownedShards = new ConcurrentHashMap<>();
+    private final Map<Integer, ShardJobs> jobsByShard = new ConcurrentHashMap<>();
     private final LongAdder uploadedBytes = new LongAdder();
     private final LongAdder failureCount = new LongAdder();
     private @Nullable String url;
     private @Nullable Target target;
-    private volatile Set<Integer> currentShards = Set.of();
+    private final Set<Integer> currentShards = ConcurrentHashMap.newKeySet();
     private volatile long nextCutNanos = System.nanoTime();
 
     /** The time at which {@code url} proved unusable, or 0. */
@@ -111,27 +112,38 @@ public final class ContinuousBackup implements AutoCloseable {
         if (currentTarget == null) {
             return;
         }
-        Set<Integer> shards = replicas.stream()
-                .filter(status -> status.ownerSite() == NodeIds.getSite(status.node()))
-                .map(ShardStatus::shard)
-                .collect(Collectors.toSet());
-        currentShards = shards;
-        // A job that waits for a hung archive stays, so that changes of ownership cannot queue more than two jobs per
-        // shard.
-        ownedShards
+        replicas.forEach(status -> refreshRole(status.shard()));
+        currentShards.retainAll(replicas.stream().map(ShardStatus::shard).collect(Collectors.toSet()));
+        Set<Integer> shards = Set.copyOf(currentShards);
+        // A job that waits for a hung archive stays, so that changes of role cannot queue further jobs.
+        jobsByShard
                 .entrySet()
                 .removeIf(entry ->
                         !shards.contains(entry.getKey()) && entry.getValue().isIdle());
         for (int shard : shards) {
-            OwnedShard owned = ownedShards.computeIfAbsent(shard, _ -> createOwnedShard(currentTarget, shard));
-            owned.logJob().startIfIdle();
-            if (owned.uploader().isBaseDue() && !owned.logJob().isFailing()) {
-                owned.baseJob().startIfIdle();
+            ShardJobs jobs = jobsByShard.computeIfAbsent(shard, _ -> createShardJobs(currentTarget, shard));
+            jobs.logJob().startIfIdle();
+            if (jobs.uploader().isBaseDue() && !jobs.logJob().isFailing()) {
+                jobs.baseJob().startIfIdle();
             }
         }
-        if (shards.contains(topology.sharding().getControlShard())) {
+        if (replicas.stream()
+                .anyMatch(status -> status.shard() == topology.sharding().getControlShard()
+                        && status.ownerSite() == NodeIds.getSite(status.node()))) {
             advanceCutIfDue();
         }
+    }
+
+    /** Updates {@code currentShards} for the next poll. */
+    private void refreshRole(int shard) {
+        threads.workers.get(topology.getWorker(shard)).postTask(host -> {
+            BackupSource source = host.findBackupSource(shard);
+            if (source != null && source.isUploader()) {
+                currentShards.add(shard);
+            } else {
+                currentShards.remove(shard);
+            }
+        });
     }
 
     private void selectArchive(@Nullable String newUrl) {
@@ -141,7 +153,7 @@ public final class ContinuousBackup implements AutoCloseable {
         url = newUrl;
         close();
         refusalMillis = 0;
-        ownedShards.clear();
+        jobsByShard.clear();
         if (newUrl != null && stores.isWritable(newUrl)) {
             try {
                 target = new Target(
@@ -157,7 +169,7 @@ public final class ContinuousBackup implements AutoCloseable {
         }
     }
 
-    private OwnedShard createOwnedShard(Target archive, int shard) {
+    private ShardJobs createShardJobs(Target archive, int shard) {
         var uploader = new ShardUploader(
                 new BackupObjects(archive.store(), config.cluster().id(), shard),
                 new QueuedReplicaAccess(
@@ -165,7 +177,7 @@ public final class ContinuousBackup implements AutoCloseable {
                 description,
                 config.archive().backupInterval().dividedBy(MAX_UPLOADED_CUTS_PER_INTERVAL),
                 uploadedBytes::add);
-        return new OwnedShard(
+        return new ShardJobs(
                 uploader,
                 new BackgroundJob(
                         "log backup of shard=" + shard,
@@ -196,13 +208,13 @@ public final class ContinuousBackup implements AutoCloseable {
         }
     }
 
-    /** Returns the highest age of an owned shard's newest restorable cut, or 0 without an archive. */
+    /** Returns the highest age of an uploaded shard's newest restorable cut, or 0 without an archive. */
     public double getAgeSeconds() {
         long nowMillis = logClock.getAsLong();
         return currentShards.stream()
-                        .flatMap(shard -> Stream.ofNullable(ownedShards.get(shard)))
-                        .mapToLong(owned -> nowMillis - owned.getRecoveryPointMillis())
-                        .reduce(refusalMillis == 0 ? 0 : logClock.getAsLong() - refusalMillis, Math::max)
+                        .flatMap(shard -> Stream.ofNullable(jobsByShard.get(shard)))
+                        .mapToLong(jobs -> nowMillis - jobs.getRecoveryPointMillis())
+                        .reduce(refusalMillis == 0 ? 0 : nowMillis - refusalMillis, Math::max)
                 / 1000.0;
     }
 

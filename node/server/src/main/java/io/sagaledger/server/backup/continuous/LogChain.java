@@ -38,4 +38,14 @@ record LogChain(BaseName base, List<LogName> logs, List<LogName> detachedLogs) {
                 .mapToLong(LogName::cutNumber)
                 .reduce(base.cutNumber(), Math::max);
     }
+
+    /** Returns the end time of the first object that has the newest cut, or 0 if no cut follows the base. */
+    long findLastCutMillis() {
+        long cutNumber = getCutNumber(Long.MAX_VALUE);
+        return logs.stream()
+                .filter(log -> log.cutNumber() == cutNumber && cutNumber > base.cutNumber())
+                .mapToLong(LogName::timeMillis)
+                .findFirst()
+                .orElse(0);
+    }
 }

@@ -37,12 +37,12 @@ final class QueuedReplicaAccess implements ReplicaAccess {
     }
 
     @Override
-    public @Nullable BackupPosition findOwnerPosition() throws IOException {
+    public @Nullable BackupPosition findUploaderPosition() throws IOException {
         return awaitResult(worker.postQuery(this::findPosition)).orElse(null);
     }
 
     private Optional<BackupPosition> findPosition(ShardHost host) {
-        return Optional.ofNullable(host.findBackupSource(shard)).map(source -> source.findOwnerPosition(archiveUrl));
+        return Optional.ofNullable(host.findBackupSource(shard)).map(source -> source.findUploaderPosition(archiveUrl));
     }
 
     @Override

@@ -21,9 +21,9 @@ interface ReplicaAccess {
         InputStream openRange(ShardExport.Part part, long startOffset, long endOffset);
     }
 
-    /** See {@link BackupSource#findOwnerPosition}. */
+    /** See {@link BackupSource#findUploaderPosition}. */
     @Nullable
-    BackupPosition findOwnerPosition() throws IOException;
+    BackupPosition findUploaderPosition() throws IOException;
 
     /** See {@link ConsensusNode#countCommittedBytes}. */
     long countCommittedBytes(long afterIndex) throws IOException;
@@ -32,7 +32,7 @@ interface ReplicaAccess {
     @Nullable
     List<LogEntry> findCommittedEntries(long afterIndex, long maxBytes) throws IOException;
 
-    /** Returns null if {@link #findOwnerPosition} would. */
+    /** Returns null if {@link #findUploaderPosition} would. */
     @Nullable
     Export createExport() throws IOException;
 }

@@ -13,9 +13,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Uploads the log and the bases of one shard while the local replica owns it. It buffers nothing: entries come from the log that consensus
+ * Uploads the log and the bases of one shard while the local replica is its uploader. It buffers nothing: entries come from the log that consensus
  * keeps in memory anyway, and if those that the archive lacks are gone, a new base replaces them. All uploaded entries are committed, so
- * a former owner that still uploads causes only duplicates.
+ * a former uploader that still uploads causes only duplicates.
  *
  * <p>One thread at a time calls {@link #uploadLog}, and another one {@link #uploadBase}, so that a large base does not delay the log.
  */
@@ -97,7 +97,7 @@ final class ShardUploader {
 
     /** Uploads the applied entries if they reach a new cut or fill an object. */
     void uploadLog() throws IOException {
-        BackupPosition position = replica.findOwnerPosition();
+        BackupPosition position = replica.findUploaderPosition();
         latestPosition = position;
         if (position == null) {
             return;
@@ -154,7 +154,7 @@ final class ShardUploader {
         return listed;
     }
 
-    /** Continues where the previous owner stopped. */
+    /** Continues where the previous uploader stopped. */
     private ChainEnd findChainEnd(BackupPosition position) throws IOException {
         List<BaseName> bases = objects.listBases().stream()
                 .filter(base -> base.timeline() == position.timeline())
@@ -166,6 +166,7 @@ final class ShardUploader {
         LogChain chain = LogChain.listChain(objects, bases.getLast(), Long.MAX_VALUE);
         var end = new ChainEnd(position, chain.getLastIndex(), chain.getCutNumber(Long.MAX_VALUE));
         end.base = chain.base();
+        recoveryPointMillis = chain.findLastCutMillis();
         end.checkpointBytes = checkpointBytes;
         end.lastKey =
                 chain.logs().isEmpty() ? null : objects.getLogKey(chain.logs().getLast());
@@ -226,10 +227,10 @@ final class ShardUploader {
                 return;
             }
             long replacedLogBytes = end.logBytes.get();
-            BackupManifest manifest = BaseObjects.uploadBase(objects, export, description);
+            base = BaseName.createAt(export.getPosition());
+            BackupManifest manifest = BaseObjects.uploadBase(objects, base, export, description);
             onBytesUploaded.accept(manifest.countFileBytes());
             end.checkpointBytes = BaseObjects.countCheckpointBytes(manifest);
-            base = BaseName.createAt(export.getPosition());
             end.logBytes.addAndGet(-replacedLogBytes);
             end.base = base;
         }

@@ -59,7 +59,7 @@ final class FakeReplica implements ReplicaAccess {
     }
 
     @Override
-    public BackupPosition findOwnerPosition() {
+    public BackupPosition findUploaderPosition() {
         LogEntry last = entries.getLast();
         return owner
                 ? new BackupPosition(
@@ -94,7 +94,7 @@ final class FakeReplica implements ReplicaAccess {
 
     @Override
     public Export createExport() {
-        BackupPosition position = findOwnerPosition();
+        BackupPosition position = findUploaderPosition();
         byte[] content = ("state at " + entries.size()).getBytes(StandardCharsets.UTF_8);
         exportCount++;
         openExportCount++;

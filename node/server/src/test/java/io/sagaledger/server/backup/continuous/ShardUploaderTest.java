@@ -86,6 +86,16 @@ class ShardUploaderTest {
     }
 
     @Test
+    void reportsTheArchivedRecoveryPointAfterTakeover() throws IOException {
+        Instant time = uploadCut(1);
+
+        replaceUploaders("source");
+        uploadShards();
+
+        assertThat(uploaders.getFirst().getRecoveryPointMillis()).isEqualTo(time.toEpochMilli());
+    }
+
+    @Test
     void toleratesFormerOwnerThatStillUploads() throws IOException {
         ShardUploader formerOwner = uploaders.getFirst();
         replaceUploaders("source");

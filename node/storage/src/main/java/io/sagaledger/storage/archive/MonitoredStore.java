@@ -1,0 +1,176 @@
+package io.sagaledger.storage.archive;
+
+import io.sagaledger.archive.ObjectStore;
+import io.sagaledger.replica.ArchiveAccess;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+
+/**
+ * A node's store, which derives the node's {@link ArchiveAccess} from failed uploads and from a periodic probe. The probe reads the other
+ * nodes' markers, which proves that they use the same store and keys, and rewrites this node's. Thread-safe.
+ */
+public final class MonitoredStore implements ObjectStore {
+    private static final long PROBE_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+    private static final long RETRY_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+    private static final long PROBE_LIFETIME_NANOS = 2 * PROBE_INTERVAL_NANOS;
+
+    /** Long, because a probe can succeed on a path that fails every large upload. */
+    private static final long FAILURE_LIFETIME_NANOS = Duration.ofMinutes(5).toNanos();
+
+    private final ObjectStore store;
+    private final String markerPrefix;
+    private final int node;
+    private final Executor executor;
+    private final LongSupplier monotonicNanos;
+    private final Consumer<String> warningSink;
+
+    private volatile Set<String> readableMarkers = Set.of();
+    private volatile long unreliableUntilNanos;
+    private volatile long reachableUntilNanos;
+    private volatile boolean probeRunning;
+    private volatile String lastError = "none";
+    private long probeStartNanos;
+    private long nextWarningNanos;
+    private long probeCount;
+
+    public MonitoredStore(
+            ObjectStore store,
+            String clusterId,
+            int node,
+            Executor executor,
+            LongSupplier monotonicNanos,
+            Consumer<String> warningSink) {
+        this.store = store;
+        markerPrefix = NodeArchive.formatMarkerPrefix(clusterId);
+        this.node = node;
+        this.executor = executor;
+        this.monotonicNanos = monotonicNanos;
+        this.warningSink = warningSink;
+        long nowNanos = monotonicNanos.getAsLong();
+        unreliableUntilNanos = nowNanos;
+        reachableUntilNanos = nowNanos;
+        probeStartNanos = nowNanos - PROBE_INTERVAL_NANOS;
+        nextWarningNanos = nowNanos + PROBE_LIFETIME_NANOS;
+    }
+
+    /** Also starts a probe if one is due. Does not block. */
+    public synchronized ArchiveAccess getAccess(int[] members) {
+        long nowNanos = monotonicNanos.getAsLong();
+        ArchiveAccess access = computeAccess(members, nowNanos);
+        boolean usable = access.isBetterThan(ArchiveAccess.UNREACHABLE);
+        if (!usable && nowNanos - nextWarningNanos >= 0) {
+            nextWarningNanos = nowNanos + FAILURE_LIFETIME_NANOS;
+            warningSink.accept(
+                    ("This node has archive access=%s, with %d readable markers in %s. All nodes must share the archive and its keys. Last error: %s")
+                            .formatted(access, readableMarkers.size(), store.formatUrl(markerPrefix), lastError));
+        }
+        if (!probeRunning && nowNanos - probeStartNanos >= (usable ? PROBE_INTERVAL_NANOS : RETRY_INTERVAL_NANOS)) {
+            probeRunning = true;
+            probeStartNanos = nowNanos;
+            long probeNumber = probeCount++;
+            executor.execute(() -> runProbe(probeNumber));
+        }
+        return access;
+    }
+
+    private ArchiveAccess computeAccess(int[] members, long nowNanos) {
+        long markerCount = Arrays.stream(members)
+                .filter(member -> readableMarkers.contains(markerPrefix + member))
+                .count();
+        if (2 * markerCount <= members.length) {
+            return ArchiveAccess.NONE;
+        }
+        if (nowNanos - reachableUntilNanos >= 0) {
+            return ArchiveAccess.UNREACHABLE;
+        }
+        return nowNanos - unreliableUntilNanos >= 0 ? ArchiveAccess.HEALTHY : ArchiveAccess.UNRELIABLE;
+    }
+
+    private void runProbe(long probeNumber) {
+        try {
+            readableMarkers = findReadableMarkers(probeNumber);
+            // An unmounted directory has no marker, and must not be recreated.
+            if (!readableMarkers.isEmpty()) {
+                store.putObject(markerPrefix + node, new byte[0]);
+                reachableUntilNanos = monotonicNanos.getAsLong() + PROBE_LIFETIME_NANOS;
+            }
+        } catch (IOException | RuntimeException error) {
+            recordFailure(error);
+        } finally {
+            probeRunning = false;
+        }
+    }
+
+    /** Each probe rereads only one of the markers that were readable before. */
+    private Set<String> findReadableMarkers(long probeNumber) throws IOException {
+        List<ObjectSummary> markers = store.listObjects(markerPrefix);
+        Set<String> keys = new HashSet<>();
+        for (int index = 0; index < markers.size(); index++) {
+            String key = markers.get(index).key();
+            if ((index != probeNumber % markers.size() && readableMarkers.contains(key)) || isReadable(key)) {
+                keys.add(key);
+            }
+        }
+        return keys;
+    }
+
+    private boolean isReadable(String key) {
+        try {
+            store.readObject(key);
+            return true;
+        } catch (IOException error) {
+            lastError = error.toString();
+            return false;
+        }
+    }
+
+    private void recordFailure(Exception error) {
+        long nowNanos = monotonicNanos.getAsLong();
+        lastError = error.toString();
+        unreliableUntilNanos = nowNanos + FAILURE_LIFETIME_NANOS;
+        reachableUntilNanos = nowNanos;
+    }
+
+    @Override
+    public void putObject(String key, long size, Content content) throws IOException {
+        try {
+            store.putObject(key, size, content);
+        } catch (IOException error) {
+            recordFailure(error);
+            throw error;
+        }
+    }
+
+    @Override
+    public InputStream openRange(String key, long offset, long length) throws IOException {
+        return store.openRange(key, offset, length);
+    }
+
+    @Override
+    public List<ObjectSummary> listObjects(String prefix, String afterKey, int limit) throws IOException {
+        return store.listObjects(prefix, afterKey, limit);
+    }
+
+    @Override
+    public void deleteObject(String key) throws IOException {
+        store.deleteObject(key);
+    }
+
+    @Override
+    public String formatUrl(String key) {
+        return store.formatUrl(key);
+    }
+
+    @Override
+    public void close() throws IOException {
+        store.close();
+    }
+}
