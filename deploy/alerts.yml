@@ -172,6 +172,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Archived history is missing or damaged; the log of {{ $labels.instance }} names the objects to restore"
+      - alert: SagaledgerBackupObjectLost
+        expr: sagaledger_backup_lost_objects > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some cuts of the backup need a missing or damaged object; the log of {{ $labels.instance }} names it"
       - alert: SagaledgerDiskSlow
         expr: rate(sagaledger_wal_sync_seconds_total[5m]) / rate(sagaledger_wal_syncs_total[5m]) > 0.02
         for: 5m

@@ -82,6 +82,19 @@ the empty probe and drops large packets would keep the role.
 
 Two replicas can now export at the same log index, with different bytes, so a base's name has a random part.
 
+## Scrub and review
+
+A pass over seven days at 1,000 sagas/s per shard takes more than two days, and a base lasts minutes at that rate. One cursor would therefore almost never verify what a restore
+needs most, so a second one follows the uploads. A lost log object cannot be rewritten, because its entries have left the nodes; the remedy is a new base.
+
+A review by a model that had not written the code found these faults:
+
+- Each shard deleted by its own clock. While one shard's backup stalled for `backup_days`, the others deleted the last complete cut.
+- `restore` took the shard count from the oldest manifest, so damage of an object that no cut needed prevented every restore.
+- A damaged base lost up to a day, although the previous base and the log were intact.
+- An encrypted object that was zeroed or emptied counted as an outage, so its segment was never uploaded again.
+- A new uploader reported a backup age of zero until its first cut.
+
 ## Measurements
 
 One run of `bench --workload peak --accounts 1000000 --rate 60000 --warmup-s 15 --duration-s 105 --archive-url URL`, with five nodes, 60 shards and an encrypted

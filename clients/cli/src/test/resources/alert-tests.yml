@@ -376,6 +376,7 @@ tests:
       - {series: 'sagaledger_archive_lag_seconds{instance="a"}', values: 2x10 60+60x30}
       - {series: 'sagaledger_archive_failures_total{instance="a"}', values: 0 1x9 60+60x30}
       - {series: 'sagaledger_archive_lost_objects{instance="a"}', values: 0 1 0x17 1x20}
+      - {series: 'sagaledger_backup_lost_objects{instance="a"}', values: 0 1 0x17 1x20}
     promql_expr_test:
       - expr: &ArchiveLagging count without (alertname, alertstate, severity, job) (ALERTS{alertname="SagaledgerArchiveLagging", alertstate="firing"})
         eval_time: 24m
@@ -385,6 +386,10 @@ tests:
         eval_time: 24m
         exp_samples: []
       - {expr: *ArchiveObjectLost, eval_time: 27m, exp_samples: [{labels: '{instance="a"}', value: 1}]}
+      - expr: &BackupObjectLost count without (alertname, alertstate, severity, job) (ALERTS{alertname="SagaledgerBackupObjectLost", alertstate="firing"})
+        eval_time: 24m
+        exp_samples: []
+      - {expr: *BackupObjectLost, eval_time: 27m, exp_samples: [{labels: '{instance="a"}', value: 1}]}
       - expr: &ArchiveFailing count without (alertname, alertstate, severity, job) (ALERTS{alertname="SagaledgerArchiveFailing", alertstate="firing"})
         eval_time: 24m
         exp_samples: []

@@ -88,8 +88,9 @@ public final class EncryptedObjectStore implements ObjectStore {
             if (keys.acceptsUnencrypted()) {
                 return store.openRange(key, offset, length);
             }
-            throw new IOException("archive object %s is damaged, or is not encrypted and key file=%s has no line 'none'"
-                    .formatted(formatUrl(key), keyFile));
+            throw new ObjectDamagedException(
+                    "archive object %s is damaged, or is not encrypted and key file=%s has no line 'none'"
+                            .formatted(formatUrl(key), keyFile));
         }
         if (!afterEnd) {
             throw new ObjectDamagedException(formatUrl(key), offset);

@@ -6,6 +6,10 @@ import java.io.IOException;
 public final class ObjectDamagedException extends IOException {
     private static final long serialVersionUID = 1;
 
+    ObjectDamagedException(String message) {
+        super(message);
+    }
+
     ObjectDamagedException(String objectUrl, long offset) {
         super("archive object %s is damaged at offset=%d".formatted(objectUrl, offset));
     }

@@ -79,6 +79,14 @@ class EncryptedObjectStoreTest {
         assertThatThrownBy(() -> encrypted.readRange("object", 2 * BLOCK, 1)).hasMessageContaining("object is damaged");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, STORED_BLOCK})
+    void distinguishesAZeroedObjectFromAnOutage(int size) throws IOException {
+        plain.putObject("object", new byte[size]);
+
+        assertThatThrownBy(() -> encrypted.readObject("object")).isInstanceOf(ObjectDamagedException.class);
+    }
+
     @Test
     void refusesMovedBlockAndRenamedObject() throws IOException {
         byte[] stored = putAndReadStored();

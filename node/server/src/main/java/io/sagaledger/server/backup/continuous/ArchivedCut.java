@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The last consistent cut of a cluster, up to a given time, for which an archive has every shard's base and log. */
 public final class ArchivedCut {
-    private static final int LISTING_THREAD_COUNT = 16;
+    private static final int REQUEST_THREAD_COUNT = 16;
 
     /** A replay holds a shard's tables, which take a multiple of its checkpoint, and its recent keys. */
     private static final long HEAP_BYTES_PER_CHECKPOINT_BYTE = 12;
@@ -61,13 +61,26 @@ public final class ArchivedCut {
             baseKeys.keySet().retainAll(List.of(clusterId));
         }
         Map.Entry<String, String> cluster = selectCluster(baseKeys, endMillis);
-        var sharding = new Sharding(
-                BackupObjects.readManifest(store, cluster.getValue()).shardCount());
+        var sharding = new Sharding(readShardCount(new BackupObjects(store, cluster.getKey(), 0), cluster.getValue()));
         List<ShardCatalog> catalogs = BlockingTasks.runInParallel(
                 sharding.getGroupCount(),
-                LISTING_THREAD_COUNT,
+                REQUEST_THREAD_COUNT,
                 shard -> new ShardCatalog(new BackupObjects(store, cluster.getKey(), shard), endMillis));
         return findClusterCut(catalogs, endMillis, describeCluster(cluster));
+    }
+
+    /** Any manifest will do, so one that is damaged or has just expired prevents no restore. */
+    private static int readShardCount(BackupObjects firstShard, String baseKey) throws IOException {
+        try {
+            return BackupObjects.readManifest(firstShard.store(), baseKey).shardCount();
+        } catch (IOException error) {
+            List<BaseName> bases = firstShard.listBases();
+            if (bases.isEmpty()) {
+                throw error;
+            }
+            return BackupObjects.readManifest(firstShard.store(), firstShard.getBaseKey(bases.getLast()))
+                    .shardCount();
+        }
     }
 
     /** Never guesses between two clusters, because the newer one may be a rehearsal. It reads no object, because their keys can differ. */
@@ -129,7 +142,7 @@ public final class ArchivedCut {
             long maxCutNumber = cutNumber;
             List<ShardCatalog.Coverage> coverages = BlockingTasks.runInParallel(
                             catalogs.size(),
-                            LISTING_THREAD_COUNT,
+                            REQUEST_THREAD_COUNT,
                             shard -> Optional.ofNullable(catalogs.get(shard).findCoverage(timeline, maxCutNumber)))
                     .stream()
                     .flatMap(Optional::stream)
@@ -150,6 +163,10 @@ public final class ArchivedCut {
         }
     }
 
+    BaseName getBase(int shard) {
+        return chains.get(shard).base();
+    }
+
     long getCutNumber() {
         return cutNumber;
     }
@@ -162,7 +179,7 @@ public final class ArchivedCut {
     public Instant readTime() throws IOException {
         return Instant.ofEpochMilli(Collections.min(BlockingTasks.runInParallel(
                 catalogs.size(),
-                LISTING_THREAD_COUNT,
+                REQUEST_THREAD_COUNT,
                 shard -> catalogs.get(shard).findCutTimeMillis(chains.get(shard), cutNumber))));
     }
 
@@ -176,15 +193,14 @@ public final class ArchivedCut {
      * @param onProgress receives the number of finished shards, on any thread
      */
     public void writeBackup(Path directory, IntConsumer onProgress) throws IOException {
-        List<BackupManifest> manifests = BlockingTasks.runInParallel(catalogs.size(), LISTING_THREAD_COUNT, shard -> {
-            BackupObjects objects = catalogs.get(shard).getObjects();
-            return BackupObjects.readManifest(
-                    objects.store(), objects.getBaseKey(chains.get(shard).base()));
-        });
+        List<ShardCatalog.DownloadedBase> bases = downloadBases(directory);
+        List<BackupManifest> manifests =
+                bases.stream().map(ShardCatalog.DownloadedBase::manifest).toList();
         Map<String, BackupManifest.FileSummary> files = new ConcurrentSkipListMap<>();
         AtomicInteger finishedCount = new AtomicInteger();
         BlockingTasks.runInParallel(catalogs.size(), computeThreadCount(manifests), shard -> {
-            new LogReplayer(catalogs.get(shard).getObjects(), chains.get(shard), directory).replayToCut(cutNumber);
+            new LogReplayer(catalogs.get(shard).getObjects(), bases.get(shard).chain(), directory)
+                    .replayToCut(manifests.get(shard), cutNumber);
             for (ShardExport.Part part : ShardExport.Part.values()) {
                 String name = ShardArchive.getFileName(shard, part);
                 files.put(name, BackupManifest.FileSummary.computeFor(directory.resolve(name)));
@@ -193,6 +209,13 @@ public final class ArchivedCut {
             return shard;
         });
         manifests.getLast().withContent(readTime(), files).writeTo(directory);
+    }
+
+    List<ShardCatalog.DownloadedBase> downloadBases(Path directory) throws IOException {
+        return BlockingTasks.runInParallel(
+                catalogs.size(),
+                REQUEST_THREAD_COUNT,
+                shard -> catalogs.get(shard).downloadBase(chains.get(shard), cutNumber, directory));
     }
 
     private static int computeThreadCount(List<BackupManifest> manifests) {

@@ -66,6 +66,29 @@ record BackupObjects(ObjectStore store, String clusterId, int shard) {
         return getLogPrefix(log.timeMillis()) + log.formatName();
     }
 
+    boolean isBaseKey(String key) {
+        return key.startsWith(BASES);
+    }
+
+    /** Returns a key that sorts just before the bases from {@code timeMillis} on. */
+    String getBaseKeyBefore(long timeMillis) {
+        return getPrefix(BASES) + ObjectNames.formatNumbers(timeMillis, 0);
+    }
+
+    String getLogKeyBefore(long timeMillis) {
+        return getLogPrefix(timeMillis) + ObjectNames.formatNumbers(timeMillis, 0);
+    }
+
+    /** Returns one page. */
+    List<ObjectStore.ObjectSummary> listBaseObjects(String afterKey) throws IOException {
+        return store.listObjects(getPrefix(BASES), afterKey, PAGE_SIZE);
+    }
+
+    /** Returns one page. */
+    List<ObjectStore.ObjectSummary> listLogObjects(String afterKey) throws IOException {
+        return store.listObjects(getPrefix(LOGS), afterKey, PAGE_SIZE);
+    }
+
     private String getPrefix(String kind) {
         return kind + clusterId + "/" + NodeStorage.getShardPath(shard) + "/";
     }
@@ -87,7 +110,7 @@ record BackupObjects(ObjectStore store, String clusterId, int shard) {
         List<LogName> logs = new ArrayList<>();
         String afterKey = getLogPrefix(startMillis) + ObjectNames.formatNumbers(startMillis, startIndex + 1);
         while (logs.isEmpty() || logs.getLast().timeMillis() <= endMillis) {
-            List<ObjectStore.ObjectSummary> page = store.listObjects(getPrefix(LOGS), afterKey, PAGE_SIZE);
+            List<ObjectStore.ObjectSummary> page = listLogObjects(afterKey);
             page.forEach(object -> LogName.parseKey(object.key(), object.size()).ifPresent(logs::add));
             if (page.size() < PAGE_SIZE) {
                 break;
@@ -121,11 +144,10 @@ record BackupObjects(ObjectStore store, String clusterId, int shard) {
                 .filter(timeMillis -> timeMillis < cutoffMillis)
                 .max()
                 .orElse(0);
-        String firstKeptName = ObjectNames.formatNumbers(keptMillis, 0);
         // The manifests go first, so that an interruption leaves no base without its parts or its log.
-        deleteObjectsBefore(getPrefix(BASES), getPrefix(BASES) + firstKeptName);
-        deleteObjectsBefore(getPrefix(PARTS), getPrefix(PARTS) + firstKeptName);
-        deleteObjectsBefore(getPrefix(LOGS), getLogPrefix(keptMillis) + firstKeptName);
+        deleteObjectsBefore(getPrefix(BASES), getBaseKeyBefore(keptMillis));
+        deleteObjectsBefore(getPrefix(PARTS), getPrefix(PARTS) + ObjectNames.formatNumbers(keptMillis, 0));
+        deleteObjectsBefore(getPrefix(LOGS), getLogKeyBefore(keptMillis));
     }
 
     private void deleteObjectsBefore(String prefix, String endKey) throws IOException {

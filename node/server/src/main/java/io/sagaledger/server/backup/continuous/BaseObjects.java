@@ -15,6 +15,7 @@ import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.apache.commons.io.function.IOFunction;
 
 /** Stores a base as parts and a manifest, which is written last, and copies it back into the files of a backup directory. */
 final class BaseObjects {
@@ -56,10 +57,23 @@ final class BaseObjects {
 
     /** Writes the verified files of {@code base} to {@code directory}, and returns its manifest. */
     static BackupManifest downloadBase(BackupObjects objects, BaseName base, Path directory) throws IOException {
+        return copyBase(
+                objects,
+                base,
+                part -> Files.newOutputStream(directory.resolve(ShardArchive.getFileName(objects.shard(), part))));
+    }
+
+    /** Reads and verifies all objects of {@code base}, and returns its manifest. */
+    static BackupManifest verifyBase(BackupObjects objects, BaseName base) throws IOException {
+        return copyBase(objects, base, _ -> OutputStream.nullOutputStream());
+    }
+
+    private static BackupManifest copyBase(
+            BackupObjects objects, BaseName base, IOFunction<ShardExport.Part, OutputStream> outputFactory)
+            throws IOException {
         BackupManifest manifest = BackupObjects.readManifest(objects.store(), objects.getBaseKey(base));
         for (ShardExport.Part part : ShardExport.Part.values()) {
-            try (OutputStream output =
-                    Files.newOutputStream(directory.resolve(ShardArchive.getFileName(objects.shard(), part)))) {
+            try (OutputStream output = outputFactory.apply(part)) {
                 for (int index = 0; manifest.files().containsKey(getPartName(part, index)); index++) {
                     String name = getPartName(part, index);
                     downloadPart(

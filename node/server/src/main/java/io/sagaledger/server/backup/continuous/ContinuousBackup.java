@@ -50,16 +50,27 @@ public final class ContinuousBackup implements AutoCloseable {
      * An archive with its own threads, so that one that hangs does not delay its successor. One thread uploads bases, which limits a node to
      * one additional snapshot.
      */
-    private record Target(String url, ObjectStore store, ExecutorService logThreads, ExecutorService baseThread) {}
+    private record Target(
+            String url,
+            ObjectStore store,
+            ExecutorService logThreads,
+            ExecutorService baseThread,
+            ExecutorService scrubThread) {}
 
-    private record ShardJobs(ShardUploader uploader, BackgroundJob logJob, BackgroundJob baseJob, long startMillis) {
+    private record ShardJobs(
+            ShardUploader uploader,
+            BackgroundJob logJob,
+            BackgroundJob baseJob,
+            BackupScrubber scrubber,
+            BackgroundJob scrubJob,
+            long startMillis) {
         /** Counts from the start of the role until this node knows a restorable cut. */
         long getRecoveryPointMillis() {
             return uploader.getRecoveryPointMillis() > 0 ? uploader.getRecoveryPointMillis() : startMillis;
         }
 
         boolean isIdle() {
-            return logJob.isIdle() && baseJob.isIdle();
+            return logJob.isIdle() && baseJob.isIdle() && scrubJob.isIdle();
         }
     }
 
@@ -72,6 +83,7 @@ public final class ContinuousBackup implements AutoCloseable {
 
     private final Map<Integer, ShardJobs> jobsByShard = new ConcurrentHashMap<>();
     private final LongAdder uploadedBytes = new LongAdder();
+    private final LongAdder scrubbedBytes = new LongAdder();
     private final LongAdder failureCount = new LongAdder();
     private @Nullable String url;
     private @Nullable Target target;
@@ -123,6 +135,9 @@ public final class ContinuousBackup implements AutoCloseable {
         for (int shard : shards) {
             ShardJobs jobs = jobsByShard.computeIfAbsent(shard, _ -> createShardJobs(currentTarget, shard));
             jobs.logJob().startIfIdle();
+            if (jobs.uploader().isActive() && !jobs.logJob().isFailing()) {
+                jobs.scrubJob().startIfIdle();
+            }
             if (jobs.uploader().isBaseDue() && !jobs.logJob().isFailing()) {
                 jobs.baseJob().startIfIdle();
             }
@@ -160,7 +175,8 @@ public final class ContinuousBackup implements AutoCloseable {
                         newUrl,
                         stores.getStore(newUrl),
                         createPool("backup-log-", LOG_THREAD_COUNT),
-                        createPool("backup-base-", 1));
+                        createPool("backup-base-", 1),
+                        createPool("backup-scrub-", 1));
             } catch (IOException error) {
                 refusalMillis = logClock.getAsLong();
                 failureCount.increment();
@@ -170,13 +186,16 @@ public final class ContinuousBackup implements AutoCloseable {
     }
 
     private ShardJobs createShardJobs(Target archive, int shard) {
+        var objects = new BackupObjects(archive.store(), config.cluster().id(), shard);
+        Duration retention = config.archive().backupRetention();
         var uploader = new ShardUploader(
-                new BackupObjects(archive.store(), config.cluster().id(), shard),
+                objects,
                 new QueuedReplicaAccess(
                         shard, archive.url(), threads.workers.get(topology.getWorker(shard)), threads.consensus),
                 description,
                 config.archive().backupInterval().dividedBy(MAX_UPLOADED_CUTS_PER_INTERVAL),
                 uploadedBytes::add);
+        var scrubber = new BackupScrubber(objects, uploader::reportLoss, scrubbedBytes::add);
         return new ShardJobs(
                 uploader,
                 new BackgroundJob(
@@ -190,7 +209,14 @@ public final class ContinuousBackup implements AutoCloseable {
                         archive.baseThread(),
                         MAX_BASE_RETRY_DELAY,
                         failureCount,
-                        () -> uploader.uploadBase(config.archive().backupRetention())),
+                        () -> uploader.uploadBase(retention)),
+                scrubber,
+                new BackgroundJob(
+                        "scrub of the backup of shard=" + shard,
+                        archive.scrubThread(),
+                        MAX_BASE_RETRY_DELAY,
+                        failureCount,
+                        () -> scrubber.runStep(logClock.getAsLong() - retention.toMillis())),
                 logClock.getAsLong());
     }
 
@@ -222,6 +248,16 @@ public final class ContinuousBackup implements AutoCloseable {
         return uploadedBytes.sum();
     }
 
+    public long getScrubbedBytes() {
+        return scrubbedBytes.sum();
+    }
+
+    public int getLostObjectCount() {
+        return jobsByShard.values().stream()
+                .mapToInt(jobs -> jobs.scrubber().getLostObjectCount())
+                .sum();
+    }
+
     public long getFailureCount() {
         return failureCount.sum();
     }
@@ -232,6 +268,7 @@ public final class ContinuousBackup implements AutoCloseable {
         if (target != null) {
             target.logThreads().shutdownNow();
             target.baseThread().shutdownNow();
+            target.scrubThread().shutdownNow();
             target = null;
         }
     }

@@ -61,9 +61,8 @@ final class LogReplayer implements StorageListener {
         shard = objects.shard();
     }
 
-    /** Writes the shard's files at {@code cutNumber} to the backup directory. */
-    void replayToCut(long cutNumber) throws IOException {
-        BackupManifest manifest = BaseObjects.downloadBase(objects, chain.base(), backupDirectory);
+    /** Replaces the downloaded base in the backup directory by the shard's files at {@code cutNumber}. */
+    void replayToCut(BackupManifest manifest, long cutNumber) throws IOException {
         var omittedHistory = new OmittedHistory(backupDirectory, objects.clusterId(), shard);
         omittedHistory.prepareReplay();
         replaceFiles(manifest, cutNumber);

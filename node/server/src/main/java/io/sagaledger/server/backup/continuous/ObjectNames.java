@@ -26,4 +26,10 @@ final class ObjectNames {
                         Stream.of(name.split("-")).mapToLong(Long::parseLong).toArray())
                 .filter(numbers -> numbers.length == expectedCount);
     }
+
+    /** Returns the first number of the name of a base or log object. */
+    static long parseTimeMillis(String key) {
+        int start = key.lastIndexOf('/') + 1;
+        return Long.parseLong(key.substring(start, key.indexOf('-', start)));
+    }
 }

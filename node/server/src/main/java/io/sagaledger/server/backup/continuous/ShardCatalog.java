@@ -4,17 +4,25 @@ import io.sagaledger.archive.ObjectNotFoundException;
 import io.sagaledger.consensus.LogEntry;
 import io.sagaledger.engine.runtime.PaymentProtocol;
 import io.sagaledger.replica.log.CutScanner;
+import io.sagaledger.server.backup.BackupManifest;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Finds the cuts of one shard that the archive can restore and that the shard reached by a given time. Not thread-safe. */
 final class ShardCatalog {
     /** A chain, which restores the cuts above that of its base up to {@code maxCutNumber}. */
     record Coverage(LogChain chain, long maxCutNumber) {}
+
+    record DownloadedBase(LogChain chain, BackupManifest manifest) {}
+
+    private static final Logger LOG = LoggerFactory.getLogger(ShardCatalog.class);
 
     private final BackupObjects objects;
     private final long endMillis;
@@ -55,6 +63,24 @@ final class ShardCatalog {
             checkBaseExists();
         }
         return null;
+    }
+
+    /** Downloads the base of {@code chain}. If that fails, it tries the preceding bases for as long as their logs reach {@code cutNumber}. */
+    DownloadedBase downloadBase(LogChain chain, long cutNumber, Path directory) throws IOException {
+        try {
+            return new DownloadedBase(chain, BaseObjects.downloadBase(objects, chain.base(), directory));
+        } catch (IOException error) {
+            int index = bases.indexOf(chain.base()) - 1;
+            if (index < 0 || bases.get(index).timeline() != chain.base().timeline()) {
+                throw error;
+            }
+            Coverage earlier = computeCoverage(bases.get(index));
+            if (earlier.maxCutNumber() < cutNumber) {
+                throw error;
+            }
+            LOG.warn("Using an earlier base of shard={}, because {}", objects.shard(), error.getMessage());
+            return downloadBase(earlier.chain(), cutNumber, directory);
+        }
     }
 
     private Coverage computeCoverage(BaseName base) throws IOException {

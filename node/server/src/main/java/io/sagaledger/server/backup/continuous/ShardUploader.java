@@ -76,6 +76,12 @@ final class ShardUploader {
     private volatile @Nullable BackupPosition latestPosition;
     private volatile long recoveryPointMillis;
 
+    /** The log time of the newest object that the scrub found lost. */
+    private final AtomicLong lossMillis = new AtomicLong();
+
+    /** The time of this shard's base in a cut that the archive was found to have for all shards. */
+    private long completeBaseMillis;
+
     /** A cut that follows an uploaded one within {@code minCutInterval} causes no upload, because reads can take many cuts per second. */
     ShardUploader(
             BackupObjects objects,
@@ -93,6 +99,11 @@ final class ShardUploader {
     /** Returns the log time of the newest cut that this uploader has made restorable, or 0. */
     long getRecoveryPointMillis() {
         return recoveryPointMillis;
+    }
+
+    /** Returns whether the last {@link #uploadLog} was allowed to use the archive. */
+    boolean isActive() {
+        return latestPosition != null;
     }
 
     /** Uploads the applied entries if they reach a new cut or fill an object. */
@@ -200,6 +211,11 @@ final class ShardUploader {
         }
     }
 
+    /** Causes a new base if the newest cut needs the lost object that has {@code timeMillis}. */
+    void reportLoss(long timeMillis) {
+        lossMillis.accumulateAndGet(timeMillis, Math::max);
+    }
+
     boolean isBaseDue() {
         ChainEnd end = chainEnd;
         BackupPosition position = latestPosition;
@@ -208,6 +224,8 @@ final class ShardUploader {
         }
         BaseName base = end.base;
         return base == null
+                || (base.timeMillis() <= lossMillis.get()
+                        && lossMillis.get() < position.applied().timeMillis())
                 || end.logBytes.get()
                         >= MIN_LOG_BYTES_PER_BASE
                                 + LOG_BYTES_PER_BASE_BYTE * (end.checkpointBytes + position.unarchivedBytes())
@@ -234,6 +252,19 @@ final class ShardUploader {
             end.logBytes.addAndGet(-replacedLogBytes);
             end.base = base;
         }
-        objects.deleteExpiredObjects(base.timeMillis() - retention.toMillis());
+        deleteExpiredObjects(base.timeMillis() - retention.toMillis());
+    }
+
+    /** Keeps the newest complete cut, which is older than {@code cutoffMillis} if the backup of another shard has stalled. */
+    private void deleteExpiredObjects(long cutoffMillis) throws IOException {
+        if (objects.listBases().stream().noneMatch(base -> base.timeMillis() < cutoffMillis)) {
+            return;
+        }
+        if (completeBaseMillis < cutoffMillis) {
+            completeBaseMillis = ArchivedCut.findCut(objects.store(), objects.clusterId(), null)
+                    .getBase(objects.shard())
+                    .timeMillis();
+        }
+        objects.deleteExpiredObjects(Math.min(cutoffMillis, completeBaseMillis + 1));
     }
 }

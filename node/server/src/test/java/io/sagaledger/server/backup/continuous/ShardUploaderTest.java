@@ -215,6 +215,98 @@ class ShardUploaderTest {
     }
 
     @Test
+    void keepsTheLastCompleteCutWhileAnotherShardIsStalled() throws IOException {
+        uploadCut(1);
+        replicas.getLast().owner = false;
+
+        for (int cutNumber = 2; cutNumber <= 6; cutNumber++) {
+            first.advanceTime(ShardUploader.MAX_BASE_AGE);
+            uploadCut(cutNumber);
+        }
+
+        assertThat(findCutNumber(null)).isEqualTo(1);
+    }
+
+    @Test
+    void ignoresDamageOfABaseThatTheCutDoesNotNeed() throws IOException {
+        uploadSecondBases();
+
+        store.putObject(listKeys("bases").getFirst(), new byte[1]);
+
+        assertThat(findCutNumber(null)).isEqualTo(3);
+    }
+
+    @Test
+    void restoresFromTheEarlierBaseIfTheNewestIsDamaged() throws IOException {
+        uploadSecondBases();
+        store.putObject(listKeys("parts").getLast(), new byte[2]);
+
+        LogChain chain = ArchivedCut.findCut(store, null, null)
+                .downloadBases(directory)
+                .getFirst()
+                .chain();
+
+        assertThat(directory.resolve("shard-0.checkpoint")).hasContent("state at 1");
+        assertThat(chain.logs()).map(LogName::firstIndex).containsExactly(2L, 3L, 4L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"logs,true", "bases,true", "parts,true", "logs,false", "bases,false", "parts,false"})
+    void scrubReplacesALostObjectAndReportsItUntilItIsRestored(String kind, boolean missing) throws IOException {
+        uploadCut(1);
+        uploadCut(2);
+        String key = listKeys(kind).getFirst();
+        byte[] content = store.readObject(key);
+        store.deleteObject(key);
+        if (!missing) {
+            store.putObject(key, new byte[content.length]);
+        }
+        BackupScrubber scrubber = createScrubber();
+
+        assertThat(countLossesAfterSteps(scrubber, 2 * BackupScrubber.STEPS_PER_LISTING))
+                .isOne();
+        uploadCut(3);
+        uploadCut(4);
+        assertThat(first.exportCount).isEqualTo(2);
+
+        store.putObject(key, content);
+        assertThat(countLossesAfterSteps(scrubber, BackupScrubber.STEPS_PER_RECHECK))
+                .isZero();
+    }
+
+    @Test
+    void scrubFindsLaterDamageOfAnOldObjectWithoutANewBase() throws IOException {
+        uploadSecondBases();
+        BackupScrubber scrubber = createScrubber();
+        assertThat(countLossesAfterSteps(scrubber, 2 * BackupScrubber.STEPS_PER_RECHECK))
+                .isZero();
+
+        store.putObject(listKeys("logs").getFirst(), new byte[100]);
+
+        assertThat(countLossesAfterSteps(scrubber, BackupScrubber.STEPS_PER_PASS))
+                .isOne();
+        uploadCut(4);
+        assertThat(first.exportCount).isEqualTo(2);
+    }
+
+    @Test
+    void scrubIgnoresObjectsThatExpireDuringItsScan() throws IOException {
+        BackupScrubber scrubber = createScrubber();
+        countLossesAfterSteps(scrubber, 1);
+        uploadSecondBases();
+        countLossesAfterSteps(scrubber, BackupScrubber.STEPS_PER_LISTING - 1);
+
+        for (int cutNumber = 4; cutNumber <= 9; cutNumber++) {
+            replicas.forEach(replica -> replica.advanceTime(ShardUploader.MAX_BASE_AGE));
+            uploadCut(cutNumber);
+        }
+
+        assertThat(listKeys("bases")).hasSizeLessThan(first.exportCount);
+        assertThat(countLossesAfterSteps(scrubber, 2 * BackupScrubber.STEPS_PER_LISTING))
+                .isZero();
+    }
+
+    @Test
     void requiresClusterIdOnlyIfSeveralClustersPrecedeTheTime() throws IOException {
         Instant time = uploadCut(1);
         replaceUploaders("restored");
@@ -286,6 +378,24 @@ class ShardUploaderTest {
 
     private static List<Object> describeEntry(LogEntry entry) {
         return List.of(entry.term(), entry.index(), entry.timeMillis(), ByteBuffer.wrap(entry.payload()));
+    }
+
+    private void uploadSecondBases() throws IOException {
+        uploadCut(1);
+        replicas.forEach(replica -> replica.advanceTime(ShardUploader.MAX_BASE_AGE));
+        uploadCut(2);
+        uploadCut(3);
+    }
+
+    private BackupScrubber createScrubber() {
+        return new BackupScrubber(new BackupObjects(store, "source", 0), uploaders.getFirst()::reportLoss, _ -> {});
+    }
+
+    private int countLossesAfterSteps(BackupScrubber scrubber, int stepCount) throws IOException {
+        for (int step = 0; step < stepCount; step++) {
+            scrubber.runStep(first.getEntries().getLast().timeMillis() - RETENTION.toMillis());
+        }
+        return scrubber.getLostObjectCount();
     }
 
     private void runOutage(int cutNumber) throws IOException {
