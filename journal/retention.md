@@ -39,6 +39,10 @@ Each node uses its own value until a replicated one exists, so nothing expires e
 - **A `PUT` before the adoption** merged its fields into the default, so `{"history_days": null}` would have cut 720 hours of keys
   to 24. The route now reads the periods that apply and logs them with the write.
 
+- **The key deleted history until 0.3.0**, as it had in 0.1.0. But there its minimum was the default, so whoever set it wanted to keep more, and then got less than a cluster without it.
+  A node without the key also had no vote: starting one node with an old file shortened the whole cluster's history from for ever to that value. The logged value is unchanged, so that
+  old logs replay, and is ignored for history. A first `PUT` carries a flag, or it would have turned that value into the operator's.
+
 ## Other keys
 
 `restore` also reset `limits`, `tuning`, `worker_threads` and `approval_hosts`. The manifest now has every key except the cluster's

@@ -48,7 +48,7 @@ final class RetentionAdopter {
             return;
         }
         Retention applied = Objects.requireNonNull(excerpt.retention());
-        if (applied.keyHours() != retentionHours || applied.historyHours() != retentionHours) {
+        if (applied.keyHours() != retentionHours) {
             LOG.warn(
                     "retention_hours={} differs from the cluster's retention, which applies instead. Remove the key, and use"
                             + " GET and PUT /v1/retention",

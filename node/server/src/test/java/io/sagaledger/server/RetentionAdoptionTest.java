@@ -18,7 +18,7 @@ class RetentionAdoptionTest {
     private Path directory;
 
     @Test
-    void replicatesRetentionHoursOfOneNode() throws Exception {
+    void replicatesRetentionHoursOfOneNodeWithoutDeletingHistory() throws Exception {
         try (InProcessCluster cluster = new InProcessCluster(directory)) {
             Path configFile = directory.resolve(ClusterInitializer.CONFIG_FILE);
             cluster.startAllNodes();
@@ -28,9 +28,9 @@ class RetentionAdoptionTest {
             restartNode(cluster, 4);
             cluster.waitUntil(
                     () -> cluster.callApi(0, "GET", PATH, "").get("key_hours").asInt() != 24);
-            assertPeriods(cluster.callApi(0, "GET", PATH, ""), "720", "30");
+            assertPeriods(cluster.callApi(0, "GET", PATH, ""), "720", "null");
 
-            assertPeriods(cluster.callApi(1, "PUT", PATH, "{'key_hours':48}"), "48", "30");
+            assertPeriods(cluster.callApi(1, "PUT", PATH, "{'key_hours':48}"), "48", "null");
         }
     }
 

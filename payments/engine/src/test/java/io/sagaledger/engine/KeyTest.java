@@ -163,6 +163,7 @@ class KeyTest {
         advanceLogTime(40 * DAY_MILLIS);
         assertThat(cluster.getOwner(1).machine.getKeyCutoffMillis())
                 .isEqualTo(cluster.getTimeMillis() - 30 * DAY_MILLIS);
+        assertThat(cluster.getOwner(1).machine.getHistoryCutoffMillis()).isEqualTo(Long.MIN_VALUE);
     }
 
     private Response.Transfer pay(String spelling) {

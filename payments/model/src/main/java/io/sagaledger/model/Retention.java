@@ -56,6 +56,13 @@ public record Retention(
                 keyHours, localHistoryHours, historyHours, restoreMillis, backupMillis, setByOperator, url);
     }
 
+    /** Returns this retention with history for ever, unless the operator set its period. A node's configuration deletes nothing. */
+    public Retention withoutImplicitDeletion() {
+        return setByOperator || historyHours == FOREVER
+                ? this
+                : new Retention(keyHours, localHistoryHours, FOREVER, restoreMillis, backupMillis, false, archiveUrl);
+    }
+
     /** Returns this retention with every period at least {@code minHours}. */
     public Retention extendPeriods(int minHours) {
         return new Retention(

@@ -15,10 +15,10 @@ class Level1UpgradeTest extends UpgradeChecks {
 
     @Test
     @Order(Integer.MAX_VALUE)
-    void keepsKeysAndHistoryForConfiguredRetentionHours() throws Exception {
+    void keepsKeysForConfiguredRetentionHoursAndHistoryForEver() throws Exception {
         JsonNode retention = api.fetchJson("/v1/retention");
         assertThat(retention.get("key_hours").asInt()).isEqualTo(48);
-        assertThat(retention.get("history_days").asInt()).isEqualTo(2);
+        assertThat(retention.get("history_days").isNull()).isTrue();
         assertRemembersKeysAt(getStoredTime().plus(Duration.ofHours(47)));
     }
 }

@@ -101,6 +101,7 @@ public final class ClusterRestorer implements ClusterInitializer.InitialData {
             settingsVersion = settings.version();
             Retention continued = RestoredRetention.findSourceRetention(
                             manifest, settings.retention(), Duration.ofMillis(oldestFileAgeMillis))
+                    .withoutImplicitDeletion()
                     .continueAfterRestore(earliestCutMillis, restoreMillis);
             retention = options.archiveUrl() == null ? continued : continued.withArchiveUrl(options.archiveUrl());
         }

@@ -141,6 +141,10 @@ public final class MachineState {
 
     /** Returns the retention that applies. It can differ between replicas, so no replicated state may depend on it. */
     public Retention getRetention() {
+        return getStoredRetention().withoutImplicitDeletion();
+    }
+
+    private Retention getStoredRetention() {
         return Objects.requireNonNullElse(settings.getSettings().retention(), defaultRetention);
     }
 
@@ -149,7 +153,7 @@ public final class MachineState {
     }
 
     public long getKeyCutoffMillis() {
-        return getRetention().getKeyCutoffMillis(context.getTimeMillis());
+        return getStoredRetention().getKeyCutoffMillis(context.getTimeMillis());
     }
 
     /**

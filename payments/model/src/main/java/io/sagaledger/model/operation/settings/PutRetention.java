@@ -29,13 +29,15 @@ import org.jspecify.annotations.Nullable;
  * @param keyHours 0 leaves the period, as does {@code localHistoryHours} 0
  * @param historyHours null for ever
  * @param unsetRetention supplies the periods that this write leaves, if no retention is replicated yet
+ * @param ignoresAdoptedHistoryHours false in level 2, where a write that left the period confirmed that of {@link AdoptRetention}
  */
 public record PutRetention(
         int keyHours,
         int localHistoryHours,
         Patch<Integer> historyHours,
         Patch<String> archiveUrl,
-        Retention unsetRetention)
+        Retention unsetRetention,
+        boolean ignoresAdoptedHistoryHours)
         implements Request.SettingsWrite, Request.Fenceable {
     public static final OperationSpec<PutRetention> SPEC = new OperationSpec<>(
             31,
@@ -59,6 +61,17 @@ public record PutRetention(
     /** Set in the encoded {@code keyHours} if {@code archiveUrl} follows {@code historyHours}, which level 2 lacks. */
     private static final long HAS_ARCHIVE_URL = 1L << Integer.SIZE;
 
+    private static final long IGNORES_ADOPTED_HISTORY_HOURS = HAS_ARCHIVE_URL << 1;
+
+    public PutRetention(
+            int keyHours,
+            int localHistoryHours,
+            Patch<Integer> historyHours,
+            Patch<String> archiveUrl,
+            Retention unsetRetention) {
+        this(keyHours, localHistoryHours, historyHours, archiveUrl, unsetRetention, false);
+    }
+
     public PutRetention(int keyHours, int localHistoryHours, Patch<Integer> historyHours) {
         this(keyHours, localHistoryHours, historyHours, Patch.ofAbsent(), Retention.DEFAULT);
     }
@@ -78,7 +91,7 @@ public record PutRetention(
         call.submitRequest(call.getPrincipal(), new GetRetention(true), response -> {
             if (response instanceof Response.SettingsExcerpt(Settings excerpt)) {
                 call.submitSettingsRequest(
-                        request.withUnsetRetention(Objects.requireNonNull(excerpt.retention())),
+                        request.withGeneratedFields(Objects.requireNonNull(excerpt.retention()), true),
                         GetRetention::createView);
             } else {
                 call.sendView(response);
@@ -86,8 +99,8 @@ public record PutRetention(
         });
     }
 
-    private PutRetention withUnsetRetention(Retention retention) {
-        return new PutRetention(keyHours, localHistoryHours, historyHours, archiveUrl, retention);
+    private PutRetention withGeneratedFields(Retention retention, boolean ignoresAdopted) {
+        return new PutRetention(keyHours, localHistoryHours, historyHours, archiveUrl, retention, ignoresAdopted);
     }
 
     @Override
@@ -107,7 +120,7 @@ public record PutRetention(
 
     @Override
     public Request withoutGeneratedFields() {
-        return withUnsetRetention(Retention.DEFAULT);
+        return withGeneratedFields(Retention.DEFAULT, false);
     }
 
     @Override
@@ -121,7 +134,8 @@ public record PutRetention(
     }
 
     private Retention mergeRetention(Settings settings) {
-        Retention current = Objects.requireNonNullElse(settings.retention(), unsetRetention);
+        Retention stored = Objects.requireNonNullElse(settings.retention(), unsetRetention);
+        Retention current = ignoresAdoptedHistoryHours ? stored.withoutImplicitDeletion() : stored;
         return new Retention(
                 keyHours == 0 ? current.keyHours() : keyHours,
                 localHistoryHours == 0 ? current.localHistoryHours() : localHistoryHours,
@@ -139,7 +153,9 @@ public record PutRetention(
 
     @Override
     public void writeFields(ByteWriter writer) {
-        writer.writeVarLong(keyHours | (archiveUrl.present() ? HAS_ARCHIVE_URL : 0));
+        writer.writeVarLong(keyHours
+                | (archiveUrl.present() ? HAS_ARCHIVE_URL : 0)
+                | (ignoresAdoptedHistoryHours ? IGNORES_ADOPTED_HISTORY_HOURS : 0));
         writer.writeVarLong(localHistoryHours);
         historyHours.writeTo(writer, (value, target) -> target.writeVarLong(value));
         if (archiveUrl.present()) {
@@ -155,6 +171,7 @@ public record PutRetention(
                 reader.readVarInt(),
                 Patch.readFrom(reader, ByteReader::readVarInt),
                 (keyHoursAndFlags & HAS_ARCHIVE_URL) == 0 ? Patch.ofAbsent() : Patch.of(reader.readNullableString()),
-                Retention.readFrom(reader));
+                Retention.readFrom(reader),
+                (keyHoursAndFlags & IGNORES_ADOPTED_HISTORY_HOURS) != 0);
     }
 }
