@@ -83,10 +83,17 @@ public final class PersistenceMetrics {
     public static void registerBackup(MetricRegistry registry, ContinuousBackup backup) {
         registry.addGauge(
                 "backup_age_seconds",
-                "Age of the newest restorable cut of the owned shard that is furthest behind",
+                "Age of the newest restorable cut of the uploaded shard that is furthest behind",
                 backup::getAgeSeconds);
         registry.addCounter(
                 "backup_uploaded_bytes", "Bytes of logs and bases that this node uploaded", backup::getUploadedBytes);
-        registry.addCounter("backup_failures", "Failed attempts to upload or prune a backup", backup::getFailureCount);
+        registry.addCounter(
+                "backup_scrubbed_bytes",
+                "Bytes of logs and bases that the scrub has verified",
+                backup::getScrubbedBytes);
+        registry.addGauge(
+                "backup_lost_objects", "Bases and log objects that are missing or damaged", backup::getLostObjectCount);
+        registry.addCounter(
+                "backup_failures", "Failed attempts to upload, scrub or prune a backup", backup::getFailureCount);
     }
 }
