@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sagaledger.archive.ObjectStore;
 import io.sagaledger.replica.machine.ArchivePolicy;
+import io.sagaledger.replica.machine.HistoryReader;
 import io.sagaledger.replica.machine.HistoryRecord;
 import io.sagaledger.storage.archive.ArchiveLimits;
 import java.io.IOException;
@@ -63,6 +64,35 @@ class TieredHistoryTest {
 
         long requestCount = shard.store.getRequestCount();
         assertThat(shard.countRecords(1)).isEqualTo(1);
+        assertThat(shard.store.getRequestCount() - requestCount).isLessThan(40);
+    }
+
+    @Test
+    void needsNoRequestPerPageOfAScan() throws IOException {
+        for (TestNode node : shard.cluster.nodes) {
+            node.sizes = StorageSizes.DEFAULT;
+            node.restartProcess();
+        }
+        shard.setUrl(ArchivingShard.URL);
+        shard.runSeconds(2, 10_000);
+        shard.runSeconds(20, 0);
+        assertLocalHistoryIsDropped();
+        long requestCount = shard.store.getRequestCount();
+
+        List<Long> keyHashes = new ArrayList<>();
+        long nextOffset = 0;
+        for (int page = 0; page < 40; page++) {
+            long offset = nextOffset;
+            var scan = (HistoryReader.Scan) shard.readOrGetReason(reader -> reader.scanIndexed(offset, 500));
+            scan.records().forEach(record -> keyHashes.add(record.keyHash()));
+            nextOffset = scan.nextOffset();
+        }
+
+        assertThat(keyHashes)
+                .isEqualTo(LongStream.range(0, 20_000)
+                        .map(TestReplica::getKeyHash)
+                        .boxed()
+                        .toList());
         assertThat(shard.store.getRequestCount() - requestCount).isLessThan(40);
     }
 

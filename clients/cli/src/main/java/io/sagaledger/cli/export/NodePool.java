@@ -14,22 +14,33 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Spreads reads over the nodes, because each node gives an export only a part of one thread. A read goes to the client that is expected to
+ * Spreads reads over the nodes, because each node gives an export only a part of one thread. A session uses the client that is expected to
  * answer first. Each client prefers another node, and fails over to all others. Thread-safe.
  */
 final class NodePool implements AutoCloseable {
     /** A client does not back off after its last attempt, which is its only one under a short retry timeout. */
     private static final Duration OVERLOAD_DELAY = Duration.ofMillis(250);
 
+    private static final double INITIAL_MEAN_NANOS = 50_000_000;
+    private static final long SELECTION_INTERVAL_NANOS = 1_000_000_000;
+
+    /** A session moves only to a client that is this many times quicker, because it loses its node's read-ahead of the archive. */
+    private static final int MIN_SPEEDUP = 2;
+
     private static final class Member {
         final SagaledgerClient client;
-        int outstandingCount;
-        double meanNanos = 1;
+        int sessionCount;
+        double meanNanos = INITIAL_MEAN_NANOS;
 
         Member(SagaledgerClient client) {
             this.client = client;
+        }
+
+        double estimateNanos() {
+            return (sessionCount + 1) * meanNanos;
         }
     }
 
@@ -44,37 +55,83 @@ final class NodePool implements AutoCloseable {
         }
     }
 
-    /** Blocks until {@code read} has a result, or has failed for the retry timeout. An overload only delays it. */
-    <T> T executeRead(Function<SagaledgerClient, CompletableFuture<T>> read) throws IOException, InterruptedException {
-        while (true) {
-            Member member = acquireMember();
-            long startNanos = System.nanoTime();
-            try {
-                return read.apply(member.client).get();
-            } catch (ExecutionException exception) {
-                if (!(exception.getCause() instanceof SagaledgerException refusal
-                        && refusal.getCode().equals("overloaded"))) {
-                    throw new IOException(
-                            Objects.requireNonNull(exception.getCause()).getMessage(), exception);
-                }
-            } finally {
-                releaseMember(member, System.nanoTime() - startNanos);
+    /** Consecutive reads, which stay at one node if they can. Used by one thread. */
+    final class Session implements AutoCloseable {
+        private Member member = acquireMember(members, null);
+        private long selectionNanos = System.nanoTime();
+
+        /** Blocks until {@code read} has a result, or has failed for the retry timeout. An overload only delays it. */
+        <T> T executeRead(Function<SagaledgerClient, CompletableFuture<T>> read)
+                throws IOException, InterruptedException {
+            List<Member> candidates = new ArrayList<>(members);
+            if (System.nanoTime() - selectionNanos >= SELECTION_INTERVAL_NANOS) {
+                selectMember(candidates);
             }
-            Thread.sleep(OVERLOAD_DELAY);
+            while (true) {
+                long startNanos = System.nanoTime();
+                try {
+                    return read.apply(member.client).get();
+                } catch (ExecutionException exception) {
+                    handleFailure(exception, candidates);
+                } finally {
+                    recordDuration(member, System.nanoTime() - startNanos);
+                }
+                selectMember(candidates);
+            }
+        }
+
+        /** Throws unless the read should be repeated at one of the remaining {@code candidates}. */
+        private void handleFailure(ExecutionException exception, List<Member> candidates)
+                throws IOException, InterruptedException {
+            String code = exception.getCause() instanceof SagaledgerException refusal ? refusal.getCode() : "";
+            if (code.equals("overloaded")) {
+                Thread.sleep(OVERLOAD_DELAY);
+            } else if (code.equals("archive_unavailable") && candidates.size() > 1) {
+                candidates.remove(member);
+            } else {
+                throw new IOException(
+                        Objects.requireNonNull(exception.getCause()).getMessage(), exception);
+            }
+        }
+
+        private void selectMember(List<Member> candidates) {
+            releaseMember(member);
+            member = acquireMember(candidates, candidates.contains(member) ? member : null);
+            selectionNanos = System.nanoTime();
+        }
+
+        @Override
+        public void close() {
+            releaseMember(member);
         }
     }
 
-    private synchronized Member acquireMember() {
-        Member best = Collections.min(
-                members, Comparator.comparingDouble(member -> (member.outstandingCount + 1) * member.meanNanos));
-        best.outstandingCount++;
-        // The decay lets a node that was slow once be tried again.
-        members.forEach(member -> member.meanNanos *= 0.99);
-        return best;
+    Session openSession() {
+        return new Session();
     }
 
-    private synchronized void releaseMember(Member member, long durationNanos) {
-        member.outstandingCount--;
+    /** Like {@link Session#executeRead}, for a single read. */
+    <T> T executeRead(Function<SagaledgerClient, CompletableFuture<T>> read) throws IOException, InterruptedException {
+        try (Session session = openSession()) {
+            return session.executeRead(read);
+        }
+    }
+
+    private synchronized Member acquireMember(List<Member> candidates, @Nullable Member preferred) {
+        Member best = Collections.min(candidates, Comparator.comparingDouble(Member::estimateNanos));
+        Member selected =
+                preferred != null && preferred.estimateNanos() < MIN_SPEEDUP * best.estimateNanos() ? preferred : best;
+        selected.sessionCount++;
+        // The decay lets a node that was slow once be tried again.
+        members.forEach(member -> member.meanNanos *= 0.99);
+        return selected;
+    }
+
+    private synchronized void releaseMember(Member member) {
+        member.sessionCount--;
+    }
+
+    private synchronized void recordDuration(Member member, long durationNanos) {
         member.meanNanos += (durationNanos - member.meanNanos) / 4;
     }
 

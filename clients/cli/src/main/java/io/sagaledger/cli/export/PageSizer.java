@@ -14,10 +14,10 @@ final class PageSizer {
 
     private int size = MIN_SIZE;
 
-    <T> T readPage(NodePool nodes, BiFunction<SagaledgerClient, Integer, CompletableFuture<T>> read)
+    <T> T readPage(NodePool.Session session, BiFunction<SagaledgerClient, Integer, CompletableFuture<T>> read)
             throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
-        T page = nodes.executeRead(client -> read.apply(client, size));
+        T page = session.executeRead(client -> read.apply(client, size));
         size = Math.clamp(
                 System.nanoTime() - startNanos > MAX_DURATION_NANOS ? size / 2 : 4L * size, MIN_SIZE, MAX_SIZE);
         return page;

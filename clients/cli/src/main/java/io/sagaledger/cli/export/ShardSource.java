@@ -67,12 +67,14 @@ final class ShardSource<R> implements RowSource<R> {
     private TableWriter.Sink<R> copyShards(int shardCount, TableWriter.Sink<R> sink, Progress progress)
             throws IOException, InterruptedException {
         for (int shard = nextShard.getAndIncrement(); shard < shardCount; shard = nextShard.getAndIncrement()) {
-            copyShard(shard, sink, progress);
+            try (NodePool.Session session = nodes.openSession()) {
+                copyShard(shard, session, sink, progress);
+            }
         }
         return sink;
     }
 
-    private void copyShard(int shard, TableWriter.Sink<R> sink, Progress progress)
+    private void copyShard(int shard, NodePool.Session session, TableWriter.Sink<R> sink, Progress progress)
             throws IOException, InterruptedException {
         var sizer = new PageSizer();
         String nextCursor = null;
@@ -80,7 +82,7 @@ final class ShardSource<R> implements RowSource<R> {
         double remainingFraction = 1;
         do {
             String cursor = nextCursor;
-            ExportPage page = sizer.readPage(nodes, (client, limit) -> reader.readPage(client, shard, limit, cursor));
+            ExportPage page = sizer.readPage(session, (client, limit) -> reader.readPage(client, shard, limit, cursor));
             policy.checkTruncation(page.truncated());
             List<R> rows = rowGetter.apply(page);
             sink.writeRows(rows);

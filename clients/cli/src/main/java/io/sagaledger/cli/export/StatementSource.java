@@ -18,13 +18,20 @@ record StatementSource(NodePool nodes, TruncationPolicy policy, Account account,
     @Override
     public void copyRows(TableWriter<EntryRow> writer, Progress progress) throws IOException, InterruptedException {
         TableWriter.Sink<EntryRow> sink = writer.createSink();
+        try (NodePool.Session session = nodes.openSession()) {
+            copyPages(session, sink, progress);
+        }
+    }
+
+    private void copyPages(NodePool.Session session, TableWriter.Sink<EntryRow> sink, Progress progress)
+            throws IOException, InterruptedException {
         var sizer = new PageSizer();
         long previousSequence = findSequenceBeforeRange();
         long entryCount = 1;
         EntryPage page = null;
         do {
             String cursor = page == null ? null : page.nextCursor();
-            page = sizer.readPage(nodes, (client, limit) -> readPage(client, limit, cursor));
+            page = sizer.readPage(session, (client, limit) -> readPage(client, limit, cursor));
             policy.checkTruncation(page.truncated());
             List<EntryPage.Entry> entries = page.entries();
             if (!entries.isEmpty()) {

@@ -14,6 +14,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
@@ -33,6 +34,18 @@ class NodePoolTest {
     }
 
     @Test
+    void continuesAtAnotherNodeIfOneCannotReadTheArchive() throws Exception {
+        assertThat(readPageAfterRefusals("archive_unavailable", 1).shardCount()).isEqualTo(7);
+    }
+
+    @Test
+    void failsIfNoNodeCanReadTheArchive() {
+        assertThatThrownBy(() -> readPageAfterRefusals("archive_unavailable", Integer.MAX_VALUE))
+                .hasMessageContaining("archive_unavailable");
+        assertThat(queries).hasSize(2);
+    }
+
+    @Test
     void failsAfterAnotherRefusal() {
         assertThatThrownBy(() -> readPageAfterRefusals("capacity_exceeded", Integer.MAX_VALUE))
                 .isInstanceOf(IOException.class)
@@ -48,17 +61,20 @@ class NodePoolTest {
                 boolean refused = queries.size() <= refusalCount;
                 String body =
                         refused ? "{\"code\":\"%s\",\"detail\":\"refused\"}".formatted(code) : "{\"shard_count\":7}";
-                exchange.sendResponseHeaders(refused ? 429 : 200, 0);
+                int refusalStatus = code.equals("archive_unavailable") ? 424 : 429;
+                exchange.sendResponseHeaders(refused ? refusalStatus : 200, 0);
                 exchange.getResponseBody().write(body.getBytes(UTF_8));
             }
         });
         server.start();
         var defaults = new ClientConfig(
-                List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort())), "token");
+                Collections.nCopies(
+                        2, URI.create("http://127.0.0.1:" + server.getAddress().getPort())),
+                "token");
         try (var nodes = new NodePool(
                 new ClientConfig(
                         defaults.nodes(), "token", RETRY_TIMEOUT, defaults.maxOutstanding(), defaults.sslContext()),
-                1)) {
+                2)) {
             var query = new ExportQuery(0, new TimeRange(null, null), null, 10, "1-9-00000001");
             return nodes.executeRead(client -> client.exportTransfers(query, null));
         } finally {

@@ -17,8 +17,10 @@ public record ArchiveLimits(int segmentKeyCount, int readCount) {
     /** An entry of a sorted table, and two copies of its index entry. */
     private static final int BYTES_PER_KEY = 48;
 
-    /** Two windows of pages, and two copies of the next one. */
-    private static final long BYTES_PER_READ = 4 * MIB;
+    private static final long READ_AHEAD_BYTES_PER_READ = 2 * MIB;
+
+    /** Two windows of pages, two copies of the next one, and a share of the read-ahead cache. */
+    private static final long BYTES_PER_READ = 2 * MIB + READ_AHEAD_BYTES_PER_READ;
 
     private static final int MIN_READ_COUNT = 4;
     private static final int MAX_READ_COUNT = 32;
@@ -35,5 +37,9 @@ public record ArchiveLimits(int segmentKeyCount, int readCount) {
 
     public long getHeapBytes() {
         return (long) segmentKeyCount * BYTES_PER_KEY + readCount * BYTES_PER_READ;
+    }
+
+    long getReadAheadBytes() {
+        return readCount * READ_AHEAD_BYTES_PER_READ;
     }
 }

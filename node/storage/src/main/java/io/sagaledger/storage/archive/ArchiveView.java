@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** A shard's archived history at one moment. Thread-safe. */
 public final class ArchiveView implements ArchivedIndexes {
@@ -28,6 +29,8 @@ public final class ArchiveView implements ArchivedIndexes {
 
     /** About 2 s at the latency of an object store. */
     private static final int READ_BUDGET = 48;
+
+    private static final int READ_AHEAD_PAGES = 3 * ReadAheadCache.BLOCK_PAGES;
 
     private final ShardObjects objects;
     private final ArchiveCatalog catalog;
@@ -76,6 +79,52 @@ public final class ArchiveView implements ArchivedIndexes {
         return objects.readPages(segment, startPage, (int) (Math.min(endPage, segment.endPage()) - startPage));
     }
 
+    @Override
+    public @Nullable PageBuffer findScannedPages(long page, long limitPage, boolean startsScan) {
+        if (!mayBlock) {
+            return null;
+        }
+        ReadAheadCache cache = objects.archive().getReadAheadCache();
+        ReadAheadCache.Block block = findBlock(page, limitPage);
+        if (startsScan) {
+            cache.prefetchBlock(block);
+        }
+        CompletableFuture<PageBuffer> pages = cache.findPages(block);
+        if (pages == null) {
+            return null;
+        }
+        readCount.incrementAndGet();
+        prefetchBlocks(block.endPage(), limitPage);
+        return awaitResult(pages);
+    }
+
+    private ReadAheadCache.Block findBlock(long page, long limitPage) {
+        return ReadAheadCache.Block.createAround(objects, objects.findSegment(catalog, page), page, limitPage);
+    }
+
+    private void prefetchBlocks(long firstPage, long limitPage) {
+        long page = firstPage;
+        long chargedPageCount = 0;
+        try {
+            while (page < limitPage && chargedPageCount < READ_AHEAD_PAGES) {
+                ReadAheadCache.Block block = findBlock(page, limitPage);
+                objects.archive().getReadAheadCache().prefetchBlock(block);
+                chargedPageCount += block.countChargedPages();
+                page = block.endPage();
+            }
+        } catch (ArchiveException _) {
+            // The read that needs the unreadable parent reports it.
+        }
+    }
+
+    private static <T> T awaitResult(CompletableFuture<T> request) {
+        try {
+            return request.join();
+        } catch (CompletionException wrapper) {
+            throw wrapper.getCause() instanceof ArchiveException cause ? cause : wrapper;
+        }
+    }
+
     /**
      * Passes to {@code visitor}, until it returns false, the offsets of all records with {@code keyHash} whose frames overlap
      * {@code range}, highest first. It can also pass other offsets, and repeat some.
@@ -91,12 +140,10 @@ public final class ArchiveView implements ArchivedIndexes {
                 .toList();
         try {
             for (CompletableFuture<List<Long>> lookup : lookups) {
-                if (!lookup.join().stream().allMatch(visitor::test)) {
+                if (!awaitResult(lookup).stream().allMatch(visitor::test)) {
                     return;
                 }
             }
-        } catch (CompletionException wrapper) {
-            throw wrapper.getCause() instanceof ArchiveException cause ? cause : wrapper;
         } finally {
             lookups.forEach(lookup -> lookup.cancel(false));
         }

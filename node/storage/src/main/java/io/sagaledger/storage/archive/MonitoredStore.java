@@ -69,7 +69,7 @@ public final class MonitoredStore implements ObjectStore {
         if (!usable && nowNanos - nextWarningNanos >= 0) {
             nextWarningNanos = nowNanos + FAILURE_LIFETIME_NANOS;
             warningSink.accept(
-                    ("This node has archive access=%s, with %d readable markers in %s. All nodes must share the archive and its keys. Last error: %s")
+                    "This node has archive access=%s, with %d readable markers in %s. All nodes must share the archive and its keys. Last error: %s"
                             .formatted(access, readableMarkers.size(), store.formatUrl(markerPrefix), lastError));
         }
         if (!probeRunning && nowNanos - probeStartNanos >= (usable ? PROBE_INTERVAL_NANOS : RETRY_INTERVAL_NANOS)) {

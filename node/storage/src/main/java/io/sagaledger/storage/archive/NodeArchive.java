@@ -24,6 +24,7 @@ public final class NodeArchive {
     private final int node;
     private final ArchivePorts ports;
     private final ReadScheduler readScheduler;
+    private final ReadAheadCache readAhead;
     private final LongSupplier monotonicNanos;
     private final AtomicLong uploadedBytes = new AtomicLong();
     private final AtomicLong scrubbedBytes = new AtomicLong();
@@ -37,6 +38,7 @@ public final class NodeArchive {
         this.node = node;
         this.ports = ports;
         readScheduler = new ReadScheduler(ports.limits().readCount());
+        readAhead = new ReadAheadCache(ports.limits().getReadAheadBytes(), ports.requestExecutor(), monotonicNanos);
         this.monotonicNanos = monotonicNanos;
         nextWarningNanos = monotonicNanos.getAsLong();
     }
@@ -47,6 +49,10 @@ public final class NodeArchive {
 
     ReadScheduler getReadScheduler() {
         return readScheduler;
+    }
+
+    ReadAheadCache getReadAheadCache() {
+        return readAhead;
     }
 
     ArchivePorts getPorts() {

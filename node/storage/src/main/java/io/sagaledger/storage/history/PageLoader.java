@@ -16,7 +16,7 @@ final class PageLoader {
     private static final int MAX_SEQUENTIAL_GAP_PAGES = 4;
 
     // A request to the archive takes as long as transferring about 1 MiB.
-    private static final int MAX_ARCHIVE_WINDOW_PAGES = 1024;
+    private static final int MAX_ARCHIVE_WINDOW_PAGES = 512;
     private static final int MAX_ARCHIVE_GAP_PAGES = 256;
 
     private final HistoryView view;
@@ -65,14 +65,23 @@ final class PageLoader {
         long firstPage = page - 1 - (backward ? windowPages - MIN_WINDOW_PAGES : 0);
         previousWindow = window;
         if (archived) {
-            window = Objects.requireNonNull(view.archive())
-                    .readPages(page, firstPage, Math.min(firstPage + windowPages, view.firstLocalPage()));
+            // One record can continue in a second window, so only a third suggests a scan.
+            window = readArchivedPages(
+                    page, firstPage, page == nearest.getEndPage() && windowPages > 2 * MIN_WINDOW_PAGES);
             return;
         }
         long endPage = Math.min(firstPage + windowPages, view.files().getSegmentEnd(page));
         firstPage = Math.max(
                 firstPage, Math.max(view.files().getSegmentStart(page), Math.min(page, view.firstLocalPage())));
         window = view.files().readPages(firstPage, (int) (endPage - firstPage));
+    }
+
+    private PageBuffer readArchivedPages(long page, long firstPage, boolean startsScan) {
+        ArchivedPages archive = Objects.requireNonNull(view.archive());
+        PageBuffer scanned = archive.findScannedPages(page, view.firstLocalPage(), startsScan);
+        return scanned != null
+                ? scanned
+                : archive.readPages(page, firstPage, Math.min(firstPage + windowPages, view.firstLocalPage()));
     }
 
     private static long getGapPages(PageBuffer buffer, long page) {
