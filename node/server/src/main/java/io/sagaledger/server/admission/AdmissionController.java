@@ -99,6 +99,7 @@ public final class AdmissionController {
         long maxDelayNanos = delaysNanos.stream().flatMapToLong(Arrays::stream).reduce(linkDelayNanos, Math::max);
         boolean congested = controller.isLimited() || maxDelayNanos > ShareController.DOMINANCE_DELAY_NANOS;
         List<Usage> usages = meter.measureUsages(queues, updateNanos, elapsedNanos);
+        long admittedRate = usages.stream().mapToLong(Usage::rate).sum();
         return new LoadReport(
                 Flag.CONGESTED.toBit(congested) | Flag.SETTLING.toBit(settling),
                 delaysNanos,
@@ -107,7 +108,8 @@ public final class AdmissionController {
                         .max()
                         .orElse(0),
                 linkDelayNanos,
-                usages.stream().mapToLong(Usage::rate).sum(),
+                admittedRate,
+                meter.measureBaseline(admittedRate, elapsedNanos),
                 meter.measureBacklogGrowth(
                         workers.stream().mapToLong(WorkerLoad::writeCount).sum(), elapsedNanos),
                 usages.subList(0, Math.min(usages.size(), LoadReport.MAX_USAGE_COUNT)));

@@ -29,6 +29,9 @@ final class ClusterLoad {
     /** A queue with more than this part of the cluster's load carries a file rather than interactive traffic. */
     private static final double BULK_FRACTION = 0.25;
 
+    /** Exceeds the variation of an even load, whose requests arrive together after a stall. */
+    private static final double MAX_STEADY_RATE_FACTOR = 1.4;
+
     private final Map<Integer, LoadReport> reportsByNode;
     private final Map<Integer, List<LoadReport>> readyReportsBySite = new HashMap<>();
 
@@ -141,6 +144,15 @@ final class ClusterLoad {
         return reportsByNode.values().stream()
                 .filter(report -> report.hasFlag(flag))
                 .count();
+    }
+
+    /** Returns whether the cluster admits little more than it has served for the last minute. */
+    boolean isRateSteady() {
+        return totalRate
+                < MAX_STEADY_RATE_FACTOR
+                        * reportsByNode.values().stream()
+                                .mapToLong(LoadReport::baselineRate)
+                                .sum();
     }
 
     boolean isAnyParticipantThrottled() {

@@ -12,6 +12,7 @@ import java.util.List;
  *     because the backlog of a catch-up is no overload
  * @param maxCpuDelayNanos the highest {@link WorkerLoad#getMaxCpuDelayNanos}
  * @param admittedRate the cost per second of all its participants
+ * @param baselineRate the long-term average of {@code admittedRate}
  * @param backlogGrowthRate the cost per second by which its unapplied writes grow
  * @param usages its heaviest participants
  */
@@ -21,6 +22,7 @@ record LoadReport(
         long maxCpuDelayNanos,
         long linkDelayNanos,
         long admittedRate,
+        long baselineRate,
         long backlogGrowthRate,
         List<Usage> usages) {
     static final int MAX_USAGE_COUNT = 256;
@@ -70,6 +72,7 @@ record LoadReport(
                 maxCpuDelayNanos,
                 linkDelayNanos,
                 admittedRate,
+                baselineRate,
                 backlogGrowthRate,
                 usages);
     }
@@ -81,6 +84,7 @@ record LoadReport(
         writer.writeVarLong(maxCpuDelayNanos);
         writer.writeVarLong(linkDelayNanos);
         writer.writeVarLong(admittedRate);
+        writer.writeVarLong(baselineRate);
         writer.writeLong(backlogGrowthRate);
         writer.writeList(usages, Usage::writeTo);
         return writer.toByteArray();
@@ -91,6 +95,7 @@ record LoadReport(
         return new LoadReport(
                 reader.readVarInt(),
                 reader.readList(ByteReader::readVarLongs),
+                reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),

@@ -14,6 +14,9 @@ final class ShareController {
     /** How long a delay lasts before it causes a limit, while the backlog grows. */
     private static final double GROWING_BURST_SECONDS = 0.25;
 
+    /** The same for a load that has not risen. Its delay comes from the hosts or the network, and mostly ends by itself. */
+    private static final double STEADY_BURST_SECONDS = 10;
+
     private static final double MIN_SHARE = 100.0 * ParticipantQueue.WRITE_COST;
 
     private final DelayLimit overloadLimit = new DelayLimit(OVERLOAD_DELAY_NANOS);
@@ -24,13 +27,8 @@ final class ShareController {
     int updateShare(ClusterLoad load, double elapsedSeconds) {
         long delayNanos = load.computeDelayNanos();
         long cpuDelayNanos = load.computeCpuDelayNanos();
-        double burstSeconds = load.isBacklogGrowing() ? GROWING_BURST_SECONDS : DelayLimit.TRANSIENT_SECONDS;
-        boolean overloaded = overloadLimit.recordDelay(
-                delayNanos,
-                load.isSettling()
-                        ? SettlingDetector.WARM_UP_SECONDS * computeExcessFactor(delayNanos, OVERLOAD_DELAY_NANOS)
-                        : burstSeconds,
-                elapsedSeconds);
+        boolean overloaded =
+                overloadLimit.recordDelay(delayNanos, computeBurstSeconds(load, delayNanos), elapsedSeconds);
         boolean dominated = dominanceLimit.recordDelay(
                 load.hasDominantParticipant() ? cpuDelayNanos : 0, elapsedSeconds, elapsedSeconds);
         if (overloaded || load.hasFlag(Flag.OVERLOADED)) {
@@ -53,6 +51,17 @@ final class ShareController {
             }
         }
         return Flag.OVERLOADED.toBit(overloaded) | Flag.DOMINATED.toBit(dominated);
+    }
+
+    /** Returns how long {@code delayNanos} may last before the overload limit starts. */
+    private static double computeBurstSeconds(ClusterLoad load, long delayNanos) {
+        double excessFactor = computeExcessFactor(delayNanos, OVERLOAD_DELAY_NANOS);
+        if (load.isSettling()) {
+            return SettlingDetector.WARM_UP_SECONDS * excessFactor;
+        }
+        return Math.max(
+                load.isRateSteady() ? STEADY_BURST_SECONDS * excessFactor : 0,
+                load.isBacklogGrowing() ? GROWING_BURST_SECONDS : DelayLimit.TRANSIENT_SECONDS);
     }
 
     /** Returns 1 up to twice {@code targetNanos}, and falls in inverse proportion to a longer delay. */

@@ -12,27 +12,34 @@ import java.util.Map;
 final class UsageMeter {
     private static final double NANOS_PER_SECOND = 1e9;
     private static final long AVERAGING_NANOS = 200_000_000;
+    private static final long BASELINE_AVERAGING_NANOS = 30_000_000_000L;
 
     private static final class Average {
+        private final long averagingNanos;
         double rate;
         long throttledUntilNanos = Long.MIN_VALUE;
 
+        Average(long averagingNanos) {
+            this.averagingNanos = averagingNanos;
+        }
+
         double addCost(long cost, long elapsedNanos) {
-            rate -= Math.expm1(-(double) elapsedNanos / AVERAGING_NANOS)
+            rate -= Math.expm1(-(double) elapsedNanos / averagingNanos)
                     * (cost * NANOS_PER_SECOND / elapsedNanos - rate);
             return rate;
         }
     }
 
     private final Map<Integer, Average> averagesByParticipantId = new HashMap<>();
-    private final Average backlogGrowth = new Average();
+    private final Average backlogGrowth = new Average(AVERAGING_NANOS);
+    private final Average baseline = new Average(BASELINE_AVERAGING_NANOS);
     private long unappliedWriteCount;
 
     /** Returns the active participants, the heaviest first, after {@code elapsedNanos} since the previous call. */
     List<LoadReport.Usage> measureUsages(ParticipantQueues queues, long nowNanos, long elapsedNanos) {
         List<LoadReport.Usage> usages = new ArrayList<>();
         queues.forEachQueue((participantId, queue) -> {
-            Average average = averagesByParticipantId.computeIfAbsent(participantId, _ -> new Average());
+            Average average = averagesByParticipantId.computeIfAbsent(participantId, _ -> new Average(AVERAGING_NANOS));
             long rate = Math.round(average.addCost(queue.takeUsedCost(), elapsedNanos));
             if (queue.takeThrottled()) {
                 average.throttledUntilNanos = nowNanos + AVERAGING_NANOS;
@@ -45,6 +52,11 @@ final class UsageMeter {
         });
         usages.sort(Comparator.comparingLong(LoadReport.Usage::rate).reversed());
         return usages;
+    }
+
+    /** Returns the long-term average of the node's {@code admittedRate}. */
+    long measureBaseline(long admittedRate, long elapsedNanos) {
+        return Math.round(baseline.addCost(Math.round(admittedRate * (elapsedNanos / NANOS_PER_SECOND)), elapsedNanos));
     }
 
     /** Returns the cost per second by which the unapplied writes grow. */

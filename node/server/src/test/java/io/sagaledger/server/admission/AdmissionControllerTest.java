@@ -14,6 +14,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionControllerTest {
+    private static final int STEADY_RATE_PER_SECOND = 10_000;
+
     private final ClusterModel cluster = new ClusterModel();
 
     @ParameterizedTest
@@ -44,6 +46,51 @@ class AdmissionControllerTest {
         cluster.runForSeconds(5);
 
         assertUnthrottled(clients);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"160,8", "400,3", "900,1.5"})
+    void throttlesNothingOfASteadyLoadWhileTwoSitesAreBrieflySlow(long delayMillis, double seconds) {
+        List<Client> clients = startSteadyLoad();
+
+        cluster.extraWorkerDelayMillis = node -> node <= 1 ? delayMillis : 0;
+        cluster.capacityPerSecond = 0.999 * STEADY_RATE_PER_SECOND;
+        cluster.runForSeconds(seconds);
+        cluster.extraWorkerDelayMillis = _ -> 0;
+        cluster.capacityPerSecond = 2 * STEADY_RATE_PER_SECOND;
+        cluster.runForSeconds(5);
+
+        assertUnthrottled(clients);
+    }
+
+    @Test
+    void refusesWithinASecondWhenASteadyLoadRisesToTwiceTheCapacity() {
+        List<Client> clients = startSteadyLoad();
+
+        clients.forEach(client -> client.ratePerSecond = (int) (2 * cluster.capacityPerSecond / clients.size()));
+        cluster.runForSeconds(1);
+
+        assertThat(countRefusals(clients)).isPositive();
+    }
+
+    @Test
+    void limitsASteadyLoadThatNoLongerFits() {
+        List<Client> clients = startSteadyLoad();
+
+        cluster.capacityPerSecond = 0.8 * STEADY_RATE_PER_SECOND;
+        cluster.runForSeconds(10);
+        assertThat(countRefusals(clients)).isPositive();
+        cluster.runForSeconds(30);
+        cluster.runForSeconds(10);
+
+        assertThat(cluster.maxDelayMillis).isLessThan(150);
+    }
+
+    private List<Client> startSteadyLoad() {
+        cluster.capacityPerSecond = STEADY_RATE_PER_SECOND / 0.8;
+        List<Client> clients = addClients(10, STEADY_RATE_PER_SECOND);
+        cluster.runForSeconds(90);
+        return clients;
     }
 
     @Test
