@@ -8,6 +8,9 @@ import io.sagaledger.model.Response;
 import io.sagaledger.model.operation.transfer.CreateTransfer;
 import io.sagaledger.replica.machine.ShardCapacity;
 import io.sagaledger.simulator.cluster.SimulatedNode;
+import io.sagaledger.simulator.history.Operation;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +44,44 @@ class CapacityScenarioTest {
         assertThat(scenario.awaitResponse(scenario.submitRequest("s2n1", scenario.createTransfer(payer, payee, 1))))
                 .isInstanceOf(Response.Transfer.class);
         scenario.getNode("s4n1").setFreeHistoryBytes(ShardCapacity.UNLIMITED_BYTES);
+    }
+
+    @Test
+    void ignoresTheReportOfAFullDiskFromAnEarlierEpochOfTheSameOwner() {
+        scenario.getNode("s4n1").setFreeHistoryBytes(0);
+        Runnable reconnect = scenario.isolateNodes("s1n1");
+        scenario.runFor(2 * SECOND);
+        reconnect.run();
+        scenario.runFor(18 * SECOND);
+        scenario.getNode("s4n1").setFreeHistoryBytes(ShardCapacity.UNLIMITED_BYTES);
+        scenario.runFor(SECOND);
+
+        scenario.getNode("s1n1").crashProcess();
+
+        assertTransfersCompleteFor(4 * SECOND);
+    }
+
+    @Test
+    void ignoresOneFullDiskWhileAnotherReplicaPausesBriefly() {
+        scenario.getNode("s4n1").setFreeHistoryBytes(0);
+        scenario.runFor(5 * SECOND);
+
+        scenario.getNode("s5n1").pauseProcess();
+        assertTransfersCompleteFor(3 * SECOND / 2);
+        scenario.getNode("s5n1").resumeProcess();
+
+        assertTransfersCompleteFor(3 * SECOND);
+        scenario.getNode("s4n1").setFreeHistoryBytes(ShardCapacity.UNLIMITED_BYTES);
+    }
+
+    private void assertTransfersCompleteFor(long durationNanos) {
+        long intervalNanos = SECOND / 20;
+        List<Operation> operations = new ArrayList<>();
+        while (operations.size() * intervalNanos < durationNanos) {
+            operations.add(scenario.submitRequest("s3n1", scenario.createTransfer(payer, payee, 1)));
+            scenario.runFor(intervalNanos);
+        }
+        assertThat(operations).map(scenario::awaitResponse).hasOnlyElementsOfType(Response.Transfer.class);
     }
 
     @Test

@@ -26,8 +26,8 @@ public final class CapacityExchange {
     /** After this long, a silent replica no longer limits the shard, so that a node that died of a full disk stops nothing. */
     private static final long REPORT_LIFETIME_NANOS = 3 * REPEAT_INTERVAL_NANOS;
 
-    /** A new owner waits this long for the other replicas' reports. */
-    private static final long FIRST_REPORT_TIMEOUT_NANOS = 1_500_000_000;
+    /** The logged capacity stays in force for this long while a replica has not reported to a new owner, or does not serve. */
+    private static final long ABSENCE_TIMEOUT_NANOS = 3_000_000_000L;
 
     private record Report(ShardCapacity capacity, long timeNanos) {}
 
@@ -41,7 +41,7 @@ public final class CapacityExchange {
     private @Nullable Report published;
 
     private long term;
-    private long termStartNanos;
+    private long absenceStartNanos;
     private long nextUpdateNanos = Long.MIN_VALUE;
 
     /** {@code owner} logs a write, and returns false if this replica cannot. */
@@ -57,6 +57,7 @@ public final class CapacityExchange {
     }
 
     public void onReport(int site, ByteReader message) {
+        updateTerm();
         reportsBySite.put(site, new Report(ShardCapacity.readFrom(message), context.getNowNanos()));
     }
 
@@ -66,11 +67,7 @@ public final class CapacityExchange {
             return;
         }
         nextUpdateNanos = nowNanos + UPDATE_INTERVAL_NANOS;
-        if (term != replica.getGroupStatus().term()) {
-            term = replica.getGroupStatus().term();
-            termStartNanos = nowNanos;
-            published = null;
-        }
+        updateTerm();
         NodeCapacity node = context.getEnvironment().getCapacity();
         long tableBytes = machine.get().estimateTableBytes();
         node.recordUsage(replica.getShard(), tableBytes, machine.get().estimateInFlightBytes());
@@ -78,6 +75,16 @@ public final class CapacityExchange {
         if (replica.isServing()) {
             publishCapacity(
                     node.computeCapacity(replica.getShard(), context.getConfig().maxInFlightCount()), tableBytes);
+        }
+    }
+
+    private void updateTerm() {
+        if (term != replica.getGroupStatus().term()) {
+            term = replica.getGroupStatus().term();
+            absenceStartNanos = context.getNowNanos();
+            published = null;
+            // Other owners have received the changes since this replica's previous epoch.
+            reportsBySite.clear();
         }
     }
 
@@ -99,9 +106,12 @@ public final class CapacityExchange {
         }
         reportsBySite.values().removeIf(report -> nowNanos - report.timeNanos() > REPORT_LIFETIME_NANOS);
         reportsBySite.put(context.getSite(), new Report(local, nowNanos));
-        ShardCapacity least = combineReports();
-        boolean informed =
-                reportsBySite.size() == NodeIds.SITE_COUNT || nowNanos - termStartNanos > FIRST_REPORT_TIMEOUT_NANOS;
+        int ignoredSite = findIgnoredDiskSite();
+        if (ignoredSite != NodeIds.NONE) {
+            absenceStartNanos = nowNanos;
+        }
+        ShardCapacity least = combineReports(ignoredSite);
+        boolean informed = ignoredSite != NodeIds.NONE || nowNanos - absenceStartNanos > ABSENCE_TIMEOUT_NANOS;
         if (informed
                 && (published == null || !least.isCloseTo(published.capacity(), tableBytes))
                 && owner.test(context.getProtocol().createCapacityWrite(replica.getShard(), least))) {
@@ -110,7 +120,7 @@ public final class CapacityExchange {
     }
 
     /** The fullest disk is ignored only while all other sites serve, so that full disks cannot remove one replica after another. */
-    private ShardCapacity combineReports() {
+    private int findIgnoredDiskSite() {
         int fullestSite = Collections.min(
                         reportsBySite.entrySet(),
                         Comparator.comparingLong(
@@ -119,8 +129,12 @@ public final class CapacityExchange {
         boolean othersServe = reportsBySite.size() == NodeIds.SITE_COUNT
                 && Integer.bitCount(replica.getGroupStatus().servingSiteMask() | (1 << fullestSite))
                         == NodeIds.SITE_COUNT;
+        return othersServe ? fullestSite : NodeIds.NONE;
+    }
+
+    private ShardCapacity combineReports(int ignoredDiskSite) {
         return reportsBySite.entrySet().stream()
-                .map(report -> othersServe && report.getKey() == fullestSite
+                .map(report -> report.getKey() == ignoredDiskSite
                         ? report.getValue().capacity().withUnlimitedDisk()
                         : report.getValue().capacity())
                 .reduce(ShardCapacity::intersect)
