@@ -14,8 +14,8 @@ import org.slf4j.LoggerFactory;
 final class PeerConnections {
     private static final Logger LOG = LoggerFactory.getLogger(PeerConnections.class);
 
-    /** How many consecutive checks must find a connection without datagrams before that is logged. */
-    private static final int CHECKS_BEFORE_WARNING = 30;
+    /** How many consecutive checks must find a connection without datagrams before that is logged. A session to a silent peer ends earlier. */
+    private static final int CHECKS_BEFORE_WARNING = 50;
 
     private final Map<ConnectionType, OutboundLink> links = new EnumMap<>(ConnectionType.class);
     private final OutboundLink interactive;
@@ -97,9 +97,11 @@ final class PeerConnections {
         return interactive.getStatus().usesDatagrams();
     }
 
-    void maintainConnections() {
+    /** A node that is not {@code listening} yet has no UDP socket. */
+    void maintainConnections(boolean listening) {
         links.values().forEach(link -> link.maintainConnection(config.getKeepaliveIntervalNanos()));
-        blockedCheckCount = isDatagramPathBlocked() ? Math.min(blockedCheckCount, CHECKS_BEFORE_WARNING) + 1 : 0;
+        blockedCheckCount =
+                listening && isDatagramPathBlocked() ? Math.min(blockedCheckCount, CHECKS_BEFORE_WARNING) + 1 : 0;
         if (blockedCheckCount == CHECKS_BEFORE_WARNING) {
             LOG.warn(
                     "No UDP datagram reaches {} at full size, so packet loss will lower the throughput. Allow UDP packets of 1,280 bytes between the peer ports of all sites.",

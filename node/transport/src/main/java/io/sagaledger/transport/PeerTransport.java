@@ -87,7 +87,7 @@ public final class PeerTransport implements AutoCloseable {
     }
 
     private void maintainConnections() {
-        peers.values().forEach(PeerConnections::maintainConnections);
+        peers.values().forEach(peer -> peer.maintainConnections(acceptor != null));
         long[] queueDelayNanos = peers.entrySet().stream()
                 .filter(peer -> config.wideAreaPeers().test(peer.getKey()))
                 .map(peer -> peer.getValue().getLink(ConnectionType.INTERACTIVE))
