@@ -74,6 +74,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 
 - [Storage](storage.md)
 - [Key index](key-index.md)
+- [Finding a key without its account](key-search.md)
 - [Columnar entries and one row layout](columnar-entries.md)
 - [Columnar history, a packed index and rarer checkpoints](columnar-history.md)
 - [Pacing background writes](write-pacing.md)

@@ -14,7 +14,7 @@ their own, only when a console polls it. The price is that peers' latencies are 
 A cut-off node's counters stop, which the page showed as 0 transfers/s, and their catch-up as 8,000/s. The page now discards rates from 3 s
 before a detected outage to 3 s after it; the margin is a choice, not a measurement. Interpolating in the bucket from 1 to 3 s gave a p99 of 2.5 s
 when the slowest transfer took 1.4 s. More buckets would only shrink that error, and a maximum per poll needs state per page, so the page shows the
-bucket's range. Incidents are kept in each node's memory: a replicated list could not record the loss of a quorum while it lasts.
+bucket's range. Each node keeps its own incidents, in a file: a replicated list could not record the loss of a quorum while it lasts.
 
 ## Start of a client command
 

@@ -10,7 +10,9 @@
 
 Besides the promtool tests, Prometheus 2.42 scraped a local five-node cluster in one run. The approval alert was firing 85 s after a transfer to
 an endpoint that answered 501. The hold alert was firing 30 s after three sites were killed, and the cluster alert 45 s after the other two.
-The memory thresholds are estimates, and were tested only on synthetic series.
+The memory thresholds are estimates, and were tested only on synthetic series. A later [rehearsal](runbook-rehearsal.md) raised each of them on real nodes.
+
+Neither Debian nor conda-forge offered Grafana, so the dashboard has never been loaded in one. `MonitoringProcessTest` runs each of its queries on a real Prometheus.
 
 ## Recovery at a new address
 

@@ -94,7 +94,55 @@ recovery, which discarded acknowledged transfers by design. Those were not recon
 | The link at 0.1 Mbit/s raised `NodeUnreachable`, not `LinkFull`. | The runbook says so. |
 | After the rollback, the old cluster directory got `unauthorized`, and no step said how to list the lost transfers. | The steps name the new directory and `export`. |
 
-## Not rehearsed
+## systemd and a second machine
 
-A link that raises `LinkFull`, the alerts `HeapFull`, `GcPausesHigh` and `MemoryBudgetFull`, a kernel OOM kill, `audit resolve` of a missing credit, an audit that fails
-at only one site, re-replication without room, freeing a full disk through the archive, and the steps that need systemd or a second machine.
+Two virtual machines with 2 cores each ran five nodes of 08c8b28 with TLS, installed with the commands of `docs/installation.md`. Their init was not systemd, so systemd ran as
+process 1 of a container with the unchanged unit; no reboot was tested. CPU steal was 10% on one machine and not recorded on the other. None of 218,299 transfers missed, and all balances matched.
+
+| Procedure | Transfers | Slowest, ms |
+|---|---|---|
+| `systemctl restart` of two nodes, with a change to JSON logs | 9,838 | 853 |
+| SIGKILL, and the restart by systemd | 5,366 | 752 |
+| Add a node on the other machine, rebalance and remove it | 10,451 | 607 |
+| Replace a dead node by one on the other machine | 7,866 | 613 |
+| A kernel OOM kill through a memory cgroup, and the restart by systemd | 21,797 | 675 |
+| `ReadWritePaths=` for a `file://` archive, on one node | 7,338 | 473 |
+
+## The remaining procedures
+
+These ran on one host with the load of the second table, on builds from 08c8b28 to 9f366c2. `rsync` used an SSH server on the loopback interface. No transfer missed.
+
+| Procedure | Transfers | Slowest, ms | Result |
+|---|---|---|---|
+| Renew certificates and copy them with `rsync` | 3,528 | 856 | Every node loaded them. |
+| A heap of 104 MiB for 1 M accounts | 51,531 | 1,504 | `HeapFull` fired. With 116 MiB only `StateFilling` did. |
+| 102 MiB | | | `GcPausesHigh` fired. The load generator then ran out of memory; see below. |
+| 92 MiB, 102 MiB, then 512 MiB | 48,266 | 3,906 | `OutOfMemoryError`; both alerts became pending, and ended with the larger heap. |
+| A participant that reads its batches slowly | 36,444 | 629 | `MemoryBudgetFull` fired after its correction, and ended with that client. |
+| Re-replication without disk space, then a larger volume; two runs | 90,828 | 2,104 | It continued by itself. |
+| `audit resolve` of four missing credits and about 300 missing debits; two runs | 102,427 | 39,075 | The audit passed. The slowest transfer waited for the forced recovery. |
+| One site's checkpoint has a total that is one unit too high | 29,985 | 1,204 | Only that site alerted and failed the audit, until it was rebuilt. |
+
+| Finding | Change |
+|---|---|
+| A participant with a full share held 47% of the memory budget, and the alert needed 80%. No metric named the participant. | The threshold is 40%, and `participant_memory_bytes` exists. |
+| A mismatch at one site raised no alert, because only the owner of the control shard audited. | Every site audits. The alert follows the latest audit, so it needs no restart. |
+| Approval signatures, incident times and saga ages used the host's clock. | They use the majority's time. |
+| `No room to re-replicate` reported a need of 153 kB beside 684 MB of free space. | It includes the reserve. |
+| A closed Java client was never collected, which a generator with a new client every 2 s showed. | `close` drops its HTTP clients. |
+| The console ended a takeover when its node lost the quorum, and showed a pause of several seconds as 0.6 s without a quorum. | The takeover stays open, and pauses are incidents. |
+
+### Full links
+
+All links were limited at once, for about two minutes, under an open-loop load. The host's load average was between 20 and 160. `LinkFull` fired in the first three runs, but payments did
+not continue as the runbook said. After each, an export had every acknowledged transfer and no key twice, and explained every balance.
+
+| Load | Mbit/s | Result |
+|---|---|---|
+| 200/s with 1.9 kB of random metadata | 1 | All five nodes became `isolated` until the repair; 13,789 of 43,206 transfers failed. |
+| 1,000/s of those, at one site at a time | 5 | Owners changed repeatedly, and the generator ran out of memory. |
+| 1,000/s of those, at all sites | 4 | Almost no transfer completed until the repair; 114,715 of 246,028 failed. |
+| 4,000/s without metadata | 2 | The links did not fill. |
+
+This is a product fault. In the third run the admission share stayed infinite at backlogs of 4 to 7 s. The cause was not established; the controller ignores nodes that are not ready,
+and soon none was.
