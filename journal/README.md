@@ -98,6 +98,7 @@ time, and a later one may replace its design. The [manual](../README.md#document
 
 - [Threads and peer connections](threads.md)
 - [Ordered cycles when cores are scarce](shared-cycle.md)
+- [Latency per hop, and where the owners are](hop-latency.md)
 - [The cost of the API threads](api-threads.md)
 - [Cache misses and memory fences on the workers](apply-misses.md)
 - [What the saga engine costs](engine-cost.md)
